@@ -1,0 +1,5 @@
+//! The rules of the ledger.
+
+mod units;
+
+pub use units::*;
