@@ -1,0 +1,126 @@
+//! Checking leaves against a root, without the tree.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, Leaf, MAX_DEPTH, Position, at_most, depth_for};
+
+/// A gigabyte of hashes, which is more than any block can need.
+const MAX_SIBLINGS: usize = 1 << 25;
+
+/// Why a proof yields no root at all. A proof that yields the wrong root is the caller's to notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The tree would be deeper than [`MAX_DEPTH`].
+    #[error("the tree is too deep")]
+    TooDeep,
+    /// Positions are repeated, or out of order.
+    #[error("positions do not ascend")]
+    Unordered,
+    /// A leaf is claimed at a position that the tree does not reach.
+    #[error("a leaf lies outside the tree")]
+    OutsideTree,
+    /// The hashes ran out before the root was reached.
+    #[error("a hash is missing")]
+    MissingHash,
+    /// Hashes were left over once the root was reached.
+    #[error("a hash is not used")]
+    UnusedHash,
+}
+
+/// The way from one leaf to the root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Path {
+    /// Where the leaf is.
+    pub position: Position,
+    /// One for each level, from the leaf up.
+    #[borsh(deserialize_with = "at_most::<{ MAX_DEPTH as usize }, _>")]
+    pub siblings: Vec<Hash>,
+}
+
+impl Path {
+    /// The root of the tree that has `leaf` at this path's position.
+    pub fn root(&self, leaf: Leaf) -> Result<Hash, ProofError> {
+        if self.siblings.len() > MAX_DEPTH.into() {
+            return Err(ProofError::TooDeep);
+        }
+        let depth = self.siblings.len() as u8;
+        if depth_for(self.position) > depth {
+            return Err(ProofError::OutsideTree);
+        }
+        let climb = |node, (level, &sibling)| Hash::parent(self.position >> level, node, sibling);
+        Ok(Hash::root(depth, self.siblings.iter().enumerate().fold(leaf.0, climb)))
+    }
+}
+
+/// The hashes that, with some leaves, make up the root. None can be derived from the leaves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Multiproof {
+    /// The tree's depth. Every position beyond it is absent.
+    pub depth: u8,
+    /// Level by level from the leaves up, left to right. With no leaf in the tree, just its top.
+    #[borsh(deserialize_with = "at_most::<MAX_SIBLINGS, _>")]
+    pub siblings: Vec<Hash>,
+}
+
+impl Multiproof {
+    /// The root of the tree that holds `leaves`.
+    pub fn root(&self, leaves: &[(Position, Leaf)]) -> Result<Hash, ProofError> {
+        if leaves.iter().any(|&(at, leaf)| leaf != Leaf::ABSENT && !self.holds(0, at)) {
+            return Err(ProofError::OutsideTree);
+        }
+        self.root_after(leaves)
+    }
+
+    /// The root once the proved positions hold `leaves` instead, exactly as
+    /// [`Tree::update`](crate::Tree::update) would leave it. It means something only after
+    /// [`root`](Self::root) has matched for the same positions.
+    pub fn root_after(&self, leaves: &[(Position, Leaf)]) -> Result<Hash, ProofError> {
+        if self.depth > MAX_DEPTH {
+            return Err(ProofError::TooDeep);
+        }
+        if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(ProofError::Unordered);
+        }
+        let matters = |&&(at, leaf): &&(Position, Leaf)| leaf != Leaf::ABSENT || self.holds(0, at);
+        let mut nodes: Vec<_> = leaves.iter().filter(matters).map(|(at, it)| (*at, it.0)).collect();
+        let depth = nodes.last().map_or(0, |last| depth_for(last.0)).max(self.depth);
+
+        let mut siblings = self.siblings.iter().copied();
+        let mut take = || siblings.next().ok_or(ProofError::MissingHash);
+        for level in 0..=depth {
+            if level == self.depth && nodes.first().is_none_or(|first| first.0 != 0) {
+                nodes.insert(0, (0, take()?));
+            }
+            if level < depth {
+                let sibling = |at| if self.holds(level, at) { take() } else { Ok(Hash::EMPTY) };
+                nodes = parents(&nodes, sibling)?;
+            }
+        }
+        match siblings.next() {
+            Some(_) => Err(ProofError::UnusedHash),
+            None => Ok(Hash::root(depth, nodes[0].1)),
+        }
+    }
+
+    /// Whether the node at `index` of `level` was part of the tree when the proof was made.
+    fn holds(&self, level: u8, index: Position) -> bool {
+        level + depth_for(index) <= self.depth
+    }
+}
+
+/// The level above `nodes`, asking for each sibling that is not among them.
+fn parents(
+    nodes: &[(Position, Hash)],
+    mut sibling: impl FnMut(Position) -> Result<Hash, ProofError>,
+) -> Result<Vec<(Position, Hash)>, ProofError> {
+    let mut parents = Vec::with_capacity(nodes.len());
+    for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+        let (index, node) = family[0];
+        let other = match family.get(1) {
+            Some(&(_, right)) => right,
+            None => sibling(index ^ 1)?,
+        };
+        parents.push((index / 2, Hash::parent(index, node, other)));
+    }
+    Ok(parents)
+}
