@@ -1,5 +1,49 @@
-//! The rules of the ledger.
+//! The rules of the ledger: what its data is, and the one function that changes it.
+//!
+//! Nothing here does I/O, reads a clock or draws randomness. The way through, for a payment:
+//!
+//! 1. A client signs [`Orders`], which become an [`Input`].
+//! 2. [`check_inputs`] checks all that needs no state: signatures and evidence.
+//! 3. [`OpenBlock::execute`] is the transition function. It runs one [`Piece`] of a block, over the
+//!    full [`State`] in a member or over a [`Witness`] in a verifier, and writes [`Record`]s.
+//! 4. [`State::seal`] closes the [`Block`] and gives it a [`Header`].
+//! 5. The main shard takes a [`Candidate`] and lists its header in a [`MainBlock`].
+//! 6. That [`Anchor`] turns the block's [`Bundle`]s into [`Evidence`], which is an input for the
+//!    payee's shard.
 
+mod account;
+mod block;
+mod books;
+mod evidence;
+mod format;
+mod genesis;
+mod input;
+mod keys;
+mod main_block;
+mod order;
+mod receipt;
+mod record;
+mod registry;
+mod snapshot;
+mod state;
+mod transition;
 mod units;
 
+pub use account::*;
+pub use block::*;
+pub use books::*;
+pub use evidence::*;
+pub use format::*;
+pub use genesis::*;
+pub use input::*;
+pub use kedge_merkle::{Hash, at_most};
+pub use keys::*;
+pub use main_block::*;
+pub use order::*;
+pub use receipt::*;
+pub use record::*;
+pub use registry::*;
+pub use snapshot::*;
+pub use state::*;
+pub use transition::*;
 pub use units::*;

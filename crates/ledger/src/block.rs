@@ -1,0 +1,192 @@
+//! A block once it is sealed.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_merkle::{Hash, Multiproof, Tree};
+
+use crate::{
+    Account, AccountId, Amount, BUCKETS, Books, BucketId, BucketSummary, Bundle, Channel, Format,
+    Genesis, Height, Inclusion, LedgerId, Limits, MAX_OPERATIONS, MAX_SHARDS, OpenBlock, Piece,
+    Record, ShardId, Standing, Summary, Timestamp, at_most, formats,
+};
+
+/// No operation looks at more than two accounts.
+const MAX_TOUCHED: usize = 2 * MAX_OPERATIONS;
+
+/// All that the main shard ever sees of a block. A verifier recomputes every field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// Whose block it is.
+    pub ledger: LedgerId,
+    /// The state root before it.
+    pub prior_root: Hash,
+    /// The state after it.
+    pub state: Summary,
+    /// The root of the list of its [`Piece`]s.
+    pub inputs: Hash,
+    /// The root of the list of its [`Record`]s.
+    pub records: Hash,
+    /// The root of the list of its [`Bundle`]s.
+    pub outbox: Hash,
+}
+
+impl Header {
+    /// The shard that made it.
+    pub fn shard(&self) -> ShardId {
+        self.state.shard
+    }
+
+    /// Its place in that shard.
+    pub fn height(&self) -> Height {
+        self.state.height
+    }
+}
+
+/// The time of the records from `first` up to the next stamp's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// A record's index.
+    pub first: u32,
+    /// The time of its piece.
+    pub time: Timestamp,
+}
+
+impl Stamp {
+    /// The time of the record at `index`, given its block's stamps.
+    pub fn time_of(stamps: &[Self], index: u32) -> Timestamp {
+        let earlier = &stamps[..stamps.partition_point(|stamp| stamp.first <= index)];
+        earlier.last().map(|stamp| stamp.time).unwrap_or_default()
+    }
+}
+
+/// What a block did to one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    /// Which account.
+    pub id: AccountId,
+    /// How it stood before, unless this block opened it.
+    pub before: Option<Standing>,
+    /// How it stood after.
+    pub after: Standing,
+}
+
+/// A sealed block as the archive keeps it: what went in, what came of it, and how to step back
+/// over it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    /// Its header.
+    pub header: Header,
+    /// What went in.
+    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
+    pub pieces: Vec<Piece>,
+    /// What came of it.
+    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
+    pub records: Vec<Record>,
+    /// When.
+    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
+    pub stamps: Vec<Stamp>,
+    /// Every existing account that it looked at, in tree order.
+    #[borsh(deserialize_with = "at_most::<MAX_TOUCHED, _>")]
+    pub changes: Vec<Change>,
+    /// Their buckets, before it.
+    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
+    pub prior_buckets: Vec<(BucketId, Option<BucketSummary>)>,
+    /// The channels, before it.
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    pub prior_channels: Vec<Channel>,
+    /// The sum of the balances, before it.
+    pub prior_balances: Amount,
+}
+
+impl Block {
+    /// What it did to `account`, if it looked at it.
+    pub fn change(&self, account: AccountId) -> Option<&Change> {
+        let order = |change: &Change| change.id.tree_order();
+        let index = self.changes.binary_search_by_key(&account.tree_order(), order).ok()?;
+        Some(&self.changes[index])
+    }
+
+    /// The record at `index`, with its path to the header.
+    pub fn prove_record(&self, index: u32) -> Option<Inclusion<Record>> {
+        let claim = *self.records.get(index as usize)?;
+        Some(Inclusion { claim, path: list(&self.records).path(index) })
+    }
+
+    /// The receipts that it sent, with their paths to the header.
+    pub fn prove_bundles(&self, limits: &Limits) -> Vec<Inclusion<Bundle>> {
+        let bundles = bundles(&self.records, limits);
+        let tree = list(&bundles);
+        (0..).zip(bundles).map(|(at, claim)| Inclusion { claim, path: tree.path(at) }).collect()
+    }
+
+    /// Whether the inputs and the records are the ones that the header commits to.
+    pub fn matches_header(&self) -> bool {
+        list(&self.pieces).root() == self.header.inputs
+            && list(&self.records).root() == self.header.records
+    }
+}
+
+/// As much of the prior state as a block looked at, with the hashes that tie it to the prior root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Witness {
+    /// The books, whole.
+    pub books: Books,
+    /// Exactly the accounts that were looked at, present or absent, in tree order.
+    #[borsh(deserialize_with = "at_most::<MAX_TOUCHED, _>")]
+    pub accounts: Vec<(AccountId, Option<Account>)>,
+    /// One for each bucket of those accounts, in order.
+    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
+    pub buckets: Vec<BucketWitness>,
+    /// From those buckets to [`Summary::buckets`].
+    pub proof: Multiproof,
+}
+
+/// What ties some accounts to their bucket's summary.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketWitness {
+    /// The sum of all the bucket's balances.
+    pub total: Amount,
+    /// From the accounts to the bucket's root.
+    pub proof: Multiproof,
+}
+
+impl OpenBlock {
+    /// The header that this block has if sealed now, given the new root over the buckets.
+    pub fn header(&self, genesis: &Genesis, buckets: Hash) -> Header {
+        Header {
+            ledger: genesis.id(),
+            prior_root: self.prior_root,
+            state: self.books.summary(buckets),
+            inputs: list(&self.pieces).root(),
+            records: list(&self.records).root(),
+            outbox: list(&bundles(&self.records, &genesis.limits)).root(),
+        }
+    }
+}
+
+/// The receipts that `records` sent, by destination and then in order, in bundles as full as the
+/// limit allows.
+pub fn bundles(records: &[Record], limits: &Limits) -> Vec<Bundle> {
+    let mut by_destination = BTreeMap::<ShardId, Vec<Bundle>>::new();
+    for (ticket, receipt) in records.iter().filter_map(Record::departure) {
+        let bundles = by_destination.entry(ticket.destination).or_default();
+        match bundles.last_mut() {
+            Some(last) if (last.receipts.len() as u64) < limits.bundle_receipts => {
+                last.receipts.push(receipt);
+            }
+            _ => bundles.push(Bundle {
+                destination: ticket.destination,
+                first: ticket.sequence,
+                receipts: vec![receipt],
+            }),
+        }
+    }
+    by_destination.into_values().flatten().collect()
+}
+
+fn list<T: Format>(items: &[T]) -> Tree {
+    items.iter().map(T::leaf).collect()
+}
+
+formats!(Header = "header", Block = "block", Witness = "witness");

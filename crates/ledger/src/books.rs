@@ -1,0 +1,139 @@
+//! Everything in a shard's state but the accounts, and the root over all of it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_merkle::{Hash, Tree};
+
+use crate::{
+    AccountId, Amount, BUCKETS, BucketId, Channel, Epoch, Format, Height, MAX_SHARDS, ShardId,
+    Tally, at_most, formats,
+};
+
+/// Where a bucket lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Home {
+    /// The shard that holds it.
+    pub shard: ShardId,
+    /// How many moves brought it there.
+    pub epoch: Epoch,
+}
+
+/// Where every bucket lives, as far as its holder knows. It is state, because buckets move.
+#[derive(Clone, derive_more::Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[debug("BucketMap({:?})", self.hash())]
+pub struct BucketMap(pub Arc<[Home; BUCKETS]>);
+
+impl BucketMap {
+    /// The map at genesis: buckets dealt in turn to `shards` shards, of which there must be some.
+    pub fn dealt(shards: usize) -> Self {
+        let mut turns = ShardId::first(shards).cycle();
+        Self(Arc::new(std::array::from_fn(|_| Home {
+            shard: turns.next().expect("a ledger has at least one shard"),
+            epoch: Epoch(0),
+        })))
+    }
+
+    /// Where `bucket` lives.
+    pub fn home(&self, bucket: BucketId) -> Home {
+        self.0[bucket.index()]
+    }
+
+    /// Where `account` lives, or would if it existed.
+    pub fn shard_of(&self, account: AccountId) -> ShardId {
+        self.home(account.bucket()).shard
+    }
+}
+
+/// The small part of a shard's state, which every witness carries whole.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Books {
+    /// Whose books these are.
+    pub shard: ShardId,
+    /// The block that they include.
+    pub height: Height,
+    /// Where to send receipts.
+    pub map: BucketMap,
+    /// The channels that have ever been used, in order of peer.
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    pub channels: Vec<Channel>,
+    /// The sum of all balances on this shard.
+    pub balances: Amount,
+}
+
+impl Books {
+    /// The channel with `peer`, used or not.
+    pub fn channel(&self, peer: ShardId) -> Channel {
+        match self.find_channel(peer) {
+            Ok(index) => self.channels[index],
+            Err(_) => Channel { peer, sent: Tally::default(), received: Tally::default() },
+        }
+    }
+
+    /// The tree whose root is [`Summary::channels`].
+    pub fn channel_tree(&self) -> Tree {
+        self.channels.iter().map(Channel::leaf).collect()
+    }
+
+    /// The summary of these books together with the buckets under `buckets`.
+    ///
+    /// The totals wrap, because a witness has to be hashed before it can be believed.
+    pub fn summary(&self, buckets: Hash) -> Summary {
+        let total =
+            |side: fn(&Channel) -> u128| self.channels.iter().map(side).fold(0, u128::wrapping_add);
+        Summary {
+            shard: self.shard,
+            height: self.height,
+            map: self.map.hash(),
+            buckets,
+            channels: self.channel_tree().root(),
+            balances: self.balances,
+            sent: total(|channel| channel.sent.amount),
+            received: total(|channel| channel.received.amount),
+        }
+    }
+
+    pub(crate) fn channel_mut(&mut self, peer: ShardId) -> &mut Channel {
+        let index = self.find_channel(peer).unwrap_or_else(|index| {
+            self.channels.insert(index, self.channel(peer));
+            index
+        });
+        &mut self.channels[index]
+    }
+
+    fn find_channel(&self, peer: ShardId) -> Result<usize, usize> {
+        self.channels.binary_search_by_key(&peer, |channel| channel.peer)
+    }
+}
+
+/// A shard's state in a few words. Its hash is the **state root**.
+///
+/// It names the shard and the height, so a root can be the prior root of only one block's place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// Whose state it is.
+    pub shard: ShardId,
+    /// After which block.
+    pub height: Height,
+    /// The hash of the [`BucketMap`].
+    pub map: Hash,
+    /// The root of the tree of [`BucketSummary`](crate::BucketSummary)s.
+    pub buckets: Hash,
+    /// The root of the list of [`Channel`]s.
+    pub channels: Hash,
+    /// The sum of all balances.
+    pub balances: Amount,
+    /// The sum of all receipts ever sent.
+    pub sent: u128,
+    /// The sum of all receipts ever received.
+    pub received: u128,
+}
+
+impl Summary {
+    /// The state root.
+    pub fn root(&self) -> Hash {
+        self.hash()
+    }
+}
+
+formats!(BucketMap = "bucket-map", Summary = "state", Books = "books");

@@ -1,0 +1,164 @@
+//! What is fixed when a ledger begins. It is all that anyone needs in order to check evidence.
+
+use std::{collections::BTreeSet, iter};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::{Deref, Display};
+use kedge_merkle::{Hash, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, BucketMap, CommitteeKeys, Format, Header, Height, MAX_BUNDLE, MAX_SHARDS, PublicKey,
+    Registry, ShardId, Summary, at_most, formats,
+};
+
+/// The hash of a ledger's [`Charter`]. Every signature covers it.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerId(pub Hash);
+
+/// The limits that are part of the rules. They are exact: counted, never estimated.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The most orders, openings and receipts in a block, void ones included.
+    pub block_operations: u64,
+    /// The most bytes of encoded pieces in a block.
+    pub block_bytes: u64,
+    /// The most receipts in a bundle.
+    pub bundle_receipts: u64,
+}
+
+impl Limits {
+    /// The largest limits that any ledger may have, and the default.
+    pub const MAX: Self =
+        Self { block_operations: 1 << 18, block_bytes: 32 << 20, bundle_receipts: 1024 };
+
+    /// Whether two full bundles, each with the longest possible evidence, fit a block, and nothing
+    /// exceeds the maximum.
+    fn are_workable(&self) -> bool {
+        const EVIDENCE_BYTES: u64 = 4096;
+        const RECEIPT_BYTES: u64 = 49;
+        (1..=Self::MAX.bundle_receipts).contains(&self.bundle_receipts)
+            && (2 * self.bundle_receipts..=Self::MAX.block_operations)
+                .contains(&self.block_operations)
+            && (2 * (EVIDENCE_BYTES + RECEIPT_BYTES * self.bundle_receipts)..=Self::MAX.block_bytes)
+                .contains(&self.block_bytes)
+    }
+}
+
+const _: () = assert!(Limits::MAX.bundle_receipts as usize <= MAX_BUNDLE);
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self::MAX
+    }
+}
+
+/// The content of the genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Charter {
+    /// Random, so that no two ledgers have one id even if they share every key.
+    pub salt: [u8; 32],
+    /// Who opens accounts.
+    pub operator: PublicKey,
+    /// The main shard's members.
+    pub main: CommitteeKeys,
+    /// All the money that there will ever be.
+    pub supply: Amount,
+    /// The size of blocks and bundles.
+    pub limits: Limits,
+    /// The first committees and verifiers.
+    pub registry: Registry,
+    /// The state that each of those shards starts from.
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    pub origins: Vec<Summary>,
+}
+
+/// Why a charter cannot start a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CharterError {
+    /// Each committee needs a starting state, with the buckets dealt evenly and no receipts.
+    #[error("the starting states do not match the committees")]
+    Origins,
+    /// The starting balances must add up to the supply.
+    #[error("the starting balances do not add up to the supply")]
+    Supply,
+    /// The main shard's members must be the first verifiers.
+    #[error("the main shard's members are not the first five verifiers")]
+    Verifiers,
+    /// A key that appeared twice would count twice.
+    #[error("a node's or the operator's key is weak, or is used twice")]
+    Keys,
+    /// A bundle that fits no block would stop its channel for good.
+    #[error("a block must have room for two full bundles, and no limit may exceed its default")]
+    Limits,
+}
+
+/// A charter that makes sense, and its id.
+#[derive(Clone, Debug, Deref, PartialEq, Eq)]
+pub struct Genesis {
+    #[deref]
+    charter: Charter,
+    id: LedgerId,
+}
+
+impl Genesis {
+    /// Checks a charter.
+    pub fn new(charter: Charter) -> Result<Self, CharterError> {
+        let Charter { registry, origins, .. } = &charter;
+        if !(1..=MAX_SHARDS).contains(&origins.len()) || origins.len() != registry.committees.len()
+        {
+            return Err(CharterError::Origins);
+        }
+        let map = BucketMap::dealt(origins.len()).hash();
+        let is_origin = |(shard, it): (ShardId, &Summary)| {
+            (it.shard, it.height, it.map, it.sent, it.received) == (shard, Height(0), map, 0, 0)
+        };
+        if !registry.shards().zip(origins).all(is_origin) {
+            return Err(CharterError::Origins);
+        }
+        if origins.iter().map(|it| u128::from(it.balances)).sum::<u128>() != charter.supply.into() {
+            return Err(CharterError::Supply);
+        }
+        if !registry.verifiers.starts_with(&charter.main.0) {
+            return Err(CharterError::Verifiers);
+        }
+        let members = registry.committees.iter().flat_map(|keys| &keys.0);
+        let mut keys = members.chain(&registry.verifiers).chain(iter::once(&charter.operator));
+        let mut seen = BTreeSet::new();
+        if keys.any(|key| key.is_weak() || !seen.insert(*key)) {
+            return Err(CharterError::Keys);
+        }
+        if !charter.limits.are_workable() {
+            return Err(CharterError::Limits);
+        }
+        Ok(Self { id: LedgerId(charter.hash()), charter })
+    }
+
+    /// The ledger's id.
+    pub fn id(&self) -> LedgerId {
+        self.id
+    }
+
+    /// Where the buckets are at the start.
+    pub fn map(&self) -> BucketMap {
+        BucketMap::dealt(self.origins.len())
+    }
+
+    /// The header of height 0 for each of the first shards.
+    pub fn headers(&self) -> impl Iterator<Item = Header> {
+        let nothing = Tree::default().root();
+        self.origins.iter().map(move |&state| Header {
+            ledger: self.id,
+            prior_root: Hash::EMPTY,
+            state,
+            inputs: Hash::EMPTY,
+            records: nothing,
+            outbox: nothing,
+        })
+    }
+}
+
+formats!(Charter = "genesis");

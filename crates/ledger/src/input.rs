@@ -1,0 +1,211 @@
+//! What goes into a block, and the checks on it that need no state.
+
+use std::{io, iter::Sum, ops::Add, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH, MAX_SHARDS, Openings, Orders,
+    QuorumError, ShardId, SignatureBatch, Signed, Timestamp, at_most, encoded_length, formats,
+};
+
+/// The most operations that a block of any ledger can hold, and so a bound on most lists.
+pub const MAX_OPERATIONS: usize = Limits::MAX.block_operations as usize;
+
+/// Something that asks to change a shard's state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Input {
+    /// An owner's transfers and cancellations.
+    Orders(Signed<Orders>),
+    /// The operator's new accounts.
+    Openings(Signed<Openings>),
+    /// Another shard's receipts.
+    Bundle(Arc<Evidence<Bundle>>),
+}
+
+impl Input {
+    /// How much of a block it takes up. Even an empty input counts as an operation.
+    pub fn size(&self) -> Size {
+        Size { operations: self.len().max(1) as u64, bytes: encoded_length(self) }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Orders(signed) => signed.body.0.len(),
+            Self::Openings(signed) => signed.body.0.len(),
+            Self::Bundle(evidence) => evidence.claim.receipts.len(),
+        }
+    }
+}
+
+/// The two measures by which a block is limited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Size {
+    /// Orders, openings and receipts.
+    pub operations: u64,
+    /// Encoded bytes.
+    pub bytes: u64,
+}
+
+impl Size {
+    /// Whether this is no larger than `limit` by either measure.
+    pub fn fits(self, limit: Self) -> bool {
+        self.operations <= limit.operations && self.bytes <= limit.bytes
+    }
+}
+
+impl Add for Size {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { operations: self.operations + other.operations, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), Add::add)
+    }
+}
+
+impl Limits {
+    /// The largest block.
+    pub fn block(&self) -> Size {
+        Size { operations: self.block_operations, bytes: self.block_bytes }
+    }
+}
+
+/// The part of a block that one log entry adds. `I` is [`Input`], or [`Checked`] once it is.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Piece<I = Input> {
+    /// When the leader proposed it.
+    pub time: Timestamp,
+    /// Payments to these shards are declined as busy. Only the leader can see a backlog, so it
+    /// writes its judgement down, and execution stays the same for everyone.
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    pub busy: Vec<ShardId>,
+    /// The inputs, in the order that they execute.
+    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
+    #[borsh(bound(deserialize = "I: BorshDeserialize"))]
+    pub inputs: Vec<I>,
+}
+
+impl<I: AsRef<Input>> Piece<I> {
+    /// How much of a block it takes up. Even an empty piece counts as an operation.
+    pub fn size(&self) -> Size {
+        let inputs: Size = self.inputs.iter().map(|input| input.as_ref().size()).sum();
+        let frame = encoded_length(&(self.time, &self.busy, 0u32));
+        Size { operations: inputs.operations.max(1), bytes: frame + inputs.bytes }
+    }
+}
+
+/// What is wrong with an input, whatever the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    /// It holds nothing, or too much.
+    #[error("a signature must cover 1 to {MAX_BATCH} items")]
+    BatchSize,
+    /// The signature does not match the content, the signer and this ledger.
+    #[error("the signature is not valid for this content on this ledger")]
+    Signature,
+    /// Somebody else signed the openings.
+    #[error("only the operator's key can open accounts")]
+    NotOperator,
+    /// Anybody could sign for one of the new accounts, or nobody could.
+    #[error("an owner's key is not a usable Ed25519 key")]
+    WeakKey,
+    /// The receipts are not shown to be final.
+    #[error("the evidence is not valid: {0}")]
+    Evidence(#[from] EvidenceError),
+}
+
+/// An input whose signatures and evidence have been looked at. Only [`check_inputs`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checked {
+    input: Input,
+    flaw: Option<Flaw>,
+}
+
+impl Checked {
+    /// The input, if nothing is wrong with it.
+    pub fn sound(&self) -> Result<&Input, Flaw> {
+        self.flaw.map_or(Ok(&self.input), Err)
+    }
+
+    /// The input, sound or not.
+    pub fn into_input(self) -> Input {
+        self.input
+    }
+}
+
+impl AsRef<Input> for Checked {
+    fn as_ref(&self) -> &Input {
+        &self.input
+    }
+}
+
+impl AsRef<Input> for Input {
+    fn as_ref(&self) -> &Input {
+        self
+    }
+}
+
+/// Encodes as the bare input: whoever reads it must check it for themselves.
+impl BorshSerialize for Checked {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.input.serialize(writer)
+    }
+}
+
+/// Checks every signature and all evidence, in one batch. The result keeps the order.
+pub fn check_inputs(genesis: &Genesis, inputs: impl IntoIterator<Item = Input>) -> Vec<Checked> {
+    let mut batch = SignatureBatch::new(genesis.id());
+    let mut checked = Vec::new();
+    for input in inputs {
+        batch.start_group(checked.len());
+        let flaw = check_later(genesis, &input, &mut batch).err();
+        checked.push(Checked { input, flaw });
+    }
+    for index in batch.invalid_groups() {
+        checked[index].flaw = Some(match checked[index].input {
+            Input::Bundle(_) => EvidenceError::from(QuorumError::Signature).into(),
+            Input::Orders(_) | Input::Openings(_) => Flaw::Signature,
+        });
+    }
+    checked
+}
+
+/// [`check_inputs`] for whole pieces.
+pub fn check_pieces(genesis: &Genesis, mut pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
+    let lengths: Vec<_> = pieces.iter().map(|piece| piece.inputs.len()).collect();
+    let inputs = pieces.iter_mut().flat_map(|piece| std::mem::take(&mut piece.inputs));
+    let mut checked = check_inputs(genesis, inputs).into_iter();
+    let refill = |(Piece { time, busy, .. }, length)| Piece {
+        time,
+        busy,
+        inputs: checked.by_ref().take(length).collect(),
+    };
+    pieces.into_iter().zip(lengths).map(refill).collect()
+}
+
+fn check_later(genesis: &Genesis, input: &Input, batch: &mut SignatureBatch) -> Result<(), Flaw> {
+    if !(1..=MAX_BATCH).contains(&input.len()) {
+        return Err(Flaw::BatchSize);
+    }
+    match input {
+        Input::Orders(signed) => batch.add(signed.signer, &signed.body, signed.signature),
+        Input::Openings(signed) => {
+            if signed.signer != genesis.operator {
+                return Err(Flaw::NotOperator);
+            }
+            if signed.body.0.iter().any(|opening| opening.owner.is_weak()) {
+                return Err(Flaw::WeakKey);
+            }
+            batch.add(signed.signer, &signed.body, signed.signature);
+        }
+        Input::Bundle(evidence) => evidence.check_later(genesis, batch)?,
+    }
+    Ok(())
+}
+
+formats!(Input = "input", Piece = "piece");

@@ -1,0 +1,198 @@
+//! What the main shard takes in, and what it puts out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_merkle::{Hash, Path, Tree};
+
+use crate::{
+    EvidenceError, Format, Genesis, Header, Height, LedgerId, MainHeight, Quorum, QuorumError,
+    Registry, SecretKey, ShardId, Signature, SignatureBatch, VerifierId, at_most, formats,
+};
+
+/// How many verifiers must accept a block.
+pub const ACCEPTANCES: usize = 2;
+
+/// A verifier's finding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finding {
+    /// The hash of the header that it is about.
+    pub header: Hash,
+    /// Whether a proof led from the header's prior root to all its other fields. A rejection
+    /// condemns one proof, never the header: the next proof of it may be good.
+    pub accepted: bool,
+}
+
+/// A finding, signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Verdict {
+    /// What was found.
+    pub finding: Finding,
+    /// Who found it.
+    pub verifier: VerifierId,
+    /// Their signature over the finding.
+    pub signature: Signature,
+}
+
+impl Verdict {
+    /// Signs `finding` as `verifier`.
+    pub fn new(ledger: LedgerId, finding: Finding, verifier: VerifierId, key: &SecretKey) -> Self {
+        Self { finding, verifier, signature: key.sign(ledger, &finding) }
+    }
+
+    /// Whether a registered verifier really signed this.
+    pub fn is_genuine(&self, ledger: LedgerId, registry: &Registry) -> bool {
+        let Some(key) = registry.verifier(self.verifier) else { return false };
+        let mut batch = SignatureBatch::new(ledger);
+        batch.add(key, &self.finding, self.signature);
+        batch.all_valid()
+    }
+}
+
+/// A header that asks to be anchored.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Candidate {
+    /// The header.
+    pub header: Header,
+    /// Shows that its committee committed it.
+    pub endorsements: Quorum,
+    /// Show that it is valid: [`ACCEPTANCES`] of them, in order of verifier.
+    #[borsh(deserialize_with = "at_most::<ACCEPTANCES, _>")]
+    pub verdicts: Vec<Verdict>,
+}
+
+/// Why a candidate cannot be anchored, whatever came before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CandidateError {
+    /// It belongs to another ledger.
+    #[error("the header is of another ledger")]
+    WrongLedger,
+    /// The registry has no such shard, or no such verifier.
+    #[error("the shard or a verifier is not registered")]
+    Unregistered,
+    /// The committee's signatures are not a quorum.
+    #[error("the endorsements are no quorum: {0}")]
+    Endorsements(#[from] QuorumError),
+    /// It does not have acceptances of this very header by enough different verifiers.
+    #[error("the header was not accepted by {ACCEPTANCES} verifiers")]
+    NotAccepted,
+    /// An endorsement or a verdict is forged.
+    #[error("a signature is not valid")]
+    Signature,
+}
+
+impl Candidate {
+    /// Checks the endorsements and the verdicts.
+    pub fn check(&self, ledger: LedgerId, registry: &Registry) -> Result<(), CandidateError> {
+        if self.header.ledger != ledger {
+            return Err(CandidateError::WrongLedger);
+        }
+        let keys = registry.committee(self.header.shard()).ok_or(CandidateError::Unregistered)?;
+        let mut batch = SignatureBatch::new(ledger);
+        self.endorsements.check_later(keys, &self.header, &mut batch)?;
+
+        let acceptance = Finding { header: self.header.hash(), accepted: true };
+        if self.verdicts.len() != ACCEPTANCES
+            || !self.verdicts.is_sorted_by(|left, right| left.verifier < right.verifier)
+            || self.verdicts.iter().any(|verdict| verdict.finding != acceptance)
+        {
+            return Err(CandidateError::NotAccepted);
+        }
+        for verdict in &self.verdicts {
+            let key = registry.verifier(verdict.verifier).ok_or(CandidateError::Unregistered)?;
+            batch.add(key, &acceptance, verdict.signature);
+        }
+        batch.all_valid().then_some(()).ok_or(CandidateError::Signature)
+    }
+}
+
+/// One step of the main shard. It names one block of every shard, which is a consistent cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MainBlock {
+    /// Whose it is.
+    pub ledger: LedgerId,
+    /// The anchored height.
+    pub height: MainHeight,
+    /// The hash of the main block before.
+    pub previous: Hash,
+    /// The root of its [`Listing`].
+    pub headers: Hash,
+    /// The root of the [registry's tree](Registry::tree).
+    pub registry: Hash,
+}
+
+/// A main block that three main members say is committed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certified {
+    /// The main block.
+    pub block: MainBlock,
+    /// Their signatures over it.
+    pub signatures: Quorum,
+}
+
+impl Certified {
+    /// Checks the signatures against the genesis keys.
+    pub fn check(&self, genesis: &Genesis) -> Result<(), EvidenceError> {
+        EvidenceError::unless_signed(genesis, |batch| self.check_later(genesis, batch))
+    }
+
+    pub(crate) fn check_later(
+        &self,
+        genesis: &Genesis,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), EvidenceError> {
+        if self.block.ledger != genesis.id() {
+            return Err(EvidenceError::WrongLedger);
+        }
+        Ok(self.signatures.check_later(&genesis.main, &self.block, batch)?)
+    }
+}
+
+/// A line of a [`Listing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listed {
+    /// An anchored header.
+    pub header: Header,
+    /// Whether it is its shard's newest, as of this main block.
+    pub newest: bool,
+}
+
+/// The headers that a main block commits to: those that it anchors, and every shard's newest.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    lines: Vec<Listed>,
+    tree: Tree,
+}
+
+impl Listing {
+    /// Lists `headers`, in any order and with any repeats.
+    pub fn new(headers: impl IntoIterator<Item = Header>) -> Self {
+        let mut headers: Vec<_> = headers.into_iter().collect();
+        headers.sort_by_key(|header| (header.shard(), header.height()));
+        headers.dedup();
+        let line = |(index, &header): (usize, &Header)| Listed {
+            header,
+            newest: headers.get(index + 1).is_none_or(|next| next.shard() != header.shard()),
+        };
+        let lines: Vec<_> = headers.iter().enumerate().map(line).collect();
+        Self { tree: lines.iter().map(Listed::leaf).collect(), lines }
+    }
+
+    /// What the main block holds.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// A listed header, and its path to the root.
+    pub fn find(&self, shard: ShardId, height: Height) -> Option<(Listed, Path)> {
+        let key = |line: &Listed| (line.header.shard(), line.header.height());
+        let index = self.lines.binary_search_by_key(&(shard, height), key).ok()?;
+        Some((self.lines[index], self.tree.path(index as u32)))
+    }
+}
+
+formats!(
+    Finding = "finding",
+    Verdict = "verdict",
+    Candidate = "candidate",
+    MainBlock = "main-block",
+    Listed = "listed-header",
+);

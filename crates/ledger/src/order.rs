@@ -1,0 +1,97 @@
+//! What owners and the operator sign.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::{Debug, Display};
+
+use crate::{AccountId, Amount, Nonce, PublicKey, at_most, formats};
+
+/// The most orders, or openings, under one signature.
+pub const MAX_BATCH: usize = 4096;
+
+/// Sixteen bytes of the client's own, carried to the payee's statement.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[display("{}", hex::encode(_0))]
+#[debug("{self}")]
+pub struct Reference(pub [u8; 16]);
+
+/// The idempotency key: at most one order ever takes effect under it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[display("{payer}/{nonce}")]
+pub struct OrderId {
+    /// Whose order it is.
+    pub payer: AccountId,
+    /// Its place among that payer's orders.
+    pub nonce: Nonce,
+}
+
+/// An order to move money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    /// Who pays.
+    pub payer: AccountId,
+    /// Its place among the payer's orders.
+    pub nonce: Nonce,
+    /// Who is paid.
+    pub payee: AccountId,
+    /// How much. It must be above zero.
+    pub amount: Amount,
+    /// Whatever the client likes.
+    pub reference: Reference,
+}
+
+impl Transfer {
+    /// The idempotency key.
+    pub fn id(&self) -> OrderId {
+        OrderId { payer: self.payer, nonce: self.nonce }
+    }
+}
+
+/// One use of a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Order {
+    /// Move money.
+    Pay(Transfer),
+    /// Take the nonce and do nothing, so that no transfer can.
+    Cancel(OrderId),
+}
+
+impl Order {
+    /// The idempotency key.
+    pub fn id(&self) -> OrderId {
+        match self {
+            Self::Pay(transfer) => transfer.id(),
+            Self::Cancel(id) => *id,
+        }
+    }
+}
+
+/// What an owner signs: 1 to [`MAX_BATCH`] orders, whose payers share that owner and a shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Orders(#[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")] pub Vec<Order>);
+
+/// A new account, with no money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    /// Its number.
+    pub account: AccountId,
+    /// Whose signature will spend from it.
+    pub owner: PublicKey,
+}
+
+/// What the operator signs: 1 to [`MAX_BATCH`] openings on one shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Openings(#[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")] pub Vec<Opening>);
+
+formats!(Orders = "orders", Openings = "openings");

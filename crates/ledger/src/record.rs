@@ -1,0 +1,141 @@
+//! What a block did. Statements, statuses and the outbox are all read from its records.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+
+use crate::{
+    AccountId, Amount, Height, Opening, Order, OrderId, Receipt, Ticket, Transfer, formats,
+};
+
+/// One thing that happened. A void input leaves none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// An account was opened.
+    Opened(Opening),
+    /// A nonce was taken by a cancellation.
+    Cancelled(OrderId),
+    /// A transfer took its nonce and moved no money.
+    Declined(Transfer, Decline),
+    /// A transfer within this shard was debited and credited, in one step.
+    Paid(Transfer),
+    /// A transfer was debited, and a receipt is on its way to the payee's shard.
+    Sent(Transfer, Ticket),
+    /// A receipt arrived.
+    Received(Receipt, Ticket, Delivery),
+}
+
+/// Why a transfer moved no money.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decline {
+    /// The payer's balance was too small.
+    #[display("insufficient funds")]
+    InsufficientFunds,
+    /// The payee would live on the payer's shard, and does not exist.
+    #[display("no such payee")]
+    NoSuchPayee,
+    /// Too many receipts were already waiting for the payee's shard.
+    #[display("destination busy")]
+    DestinationBusy,
+}
+
+/// What became of a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Delivery {
+    /// Its beneficiary was credited, and can spend the money.
+    Credited,
+    /// The payee does not exist. This receipt takes the money back to the payer.
+    Returned(Ticket),
+    /// The payee does not exist, and the payer, who has since moved here, was credited.
+    Refunded,
+    /// The beneficiary's bucket has moved. This receipt follows it.
+    Forwarded(Ticket),
+}
+
+impl Record {
+    /// The order that took a nonce here, if any did.
+    pub fn order(&self) -> Option<Order> {
+        match *self {
+            Self::Cancelled(id) => Some(Order::Cancel(id)),
+            Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
+                Some(Order::Pay(transfer))
+            }
+            Self::Opened(_) | Self::Received(..) => None,
+        }
+    }
+
+    /// The ticket of the receipt that arrived here, if any did.
+    pub fn arrival(&self) -> Option<Ticket> {
+        match *self {
+            Self::Received(_, ticket, _) => Some(ticket),
+            _ => None,
+        }
+    }
+
+    /// The receipt that left here, if any did.
+    pub fn departure(&self) -> Option<(Ticket, Receipt)> {
+        match *self {
+            Self::Sent(transfer, ticket) => Some((ticket, Receipt::Credit(transfer))),
+            Self::Received(receipt, _, Delivery::Forwarded(ticket)) => Some((ticket, receipt)),
+            Self::Received(receipt, _, Delivery::Returned(ticket)) => {
+                Some((ticket, Receipt::Return(*receipt.transfer())))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whose balance went down, and by how much.
+    pub fn debit(&self) -> Option<(AccountId, Amount)> {
+        match self {
+            Self::Paid(transfer) | Self::Sent(transfer, _) => {
+                Some((transfer.payer, transfer.amount))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whose balance went up, and by how much.
+    pub fn credit(&self) -> Option<(AccountId, Amount)> {
+        match self {
+            Self::Paid(transfer) => Some((transfer.payee, transfer.amount)),
+            Self::Received(receipt, _, Delivery::Credited) => {
+                Some((receipt.beneficiary(), receipt.transfer().amount))
+            }
+            Self::Received(receipt, _, Delivery::Refunded) => {
+                Some((receipt.transfer().payer, receipt.transfer().amount))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether this is a line of `account`'s statement.
+    pub fn concerns(&self, account: AccountId) -> bool {
+        matches!(self, Self::Opened(opening) if opening.account == account)
+            || self.order().is_some_and(|order| order.id().payer == account)
+            || self.credit().is_some_and(|(credited, _)| credited == account)
+    }
+}
+
+/// Where a record is in its shard. It is fixed from the moment of acknowledgement.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[display("{height}.{index}")]
+pub struct Place {
+    /// Its block.
+    pub height: Height,
+    /// Its position among that block's records.
+    pub index: u32,
+}
+
+formats!(Record = "record");

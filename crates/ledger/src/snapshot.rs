@@ -1,0 +1,144 @@
+//! A shard's state as of one seal, cheap to copy and to carry to another thread.
+
+use std::{io, sync::Arc};
+
+use borsh::BorshSerialize;
+use kedge_merkle::{Paged, Tree};
+
+use crate::{
+    Account, AccountId, Accounts, BUCKETS, Balance, Block, Books, BucketId, BucketSummary, Channel,
+    Format, Inclusion, ShardId, Summary,
+};
+
+/// The books and accounts after some block. Copies share memory until one of them changes.
+#[derive(Clone, derive_more::Debug)]
+pub struct Snapshot {
+    pub(crate) books: Books,
+    #[debug(skip)]
+    buckets: Arc<Vec<Option<Arc<Bucket>>>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Bucket {
+    pub(crate) accounts: Paged<Option<Account>>,
+    pub(crate) summary: Option<BucketSummary>,
+}
+
+impl Bucket {
+    fn occupied(&self) -> impl Iterator<Item = (u32, Account)> {
+        self.accounts.iter().filter_map(|(slot, account)| Some((slot, account?)))
+    }
+
+    pub(crate) fn tree(&self) -> Tree {
+        let mut tree = Tree::default();
+        tree.update(self.occupied().map(|(slot, account)| (slot, account.leaf())));
+        tree
+    }
+}
+
+/// The block is not the one that led to this snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the block does not lead to this state")]
+pub struct WrongBlock;
+
+impl Snapshot {
+    pub(crate) fn empty(books: Books) -> Self {
+        Self { books, buckets: Arc::new(vec![None; BUCKETS]) }
+    }
+
+    /// Everything but the accounts.
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    /// Every account, in tree order.
+    pub fn accounts(&self) -> impl Iterator<Item = (AccountId, Account)> {
+        self.held().flat_map(|(id, bucket)| {
+            let with_id = move |(slot, account)| Some((id.account(slot).ok()?, account));
+            bucket.occupied().filter_map(with_id)
+        })
+    }
+
+    /// The summary, from the buckets' own summaries.
+    pub fn summary(&self) -> Summary {
+        self.books.summary(self.bucket_tree().root())
+    }
+
+    /// Steps back to the state before `block`, which must be the last that this includes.
+    pub fn undo(&mut self, block: &Block) -> Result<(), WrongBlock> {
+        let header = &block.header;
+        if (header.shard(), header.height()) != (self.books.shard, self.books.height) {
+            return Err(WrongBlock);
+        }
+        self.books.height.0 = self.books.height.0.checked_sub(1).ok_or(WrongBlock)?;
+        self.books.channels.clone_from(&block.prior_channels);
+        self.books.balances = block.prior_balances;
+        for change in &block.changes {
+            let before = self.account(change.id).zip(change.before);
+            let before = before.map(|(account, standing)| account.with(standing));
+            self.bucket_mut(change.id.bucket()).accounts.set(change.id.slot(), before);
+        }
+        for &(id, summary) in &block.prior_buckets {
+            self.bucket_mut(id).summary = summary;
+        }
+        Ok(())
+    }
+
+    /// An account, with its path to the header. It costs a hash for each account in the bucket.
+    pub fn prove_balance(&self, id: AccountId) -> Option<Inclusion<Balance>> {
+        let bucket = self.bucket(id.bucket())?;
+        let claim = Balance {
+            id,
+            account: self.account(id)?,
+            path: bucket.tree().path(id.slot()),
+            bucket_total: bucket.summary?.total,
+        };
+        Some(Inclusion { claim, path: self.bucket_tree().path(id.bucket().position()) })
+    }
+
+    pub(crate) fn bucket(&self, id: BucketId) -> Option<&Bucket> {
+        self.buckets[id.index()].as_deref()
+    }
+
+    pub(crate) fn bucket_mut(&mut self, id: BucketId) -> &mut Bucket {
+        Arc::make_mut(Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default())
+    }
+
+    pub(crate) fn held(&self) -> impl Iterator<Item = (BucketId, &Bucket)> {
+        BucketId::first(BUCKETS).filter_map(|id| Some((id, self.bucket(id)?)))
+    }
+
+    pub(crate) fn bucket_tree(&self) -> Tree {
+        let mut tree = Tree::with_depth(BucketId::TREE_DEPTH);
+        let leaf =
+            |(id, it): (BucketId, &Bucket)| (id.position(), BucketSummary::leaf_of(it.summary));
+        tree.update(self.held().map(leaf));
+        tree
+    }
+}
+
+impl Accounts for Snapshot {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.bucket(id.bucket())?.accounts.get(id.slot())
+    }
+}
+
+/// The books, the number of accounts, and each with its id. No hash is written: reading it back as
+/// a [`State`](crate::State) computes them all afresh.
+impl BorshSerialize for Snapshot {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.books, self.accounts().count() as u64).serialize(writer)?;
+        self.accounts().try_for_each(|entry| entry.serialize(writer))
+    }
+}
+
+impl Books {
+    /// Each channel that has been used, with its path to the header.
+    pub fn prove_channels(&self) -> impl Iterator<Item = (ShardId, Inclusion<Channel>)> {
+        let tree = self.channel_tree();
+        let prove = move |(at, &claim): (u32, &Channel)| {
+            (claim.peer, Inclusion { claim, path: tree.path(at) })
+        };
+        (0..).zip(&self.channels).map(prove)
+    }
+}

@@ -1,0 +1,309 @@
+//! The transition function. Members and verifiers run this same code.
+//!
+//! It is total: whatever the input, it either has an effect and leaves a [`Record`], or it is
+//! [`Void`] and has none. An acknowledged block cannot be rebuilt, so one input that made this
+//! panic, or one block that could not be proved, would stop its shard for good.
+//!
+//! Arithmetic is safe because of one invariant: the balances add up to `Books::balances`, which is
+//! within the supply. Every step keeps it, and a verifier checks it of a witness before executing.
+
+use std::collections::BTreeMap;
+
+use kedge_merkle::Hash;
+
+use crate::{
+    Account, AccountId, Amount, Books, Bundle, Checked, Decline, Delivery, Evidence, Flaw, Genesis,
+    Input, Nonce, Opening, Order, Piece, PublicKey, Receipt, Record, ShardId, Size, Stamp, Ticket,
+    Transfer,
+};
+
+/// The accounts as they were before a block: the full state, or a witness.
+pub trait Accounts {
+    /// The account, if it exists on this shard.
+    fn account(&self, id: AccountId) -> Option<Account>;
+}
+
+/// Why an input, or one order or opening in it, had no effect and used no nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Void {
+    /// Its signature or evidence is bad.
+    #[error(transparent)]
+    Flawed(#[from] Flaw),
+    /// The account, or the bundle, belongs on another shard.
+    #[error("it belongs on another shard")]
+    Elsewhere,
+    /// The payer does not exist.
+    #[error("the payer does not exist")]
+    NoSuchPayer,
+    /// The signer does not own the payer's account.
+    #[error("the signer does not own the payer's account")]
+    NotOwner,
+    /// The nonce is not the payer's next.
+    #[error("the nonce is not the payer's next")]
+    WrongNonce,
+    /// A transfer of nothing.
+    #[error("the amount is zero")]
+    ZeroAmount,
+    /// The account exists already.
+    #[error("the account is already open")]
+    AlreadyOpen,
+    /// The bundle is not the next in its channel.
+    #[error("the bundle is not the next in its channel")]
+    OutOfSequence,
+    /// No valid block can have sent this bundle, so three main members' keys must be stolen.
+    #[error("the bundle holds more than the supply, or is from a payer who never existed")]
+    Impossible,
+}
+
+/// The piece does not fit in what is left of the block. Nothing was done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the block would exceed its limits")]
+pub struct BlockFull;
+
+/// An account that a block has looked at, which its witness must therefore hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Touched {
+    /// Which account.
+    pub id: AccountId,
+    /// How it was before the block.
+    pub before: Option<Account>,
+    /// How it is now.
+    pub after: Option<Account>,
+}
+
+/// A block that is still growing. It lies over the prior state, which it never changes.
+#[derive(Clone, Debug)]
+pub struct OpenBlock {
+    pub(crate) prior_root: Hash,
+    pub(crate) books: Books,
+    /// In [tree order](AccountId::tree_order).
+    pub(crate) touched: BTreeMap<u64, Touched>,
+    pub(crate) pieces: Vec<Piece>,
+    pub(crate) records: Vec<Record>,
+    pub(crate) stamps: Vec<Stamp>,
+    size: Size,
+}
+
+impl OpenBlock {
+    /// The empty block that follows the state with these books and this root.
+    pub fn after(prior: &Books, prior_root: Hash) -> Self {
+        Self {
+            prior_root,
+            books: Books { height: prior.height.next(), ..prior.clone() },
+            touched: BTreeMap::new(),
+            pieces: Vec::new(),
+            records: Vec::new(),
+            stamps: Vec::new(),
+            size: Size::default(),
+        }
+    }
+
+    /// Executes one more piece, and tells which parts of it were void.
+    pub fn execute(
+        &mut self,
+        genesis: &Genesis,
+        prior: &impl Accounts,
+        piece: Piece<Checked>,
+    ) -> Result<Vec<Void>, BlockFull> {
+        let size = self.size + piece.size();
+        if !size.fits(genesis.limits.block()) {
+            return Err(BlockFull);
+        }
+        self.size = size;
+        let Piece { time, busy, inputs } = piece;
+        self.stamps.push(Stamp { first: self.records.len() as u32, time });
+
+        let mut step = Step { block: self, prior, busy: &busy, supply: genesis.supply };
+        let mut voids = Vec::new();
+        for input in &inputs {
+            match input.sound() {
+                Err(flaw) => voids.push(flaw.into()),
+                Ok(Input::Orders(signed)) => {
+                    let orders = signed.body.0.iter();
+                    voids.extend(orders.filter_map(|it| step.order(signed.signer, it).err()));
+                }
+                Ok(Input::Openings(signed)) => {
+                    voids.extend(signed.body.0.iter().filter_map(|it| step.open(it).err()));
+                }
+                Ok(Input::Bundle(evidence)) => voids.extend(step.receive(evidence).err()),
+            }
+        }
+        let inputs = inputs.into_iter().map(Checked::into_input).collect();
+        self.pieces.push(Piece { time, busy, inputs });
+        Ok(voids)
+    }
+
+    /// The books as they stand, with this block's height.
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    /// How much of the limits is used.
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    /// What has happened so far.
+    pub fn records(&self) -> &[Record] {
+        &self.records
+    }
+
+    /// When it happened.
+    pub fn stamps(&self) -> &[Stamp] {
+        &self.stamps
+    }
+
+    /// Every account that was looked at, in tree order.
+    pub fn touched(&self) -> impl ExactSizeIterator<Item = &Touched> {
+        self.touched.values()
+    }
+}
+
+/// The execution of one piece. In each operation the checks come first, and nothing after them
+/// can fail.
+struct Step<'a, A> {
+    block: &'a mut OpenBlock,
+    prior: &'a A,
+    busy: &'a [ShardId],
+    supply: Amount,
+}
+
+impl<A: Accounts> Step<'_, A> {
+    fn open(&mut self, opening: &Opening) -> Result<(), Void> {
+        if self.elsewhere(opening.account).is_some() {
+            return Err(Void::Elsewhere);
+        }
+        let slot = self.slot(opening.account);
+        if slot.is_some() {
+            return Err(Void::AlreadyOpen);
+        }
+        *slot = Some(Account::new(opening.owner, Amount::ZERO));
+        self.block.records.push(Record::Opened(*opening));
+        Ok(())
+    }
+
+    /// A decline still uses up the nonce, so that "no" is as final as "yes".
+    fn order(&mut self, signer: PublicKey, order: &Order) -> Result<(), Void> {
+        if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
+            return Err(Void::ZeroAmount);
+        }
+        let id = order.id();
+        if self.elsewhere(id.payer).is_some() {
+            return Err(Void::Elsewhere);
+        }
+        let payer = self.slot(id.payer).as_mut().ok_or(Void::NoSuchPayer)?;
+        if payer.owner != signer {
+            return Err(Void::NotOwner);
+        }
+        if payer.nonce != id.nonce || id.nonce == Nonce(u64::MAX) {
+            return Err(Void::WrongNonce);
+        }
+
+        payer.nonce = id.nonce.next();
+        let funds = payer.balance;
+        let record = match *order {
+            Order::Cancel(id) => Record::Cancelled(id),
+            Order::Pay(transfer) => self
+                .pay(transfer, funds)
+                .unwrap_or_else(|decline| Record::Declined(transfer, decline)),
+        };
+        self.block.records.push(record);
+        Ok(())
+    }
+
+    fn pay(&mut self, transfer: Transfer, funds: Amount) -> Result<Record, Decline> {
+        if funds < transfer.amount {
+            return Err(Decline::InsufficientFunds);
+        }
+        match self.elsewhere(transfer.payee) {
+            Some(shard) if self.busy.contains(&shard) => Err(Decline::DestinationBusy),
+            Some(shard) => {
+                self.debit(transfer.payer, transfer.amount);
+                Ok(Record::Sent(transfer, self.send(shard, Receipt::Credit(transfer))))
+            }
+            None if self.slot(transfer.payee).is_none() => Err(Decline::NoSuchPayee),
+            None => {
+                self.debit(transfer.payer, transfer.amount);
+                self.credit(transfer.payee, transfer.amount);
+                Ok(Record::Paid(transfer))
+            }
+        }
+    }
+
+    /// Only the next bundle of a channel is taken, which is all that exactly-once needs.
+    fn receive(&mut self, evidence: &Evidence<Bundle>) -> Result<(), Void> {
+        let (source, bundle) = (evidence.anchor.header.shard(), &evidence.claim);
+        let destination = self.block.books.shard;
+        if bundle.destination != destination {
+            return Err(Void::Elsewhere);
+        }
+        if bundle.first != self.block.books.channel(source).received.count {
+            return Err(Void::OutOfSequence);
+        }
+        if u128::from(self.block.books.balances) + bundle.total() > self.supply.into() {
+            return Err(Void::Impossible);
+        }
+        let mut payers = bundle.receipts.iter().map(|receipt| receipt.transfer().payer);
+        if payers.any(|payer| self.elsewhere(payer).is_none() && self.slot(payer).is_none()) {
+            return Err(Void::Impossible);
+        }
+
+        for &receipt in &bundle.receipts {
+            let sequence = self.block.books.channel_mut(source).received.add(&receipt);
+            let delivery = self.deliver(receipt);
+            let ticket = Ticket { source, destination, sequence };
+            self.block.records.push(Record::Received(receipt, ticket, delivery));
+        }
+        Ok(())
+    }
+
+    /// Returns and forwards are never declined as busy: the money has to go somewhere.
+    fn deliver(&mut self, receipt: Receipt) -> Delivery {
+        let (beneficiary, transfer) = (receipt.beneficiary(), *receipt.transfer());
+        if let Some(shard) = self.elsewhere(beneficiary) {
+            return Delivery::Forwarded(self.send(shard, receipt));
+        }
+        if self.slot(beneficiary).is_some() {
+            self.credit(beneficiary, transfer.amount);
+            return Delivery::Credited;
+        }
+        if let Some(shard) = self.elsewhere(transfer.payer) {
+            return Delivery::Returned(self.send(shard, Receipt::Return(transfer)));
+        }
+        self.credit(transfer.payer, transfer.amount);
+        Delivery::Refunded
+    }
+
+    fn send(&mut self, destination: ShardId, receipt: Receipt) -> Ticket {
+        let sequence = self.block.books.channel_mut(destination).sent.add(&receipt);
+        Ticket { source: self.block.books.shard, destination, sequence }
+    }
+
+    fn debit(&mut self, id: AccountId, amount: Amount) {
+        self.adjust(id, |balance| balance.checked_sub(amount).expect("the funds were checked"));
+    }
+
+    fn credit(&mut self, id: AccountId, amount: Amount) {
+        self.adjust(id, |balance| balance.checked_add(amount).expect("it is within the supply"));
+    }
+
+    fn adjust(&mut self, id: AccountId, change: impl Fn(Amount) -> Amount) {
+        let account = self.slot(id).as_mut().expect("the account was seen to exist");
+        account.balance = change(account.balance);
+        self.block.books.balances = change(self.block.books.balances);
+    }
+
+    /// The shard where `id` lives, unless that is this one.
+    fn elsewhere(&self, id: AccountId) -> Option<ShardId> {
+        Some(self.block.books.map.shard_of(id)).filter(|&shard| shard != self.block.books.shard)
+    }
+
+    /// The only way to an account, so that whatever is read ends up in the witness.
+    fn slot(&mut self, id: AccountId) -> &mut Option<Account> {
+        let touched = self.block.touched.entry(id.tree_order()).or_insert_with(|| {
+            let before = self.prior.account(id);
+            Touched { id, before, after: before }
+        });
+        &mut touched.after
+    }
+}
