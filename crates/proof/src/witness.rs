@@ -1,0 +1,112 @@
+//! A witness in the role of the prior state.
+
+use std::sync::LazyLock;
+
+use kedge_ledger::{
+    Account, AccountId, Accounts, Amount, BucketSummary, Channel, Format, Genesis, Hash, OpenBlock,
+    Tally, Touched, Witness,
+};
+use kedge_merkle::{Leaf, Tree};
+
+use crate::Rejection;
+
+/// No counter gets this far in a million years, and one that is below it cannot overflow in a block.
+const COUNTER_END: u64 = 1 << 63;
+
+/// A witness that is known to be part of the state with the prior root.
+pub(crate) struct Prior<'a>(&'a Witness);
+
+impl<'a> Prior<'a> {
+    /// Checks the witness. Its accounts are then known to ascend, because each multiproof insists
+    /// that its own positions do.
+    pub(crate) fn open(
+        genesis: &Genesis,
+        prior_root: Hash,
+        witness: &'a Witness,
+    ) -> Result<Self, Rejection> {
+        let groups =
+            || witness.accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket());
+        if groups().count() != witness.buckets.len() {
+            return Err(Rejection::BucketCount);
+        }
+        let mut buckets = Vec::with_capacity(witness.buckets.len());
+        for (group, bucket) in groups().zip(&witness.buckets) {
+            let leaves: Vec<_> =
+                group.iter().map(|&(id, account)| (id.slot(), Account::leaf_of(account))).collect();
+            let leaf = bucket_leaf(bucket.proof.root(&leaves)?, bucket.total);
+            buckets.push((group[0].0.bucket().position(), leaf));
+        }
+        if witness.books.summary(witness.proof.root(&buckets)?).root() != prior_root {
+            return Err(Rejection::PriorRoot);
+        }
+
+        // The prior root is only the sender's word until the main shard has matched it with the
+        // anchored one, so the invariants that execution relies on are checked here.
+        let covers_accounts = |(group, total): (&[(AccountId, Option<Account>)], Amount)| {
+            sum(group.iter().filter_map(|it| Some(it.1?.balance))) <= total.into()
+        };
+        let totals = || witness.buckets.iter().map(|bucket| bucket.total);
+        let possible = groups().zip(totals()).all(covers_accounts)
+            && sum(totals()) <= witness.books.balances.into()
+            && witness.books.balances <= genesis.supply
+            && witness.books.height.0 < COUNTER_END
+            && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
+            && witness.books.channels.iter().all(is_possible);
+        possible.then_some(Self(witness)).ok_or(Rejection::ImpossibleState)
+    }
+
+    /// The root over the buckets after `block`, which must have looked at exactly these accounts.
+    pub(crate) fn buckets_after(&self, block: &OpenBlock) -> Result<Hash, Rejection> {
+        let touched: Vec<Touched> = block.touched().copied().collect();
+        if let Some(missing) = touched.iter().find(|account| self.find(account.id).is_none()) {
+            return Err(Rejection::MissingAccount(missing.id));
+        }
+        if touched.len() != self.0.accounts.len() {
+            return Err(Rejection::UnusedAccount);
+        }
+        let groups = touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
+        let mut buckets = Vec::with_capacity(self.0.buckets.len());
+        for (group, bucket) in groups.zip(&self.0.buckets) {
+            let leaves: Vec<_> =
+                group.iter().map(|it| (it.id.slot(), Account::leaf_of(it.after))).collect();
+            let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
+            let leaf = bucket_leaf(bucket.proof.root_after(&leaves)?, total);
+            buckets.push((group[0].id.bucket().position(), leaf));
+        }
+        Ok(self.0.proof.root_after(&buckets)?)
+    }
+
+    fn find(&self, id: AccountId) -> Option<Option<Account>> {
+        let accounts = &self.0.accounts;
+        let index = accounts.binary_search_by_key(&id.tree_order(), |it| it.0.tree_order()).ok()?;
+        Some(accounts[index].1)
+    }
+}
+
+/// An account that the witness leaves out reads as absent for now, and is caught by
+/// [`Prior::buckets_after`].
+impl Accounts for Prior<'_> {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.find(id).flatten()
+    }
+}
+
+/// A bucket with no accounts and no money has no leaf.
+fn bucket_leaf(root: Hash, total: Amount) -> Leaf {
+    static NO_ACCOUNTS: LazyLock<Hash> = LazyLock::new(|| Tree::default().root());
+    if root == *NO_ACCOUNTS && total == Amount::ZERO {
+        return Leaf::ABSENT;
+    }
+    BucketSummary { root, total }.leaf()
+}
+
+fn is_possible(channel: &Channel) -> bool {
+    let is_possible = |tally: Tally| {
+        tally.count.0 < COUNTER_END && tally.amount <= u128::from(tally.count.0) << u64::BITS
+    };
+    is_possible(channel.sent) && is_possible(channel.received)
+}
+
+fn sum(amounts: impl Iterator<Item = Amount>) -> u128 {
+    amounts.map(u128::from).sum()
+}
