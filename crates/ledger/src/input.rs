@@ -38,6 +38,12 @@ impl Input {
     }
 }
 
+impl From<Evidence<Bundle>> for Input {
+    fn from(evidence: Evidence<Bundle>) -> Self {
+        Self::Bundle(Arc::new(evidence))
+    }
+}
+
 /// The two measures by which a block is limited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {

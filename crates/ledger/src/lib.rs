@@ -26,6 +26,8 @@ mod record;
 mod registry;
 mod snapshot;
 mod state;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod transition;
 mod units;
 

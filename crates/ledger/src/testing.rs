@@ -1,0 +1,285 @@
+//! A ledger whose every secret key is known, for tests, benchmarks and the lab.
+//!
+//! ```
+//! use kedge_ledger::{Accounts, Amount, testing::*};
+//!
+//! let mut ledger = Setup::new(2, [100, 0]).build();
+//! let [mut left, mut right] = [0, 1].map(|number| ledger.origin(shard(number)));
+//!
+//! let paid = ledger.block(&mut left, [ledger.pay(transfer(0, 0, 1, 30))]);
+//! let anchor = ledger.anchor_one(paid.block.header);
+//! let bundles = ledger.bundles(&paid.block, &anchor);
+//! ledger.block(&mut right, bundles.into_iter().map(Into::into));
+//!
+//! assert_eq!(right.account(account(1)).unwrap().balance, Amount(30));
+//! ```
+
+use std::collections::BTreeMap;
+
+use kedge_merkle::{Hash, Tag};
+
+use crate::{
+    Account, AccountId, Amount, Anchor, Block, BucketMap, Bundle, Certified, Charter, Checked,
+    CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header, Input, Limits, Listing,
+    MAJORITY, MainBlock, MainHeight, Nonce, Opening, Openings, Order, Orders, Piece, Quorum,
+    Reference, Registry, SEATS, Sealed, Seat, SecretKey, ShardId, Signed, State, Timestamp,
+    Transfer, Verdict, VerifierId, check_inputs,
+};
+
+/// The account with this number.
+pub fn account(number: u64) -> AccountId {
+    AccountId::new(number).expect("the account's number is in range")
+}
+
+/// The shard with this number.
+pub fn shard(number: u64) -> ShardId {
+    ShardId::new(number).expect("the shard's number is in range")
+}
+
+/// A transfer with a blank reference.
+pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
+    Transfer {
+        payer: account(payer),
+        nonce: Nonce(nonce),
+        payee: account(payee),
+        amount: Amount(amount),
+        reference: Reference::default(),
+    }
+}
+
+/// What a [`Fixture`] is made from.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Every key, and the salt, follow from it.
+    pub seed: u64,
+    /// How many shards there are at genesis.
+    pub shards: usize,
+    /// The size of blocks and bundles.
+    pub limits: Limits,
+    /// How many verifiers there are besides the main shard's members.
+    pub extra_verifiers: usize,
+    /// The accounts at genesis. The supply is their sum.
+    pub balances: Vec<(AccountId, Amount)>,
+}
+
+impl Setup {
+    /// Accounts 0, 1, 2 and so on with these balances, and defaults for the rest.
+    pub fn new(shards: usize, balances: impl IntoIterator<Item = u64>) -> Self {
+        let balances = (0..).map(account).zip(balances.into_iter().map(Amount)).collect();
+        Self { seed: 0, shards, limits: Limits::default(), extra_verifiers: 0, balances }
+    }
+
+    /// Makes the ledger, and panics if its charter makes no sense.
+    pub fn build(self) -> Fixture {
+        let keys = Keys::new(self.seed);
+        let map = BucketMap::dealt(self.shards);
+        let origin = |shard| {
+            let here = self.balances.iter().filter(|(id, _)| map.shard_of(*id) == shard);
+            let open = |&(id, balance)| (id, Account::new(keys.owner(id).public(), balance));
+            State::origin(shard, map.clone(), here.map(open)).expect("the accounts are a state")
+        };
+        let origins: Vec<_> = ShardId::first(self.shards).map(origin).collect();
+        let verifiers = VerifierId::first(SEATS + self.extra_verifiers);
+        let registry = Registry {
+            committees: ShardId::first(self.shards).map(|shard| keys.committee(shard)).collect(),
+            verifiers: verifiers.map(|verifier| keys.verifier(verifier).public()).collect(),
+        };
+        let charter = Charter {
+            salt: keys.secret("salt", 0),
+            operator: keys.operator().public(),
+            main: CommitteeKeys(Seat::ALL.map(|seat| keys.main(seat).public())),
+            supply: Amount(self.balances.iter().map(|(_, balance)| balance.0).sum()),
+            limits: self.limits,
+            registry: registry.clone(),
+            origins: origins.iter().map(|state| *state.summary()).collect(),
+        };
+        let genesis = Genesis::new(charter).expect("the setup makes sense");
+        let main = MainBlock {
+            ledger: genesis.id(),
+            height: MainHeight(0),
+            previous: Hash::EMPTY,
+            headers: Listing::new(genesis.headers()).root(),
+            registry: registry.tree().root(),
+        };
+        let newest = genesis.headers().map(|header| (header.shard(), header)).collect();
+        Fixture { genesis, keys, origins, registry, main, newest }
+    }
+}
+
+/// Every secret key that a ledger could have, also those of accounts and shards yet to come.
+#[derive(Clone, Copy, Debug)]
+pub struct Keys {
+    /// What [`SecretKey::derive`] makes the owners' keys from.
+    pub seed: [u8; 32],
+}
+
+impl Keys {
+    const TAG: Tag = Tag::new("kedge/fixture");
+
+    /// The keys that follow from `seed`.
+    pub fn new(seed: u64) -> Self {
+        Self { seed: Self::TAG.hash(&seed.to_le_bytes()).0 }
+    }
+
+    /// The key that owns `account`.
+    pub fn owner(&self, account: AccountId) -> SecretKey {
+        SecretKey::derive(&self.seed, account)
+    }
+
+    /// The key that opens accounts.
+    pub fn operator(&self) -> SecretKey {
+        SecretKey::from_seed(self.secret("operator", 0))
+    }
+
+    /// The key of a shard's member.
+    pub fn member(&self, shard: ShardId, seat: Seat) -> SecretKey {
+        SecretKey::from_seed(self.secret("member", shard.index() * SEATS + seat.index()))
+    }
+
+    /// The public keys of a shard's members.
+    pub fn committee(&self, shard: ShardId) -> CommitteeKeys {
+        CommitteeKeys(Seat::ALL.map(|seat| self.member(shard, seat).public()))
+    }
+
+    /// The key of a main member, who is also the verifier with that seat's number.
+    pub fn main(&self, seat: Seat) -> SecretKey {
+        SecretKey::from_seed(self.secret("verifier", seat.index()))
+    }
+
+    /// The key of a verifier.
+    pub fn verifier(&self, verifier: VerifierId) -> SecretKey {
+        SecretKey::from_seed(self.secret("verifier", verifier.index()))
+    }
+
+    fn secret(&self, role: &str, number: usize) -> [u8; 32] {
+        Self::TAG
+            .hash(&[&self.seed, &(number as u64).to_le_bytes()[..], role.as_bytes()].concat())
+            .0
+    }
+}
+
+/// A ledger, its keys, and a main shard that anchors whatever it is given.
+#[derive(Clone, Debug)]
+pub struct Fixture {
+    /// What everybody knows.
+    pub genesis: Genesis,
+    /// What nobody should.
+    pub keys: Keys,
+    origins: Vec<State>,
+    registry: Registry,
+    main: MainBlock,
+    newest: BTreeMap<ShardId, Header>,
+}
+
+impl Fixture {
+    /// The state that `shard` starts from, which is empty for one that is added later.
+    pub fn origin(&self, shard: ShardId) -> State {
+        let empty = || State::origin(shard, self.genesis.map(), []).expect("nothing is a state");
+        self.origins.get(shard.index()).cloned().unwrap_or_else(empty)
+    }
+
+    /// Signs `body` with `key`, for this ledger.
+    pub fn sign<T: Format>(&self, body: T, key: &SecretKey) -> Signed<T> {
+        Signed::new(self.genesis.id(), body, key)
+    }
+
+    /// Orders, signed by the owner of the first one's payer.
+    pub fn orders(&self, orders: impl IntoIterator<Item = Order>) -> Input {
+        let orders: Vec<_> = orders.into_iter().collect();
+        let payer = orders.first().map_or(AccountId::TREASURY, |order| order.id().payer);
+        Input::Orders(self.sign(Orders(orders), &self.keys.owner(payer)))
+    }
+
+    /// One transfer, signed by its payer.
+    pub fn pay(&self, transfer: Transfer) -> Input {
+        self.orders([Order::Pay(transfer)])
+    }
+
+    /// The operator's opening of `accounts`, each for its [owner](Keys::owner).
+    pub fn open(&self, accounts: impl IntoIterator<Item = AccountId>) -> Input {
+        let opening = |account| Opening { account, owner: self.keys.owner(account).public() };
+        let openings = Openings(accounts.into_iter().map(opening).collect());
+        Input::Openings(self.sign(openings, &self.keys.operator()))
+    }
+
+    /// A piece that is ready to execute, at time zero and with no shard busy.
+    pub fn piece(&self, inputs: impl IntoIterator<Item = Input>) -> Piece<Checked> {
+        Piece { time: Timestamp(0), busy: Vec::new(), inputs: check_inputs(&self.genesis, inputs) }
+    }
+
+    /// Executes `inputs` as one piece, which must fit the open block, and seals it.
+    pub fn block(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Sealed {
+        let executed = state.execute(&self.genesis, self.piece(inputs));
+        assert!(executed.is_ok_and(|it| it.sealed.is_none()), "the inputs fit the open block");
+        state.seal(&self.genesis).expect("the block has a piece")
+    }
+
+    /// The signatures of the first three members of the header's committee.
+    pub fn endorse(&self, header: &Header) -> Quorum {
+        self.quorum(header, |seat| self.keys.member(header.shard(), seat))
+    }
+
+    /// `verifier`'s finding on `header`.
+    pub fn verdict(&self, header: &Header, verifier: VerifierId, accepted: bool) -> Verdict {
+        let finding = Finding { header: header.hash(), accepted };
+        Verdict::new(self.genesis.id(), finding, verifier, &self.keys.verifier(verifier))
+    }
+
+    /// `block`, signed by the first three main members.
+    pub fn certify(&self, block: MainBlock) -> Certified {
+        Certified { block, signatures: self.quorum(&block, |seat| self.keys.main(seat)) }
+    }
+
+    /// Anchors `headers`, unchecked, in one new main block. The anchors are in the same order.
+    pub fn anchor(&mut self, headers: &[Header]) -> Vec<Anchor> {
+        self.newest.extend(headers.iter().map(|header| (header.shard(), *header)));
+        let listing = Listing::new(headers.iter().chain(self.newest.values()).copied());
+        self.main = MainBlock {
+            height: self.main.height.next(),
+            previous: self.main.hash(),
+            headers: listing.root(),
+            registry: self.registry.tree().root(),
+            ..self.main
+        };
+        let main = self.certify(self.main);
+        let anchor = |header: &Header| {
+            let (listed, path) =
+                listing.find(header.shard(), header.height()).expect("it is listed");
+            Anchor { listed, path, main: main.clone() }
+        };
+        headers.iter().map(anchor).collect()
+    }
+
+    /// Anchors one header in a main block of its own.
+    pub fn anchor_one(&mut self, header: Header) -> Anchor {
+        self.anchor(&[header]).remove(0)
+    }
+
+    /// The bundles that `block` sent, given its anchor. Each converts into an [`Input`].
+    pub fn bundles(&self, block: &Block, anchor: &Anchor) -> Vec<Evidence<Bundle>> {
+        let bundles = block.prove_bundles(&self.genesis.limits);
+        bundles.into_iter().map(|bundle| bundle.anchored(anchor.clone())).collect()
+    }
+
+    /// Adds a shard to the registry, in a new main block.
+    pub fn admit(&mut self) -> ShardId {
+        let shard = shard(self.registry.committees.len() as u64);
+        self.registry.committees.push(self.keys.committee(shard));
+        self.anchor(&[]);
+        shard
+    }
+
+    /// Shows the keys of `shard`, which must be registered, by the newest main block.
+    pub fn enrolment(&self, shard: ShardId) -> Enrolment {
+        Enrolment {
+            keys: self.registry.committees[shard.index()],
+            path: self.registry.tree().path(shard.index() as u32),
+            main: self.certify(self.main),
+        }
+    }
+
+    fn quorum(&self, value: &impl Format, key: impl Fn(Seat) -> SecretKey) -> Quorum {
+        let sign = |seat| (seat, key(seat).sign(self.genesis.id(), value));
+        Quorum(Seat::first(MAJORITY).map(sign).collect())
+    }
+}
