@@ -1,0 +1,57 @@
+//! A set of heights whose size in memory follows its holes, not its members.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+/// Runs of heights that neither overlap nor touch: the first of each, and the one after its last.
+#[derive(Default)]
+pub(super) struct Heights(BTreeMap<u64, u64>);
+
+impl Heights {
+    pub(super) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
+        while let Some((&first, &after)) = self.0.range(..=end).next_back()
+            && after >= start
+        {
+            self.0.remove(&first);
+            (start, end) = (start.min(first), end.max(after));
+        }
+        self.0.insert(start, end);
+    }
+
+    pub(super) fn remove(&mut self, Range { start, end }: Range<u64>) {
+        while let Some((&first, &after)) = self.0.range(..end).next_back()
+            && after > start
+        {
+            self.0.remove(&first);
+            self.0
+                .extend([(first, start), (end, after)].into_iter().filter(|(from, to)| from < to));
+        }
+    }
+
+    pub(super) fn contains(&self, height: u64) -> bool {
+        self.first_absent_from(height) > height
+    }
+
+    pub(super) fn covers(&self, range: Range<u64>) -> bool {
+        self.first_absent_from(range.start) >= range.end
+    }
+
+    pub(super) fn first_from(&self, height: u64) -> Option<u64> {
+        let later = || self.0.range(height..).next().map(|(first, _)| *first);
+        if self.contains(height) { Some(height) } else { later() }
+    }
+
+    pub(super) fn last(&self) -> Option<u64> {
+        self.0.last_key_value().map(|(_, after)| after - 1)
+    }
+
+    pub(super) fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
+        let first = self.first_absent_from(1);
+        let last = self.first_from(first).map_or(through, |next| through.min(next - 1));
+        (first <= last).then_some(first..=last)
+    }
+
+    fn first_absent_from(&self, height: u64) -> u64 {
+        self.0.range(..=height).next_back().map_or(height, |(_, after)| height.max(*after))
+    }
+}

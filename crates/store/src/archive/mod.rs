@@ -1,0 +1,246 @@
+//! Records by height, with holes.
+//!
+//! Heights start at 1 and may be put in any order: a member that starts from a peer's checkpoint
+//! carries on from there, and fills in the older heights behind it. A record is readable as soon as
+//! it is put, and durable after the next sync. A crash may turn any unsynced record into a hole.
+//! So does damage, when a reader or a scrub finds it. [`Archive::first_gap`] says what to fetch.
+//!
+//! A fixed range of heights shares a file, which starts with a table of slots. A sync makes the
+//! records durable first and writes their slots second, so a slot never points at a torn record,
+//! and opening reads no record at all. It reads the tables of the files that have holes; for the
+//! others, the name is enough.
+//!
+//! Writers take turns. Readers share only the *catalog* with them, and nobody holds its lock
+//! across a call to the disk, so a reader never waits for a write or a sync.
+
+mod heights;
+mod segment;
+mod writer;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use self::heights::Heights;
+use self::segment::{Fill, SLOT_BYTES, Segment, Slot};
+use self::writer::Writer;
+use crate::disk::is_damage;
+use crate::error::About;
+use crate::{Disk, DiskFile, Result, Settings, StoreError};
+
+/// The largest record. A larger one is refused.
+pub const MAX_RECORD_BYTES: usize = 256 << 20;
+
+pub(crate) const PREFIX: &str = "archive-";
+/// Low enough that no arithmetic on heights overflows.
+const MAX_HEIGHT: u64 = 1 << 62;
+
+/// Records by height, with holes. Share it by reference.
+pub struct Archive {
+    disk: Arc<dyn Disk>,
+    settings: Settings,
+    /// How many heights share a file.
+    span: u64,
+    catalog: Mutex<Catalog>,
+    writer: Mutex<Writer>,
+}
+
+/// The outcome of [`Archive::scrub_step`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scrubbed {
+    /// The cursor for the next step.
+    pub next: u64,
+    /// The height that was checked, if it is now a hole.
+    pub damaged: Option<u64>,
+}
+
+#[derive(Default)]
+struct Catalog {
+    present: Heights,
+    files: BTreeMap<Segment, Fill>,
+    /// The slots that the next sync will fill or blank.
+    unsynced: BTreeMap<u64, Option<Slot>>,
+    /// The files that the writer has open. Only these are ever renamed.
+    writing: BTreeMap<Segment, Arc<dyn DiskFile>>,
+    /// Other open files, the longest open first.
+    reading: VecDeque<(Segment, Arc<dyn DiskFile>)>,
+    /// Rises whenever a file or record may move or go. A read that fails is believed only if this
+    /// stood still meanwhile.
+    generation: u64,
+    damage_found: u64,
+}
+
+/// What the catalog knew of a record when a read began.
+struct Lookup {
+    segment: Segment,
+    fill: Fill,
+    file: Option<Arc<dyn DiskFile>>,
+    slot: Option<Slot>,
+    generation: u64,
+}
+
+impl Archive {
+    /// Opens the archive on `disk`, which may be empty.
+    pub fn open(disk: Arc<dyn Disk>, settings: &Settings) -> Result<Self> {
+        settings.check()?;
+        let names = disk.list().about("the data folder")?;
+        let files: Vec<_> = names.iter().filter_map(|name| Segment::parse(name)).collect();
+        let span = files.first().map_or(settings.archive_segment_heights, |(file, _)| file.span);
+
+        let mut catalog = Catalog::default();
+        for (segment, fill) in files {
+            let name = segment.name(fill);
+            if segment.span != span || catalog.files.contains_key(&segment) {
+                // Only a mix of two disks' files leads here, and what is removed is fetched again.
+                disk.remove(&name).about(&name)?;
+            } else if fill == Fill::Whole {
+                catalog.present.insert(segment.heights());
+                catalog.files.insert(segment, fill);
+            } else {
+                catalog.load_partial(&*disk, segment).about(&name)?;
+            }
+        }
+        disk.sync_folder().about("the data folder")?;
+        let (catalog, writer) = (Mutex::new(catalog), Mutex::default());
+        Ok(Self { disk, settings: settings.clone(), span, catalog, writer })
+    }
+
+    /// The record at `height`, or nothing if that is a hole. A damaged record becomes one.
+    pub fn get(&self, height: u64) -> Result<Option<Vec<u8>>> {
+        loop {
+            let Some(lookup) = self.catalog.lock().look_up(height, self.span) else {
+                return Ok(None);
+            };
+            let file_is_gone = match self.read(height, &lookup) {
+                Ok(Some(record)) => return Ok(Some(record)),
+                Ok(None) => false,
+                Err(error) if is_damage(&error) => false,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => true,
+                Err(error) => return Err(StoreError::io(&lookup.segment.name(lookup.fill), error)),
+            };
+            let mut catalog = self.catalog.lock();
+            if catalog.generation == lookup.generation {
+                catalog.damage_found += 1;
+                if file_is_gone {
+                    catalog.drop_file(lookup.segment);
+                } else {
+                    catalog.drop_record(height);
+                }
+            }
+        }
+    }
+
+    /// Whether there is a record at `height`, as far as is known without reading it.
+    pub fn contains(&self, height: u64) -> bool {
+        self.catalog.lock().present.contains(height)
+    }
+
+    /// The highest height that has a record.
+    pub fn last(&self) -> Option<u64> {
+        self.catalog.lock().present.last()
+    }
+
+    /// The lowest run of holes among the heights from 1 to `through`.
+    pub fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
+        self.catalog.lock().present.first_gap(through)
+    }
+
+    /// Checks one record: the first at or after `cursor`, or else the first of all. Calling this
+    /// now and then finds damage while peers can still mend it.
+    pub fn scrub_step(&self, cursor: u64) -> Result<Scrubbed> {
+        let height = {
+            let present = &self.catalog.lock().present;
+            present.first_from(cursor).or_else(|| present.first_from(1))
+        };
+        let Some(height) = height else { return Ok(Scrubbed { next: 1, damaged: None }) };
+        Ok(Scrubbed { next: height + 1, damaged: self.get(height)?.is_none().then_some(height) })
+    }
+
+    /// How often a read has found damage since the archive was opened.
+    pub fn damage_found(&self) -> u64 {
+        self.catalog.lock().damage_found
+    }
+
+    fn read(&self, height: u64, lookup: &Lookup) -> io::Result<Option<Vec<u8>>> {
+        let file = lookup.file.clone().map_or_else(|| self.open_for_reading(lookup), Ok)?;
+        let mut slot = lookup.slot;
+        if slot.is_none() {
+            let mut bytes = [0; SLOT_BYTES];
+            file.read_at(lookup.segment.slot_offset(height), &mut bytes)?;
+            slot = Slot::decode(&bytes, height);
+        }
+        slot.map_or(Ok(None), |slot| slot.read(&*file))
+    }
+
+    fn open_for_reading(&self, lookup: &Lookup) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.disk.open(&lookup.segment.name(lookup.fill))?;
+        let mut catalog = self.catalog.lock();
+        if catalog.generation == lookup.generation {
+            catalog.reading.push_back((lookup.segment, file.clone()));
+            if catalog.reading.len() as u64 > self.settings.archive_open_files {
+                catalog.reading.pop_front();
+            }
+        }
+        Ok(file)
+    }
+}
+
+impl Catalog {
+    fn load_partial(&mut self, disk: &dyn Disk, segment: Segment) -> io::Result<()> {
+        let name = segment.name(Fill::Partial);
+        let file = disk.open(&name)?;
+        let table = match file.read_up_to(0, segment.table_bytes()) {
+            Err(error) if is_damage(&error) => return disk.remove(&name),
+            table => table?,
+        };
+        // The last process may have died before its sync, or of it. Writing again covers both.
+        file.write_at(0, &table)?;
+        file.sync()?;
+
+        for (height, slot) in segment.heights().zip(table.chunks(SLOT_BYTES)) {
+            if Slot::decode(slot, height).is_some() {
+                self.present.insert(height..height + 1);
+            }
+        }
+        let fill = self.fill_of(segment);
+        if fill == Fill::Whole {
+            disk.rename(&name, &segment.name(fill))?;
+        }
+        self.files.insert(segment, fill);
+        Ok(())
+    }
+
+    fn fill_of(&self, segment: Segment) -> Fill {
+        if self.present.covers(segment.heights()) { Fill::Whole } else { Fill::Partial }
+    }
+
+    fn look_up(&self, height: u64, span: u64) -> Option<Lookup> {
+        let segment = self.present.contains(height).then(|| Segment::holding(height, span))?;
+        let reading = self.reading.iter().find(|(open, _)| *open == segment).map(|(_, file)| file);
+        Some(Lookup {
+            segment,
+            fill: self.files[&segment],
+            file: self.writing.get(&segment).or(reading).cloned(),
+            slot: self.unsynced.get(&height).copied().flatten(),
+            generation: self.generation,
+        })
+    }
+
+    fn drop_record(&mut self, height: u64) {
+        self.present.remove(height..height + 1);
+        self.unsynced.insert(height, None);
+        self.generation += 1;
+    }
+
+    fn drop_file(&mut self, segment: Segment) {
+        self.present.remove(segment.heights());
+        self.unsynced.retain(|height, _| !segment.heights().contains(height));
+        self.files.remove(&segment);
+        self.writing.remove(&segment);
+        self.reading.retain(|(open, _)| *open != segment);
+        self.generation += 1;
+    }
+}

@@ -1,0 +1,112 @@
+//! One file of the archive: a table with a slot for each of its heights, and then the records.
+//!
+//! The file is `archive-FIRST-LAST` if every slot is filled, and has `.partial` added otherwise.
+//! A record is an LZ4 block, and they lie in the order in which they came. A slot is the record's
+//! offset (u64), its size as stored and as given (u32 each) and its CRC-32, and then the CRC-32 of
+//! the height (u64) and those four. A slot that fails its check, as a blank one does, is a hole.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{MAX_HEIGHT, MAX_RECORD_BYTES, PREFIX};
+use crate::settings::MAX_SEGMENT_HEIGHTS;
+use crate::{DiskFile, frame};
+
+pub(super) const SLOT_BYTES: usize = 24;
+const PARTIAL: &str = ".partial";
+/// LZ4 cannot shrink anything by more than this factor.
+const MAX_COMPRESSION: usize = 255;
+
+/// The heights that share a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Segment {
+    pub(super) first: u64,
+    pub(super) span: u64,
+}
+
+/// Whether a file's name says that it has every one of its heights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fill {
+    Partial,
+    Whole,
+}
+
+impl Segment {
+    pub(super) fn holding(height: u64, span: u64) -> Self {
+        Self { first: height - (height - 1) % span, span }
+    }
+
+    pub(super) fn parse(name: &str) -> Option<(Self, Fill)> {
+        let fill = if name.ends_with(PARTIAL) { Fill::Partial } else { Fill::Whole };
+        let (first, last) = name.strip_prefix(PREFIX)?.trim_end_matches(PARTIAL).split_once('-')?;
+        let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
+        if !(1..=MAX_HEIGHT).contains(&first) || last.checked_sub(first)? >= MAX_SEGMENT_HEIGHTS {
+            return None;
+        }
+        let segment = Self::holding(first, last - first + 1);
+        (segment.name(fill) == name).then_some((segment, fill))
+    }
+
+    pub(super) fn name(self, fill: Fill) -> String {
+        let suffix = if fill == Fill::Partial { PARTIAL } else { "" };
+        format!("{PREFIX}{:012}-{:012}{suffix}", self.first, self.heights().end - 1)
+    }
+
+    pub(super) fn heights(self) -> Range<u64> {
+        self.first..self.first + self.span
+    }
+
+    pub(super) fn slot_offset(self, height: u64) -> u64 {
+        (height - self.first) * SLOT_BYTES as u64
+    }
+
+    pub(super) fn table_bytes(self) -> u64 {
+        self.span * SLOT_BYTES as u64
+    }
+}
+
+/// Where a record is, and how to check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Slot {
+    offset: u64,
+    stored_bytes: u32,
+    record_bytes: u32,
+    checksum: u32,
+}
+
+impl Slot {
+    /// The slot of `record`, which was compressed to `stored` and written at `offset`.
+    pub(super) fn new(offset: u64, record: &[u8], stored: &[u8]) -> Self {
+        let size = |bytes: &[u8]| u32::try_from(bytes.len()).expect("records are limited");
+        let checksum = frame::checksum(&[stored]);
+        Self { offset, stored_bytes: size(stored), record_bytes: size(record), checksum }
+    }
+
+    pub(super) fn encode(&self, height: u64) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(SLOT_BYTES);
+        frame::encode(&mut bytes, self);
+        bytes.extend(frame::checksum(&[&height.to_le_bytes(), &bytes]).to_le_bytes());
+        bytes
+    }
+
+    pub(super) fn decode(bytes: &[u8], height: u64) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk::<4>()?;
+        let slot: Self = borsh::from_slice(body).ok()?;
+        let sound = frame::checksum(&[&height.to_le_bytes(), body]).to_le_bytes() == *checksum;
+        let most_bytes = MAX_RECORD_BYTES.min(slot.stored_bytes as usize * MAX_COMPRESSION);
+        (sound && slot.offset > 0 && slot.record_bytes as usize <= most_bytes).then_some(slot)
+    }
+
+    /// Reads the record, unless it is damaged.
+    pub(super) fn read(&self, file: &(dyn DiskFile + 'static)) -> io::Result<Option<Vec<u8>>> {
+        let stored = file.read_up_to(self.offset, self.stored_bytes.into())?;
+        if frame::checksum(&[&stored]) != self.checksum {
+            return Ok(None);
+        }
+        let mut record = vec![0; self.record_bytes as usize];
+        let size = lz4_flex::block::decompress_into(&stored, &mut record).ok();
+        Ok((size == Some(record.len())).then_some(record))
+    }
+}

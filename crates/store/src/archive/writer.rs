@@ -1,0 +1,203 @@
+//! The calls that change an archive.
+//!
+//! A file is *checked out* for writing under its partial name, and checked in by the next sync,
+//! which gives it its whole name if it has earned it. So no name promises a slot that is not there.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use super::segment::{Fill, SLOT_BYTES, Segment, Slot};
+use super::{Archive, MAX_HEIGHT, MAX_RECORD_BYTES};
+use crate::disk::remove_if_present;
+use crate::error::About;
+use crate::{DiskFile, Result, StoreError};
+
+#[derive(Default)]
+pub(super) struct Writer {
+    unsynced_bytes: u64,
+    poisoned: bool,
+}
+
+impl Writer {
+    fn check(&self) -> Result<()> {
+        if self.poisoned { Err(StoreError::Poisoned { store: "archive" }) } else { Ok(()) }
+    }
+
+    /// Runs a step after whose failure nobody can say what is durable.
+    fn or_poison<T>(&mut self, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check()?;
+        step().inspect_err(|_| self.poisoned = true)
+    }
+}
+
+impl Archive {
+    /// Stores `record` at `height`, unless one is there already.
+    ///
+    /// If there is no room for the record, the call fails and may be repeated. If a sync fails,
+    /// every later change fails too, and reads go on.
+    pub fn put(&self, height: u64, record: &[u8]) -> Result<()> {
+        if !(1..=MAX_HEIGHT).contains(&height) {
+            return Err(StoreError::Refused { what: "an archive height that is out of range" });
+        }
+        if record.len() > MAX_RECORD_BYTES {
+            return Err(StoreError::Refused { what: "an archive record that is too large" });
+        }
+        let mut writer = self.writer.lock();
+        writer.check()?;
+        if self.contains(height) {
+            return Ok(());
+        }
+
+        let segment = Segment::holding(height, self.span);
+        let too_many_files = {
+            let writing = &self.catalog.lock().writing;
+            !writing.contains_key(&segment)
+                && writing.len() as u64 >= self.settings.archive_open_files
+        };
+        if too_many_files {
+            self.sync_as(&mut writer)?;
+        }
+        let file = writer.or_poison(|| self.check_out(segment).about(&partial_name(segment)))?;
+        let stored = lz4_flex::block::compress(record);
+        let offset = append(&*file, segment, &stored).about(&partial_name(segment))?;
+
+        let slot = Slot::new(offset, record, &stored);
+        let mut catalog = self.catalog.lock();
+        catalog.unsynced.insert(height, Some(slot));
+        catalog.present.insert(height..height + 1);
+        drop(catalog);
+
+        writer.unsynced_bytes += stored.len() as u64;
+        if writer.unsynced_bytes > self.settings.archive_unsynced_bytes {
+            self.sync_as(&mut writer)?;
+        }
+        Ok(())
+    }
+
+    /// Makes every record put so far durable, and every hole that damage has made.
+    pub fn sync(&self) -> Result<()> {
+        self.sync_as(&mut self.writer.lock())
+    }
+
+    /// Durably removes the records at `height` and above. A crash in the middle may leave any of
+    /// them, so the caller keeps its reason for forgetting on disk until this returns.
+    pub fn forget_from(&self, height: u64) -> Result<()> {
+        let mut writer = self.writer.lock();
+        writer.or_poison(|| {
+            let mut catalog = self.catalog.lock();
+            let files = catalog.files.iter().map(|(segment, fill)| (*segment, *fill));
+            let doomed: Vec<_> = files.filter(|(segment, _)| segment.first >= height).collect();
+            doomed.iter().for_each(|(segment, _)| catalog.drop_file(*segment));
+            while let Some(next) = catalog.present.first_from(height) {
+                catalog.drop_record(next);
+            }
+            drop(catalog);
+
+            for (segment, fill) in doomed.into_iter().rev() {
+                let name = segment.name(fill);
+                remove_if_present(&*self.disk, &name).about(&name)?;
+            }
+            self.disk.sync_folder().about("the data folder")
+        })?;
+        self.sync_as(&mut writer)
+    }
+
+    fn sync_as(&self, writer: &mut Writer) -> Result<()> {
+        let segments: BTreeSet<Segment> = {
+            let catalog = self.catalog.lock();
+            let changed =
+                catalog.unsynced.keys().map(|height| Segment::holding(*height, self.span));
+            changed.chain(catalog.writing.keys().copied()).collect()
+        };
+        writer.unsynced_bytes = 0;
+        writer.or_poison(|| {
+            let check_in = |segment| self.check_in(segment).about(&partial_name(segment));
+            segments.into_iter().try_for_each(check_in)
+        })
+    }
+
+    fn check_out(&self, segment: Segment) -> io::Result<Arc<dyn DiskFile>> {
+        let catalog = self.catalog.lock();
+        if let Some(file) = catalog.writing.get(&segment) {
+            return Ok(file.clone());
+        }
+        let fill = catalog.files.get(&segment).copied();
+        drop(catalog);
+
+        let existing = match fill.map(|fill| self.disk.open(&segment.name(fill))) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => None,
+            opened => opened.transpose()?,
+        };
+        let is_new = existing.is_none();
+        let file = existing.map_or_else(|| self.disk.create(&partial_name(segment)), Ok)?;
+
+        let mut catalog = self.catalog.lock();
+        if is_new {
+            catalog.drop_file(segment);
+        }
+        catalog.files.insert(segment, Fill::Partial);
+        catalog.writing.insert(segment, file.clone());
+        catalog.generation += 1;
+        drop(catalog);
+
+        let was_whole = !is_new && fill == Some(Fill::Whole);
+        if was_whole {
+            self.disk.rename(&segment.name(Fill::Whole), &partial_name(segment))?;
+        }
+        if was_whole || is_new {
+            self.disk.sync_folder()?;
+        }
+        Ok(file)
+    }
+
+    fn check_in(&self, segment: Segment) -> io::Result<()> {
+        let file = self.check_out(segment)?;
+        let catalog = self.catalog.lock();
+        let slots = catalog.unsynced.range(segment.heights());
+        let slots: Vec<_> = slots.map(|(height, slot)| (*height, *slot)).collect();
+        let fill = catalog.fill_of(segment);
+        drop(catalog);
+
+        file.sync()?;
+        for (height, slot) in &slots {
+            let bytes = slot.map_or_else(|| vec![0; SLOT_BYTES], |slot| slot.encode(*height));
+            file.write_at(segment.slot_offset(*height), &bytes)?;
+        }
+        file.sync()?;
+        if fill == Fill::Whole {
+            // If a loss of power undoes this, the next start reads the table and does it again.
+            self.disk.rename(&partial_name(segment), &segment.name(fill))?;
+        }
+
+        let mut catalog = self.catalog.lock();
+        for (height, slot) in slots {
+            // A reader may have found the record damaged meanwhile, which the next sync records.
+            if catalog.unsynced.get(&height) == Some(&slot) {
+                catalog.unsynced.remove(&height);
+            }
+        }
+        catalog.files.insert(segment, fill);
+        catalog.writing.remove(&segment);
+        catalog.generation += 1;
+        Ok(())
+    }
+}
+
+/// Adds `stored` to the end of the file and returns its offset. A new file gets its blank table
+/// first, so that a sync never needs more room.
+fn append(file: &dyn DiskFile, segment: Segment, stored: &[u8]) -> io::Result<u64> {
+    let size_bytes = file.size_bytes()?;
+    let offset = size_bytes.max(segment.table_bytes());
+    let written = file
+        .write_at(size_bytes, &vec![0; (offset - size_bytes) as usize])
+        .and_then(|()| file.write_at(offset, stored));
+    if written.is_err() {
+        file.set_len(size_bytes)?;
+    }
+    written.map(|()| offset)
+}
+
+fn partial_name(segment: Segment) -> String {
+    segment.name(Fill::Partial)
+}

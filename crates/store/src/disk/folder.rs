@@ -1,0 +1,186 @@
+//! A real folder, locked for one process and marked with its owner.
+//!
+//! The file `identity` holds the line `CHECKSUM VERSION OWNER` twice. It is the one file that peers
+//! cannot replace, so one flipped bit must not cost it.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile};
+use crate::error::About;
+use crate::{Result, StoreError, archive, checkpoints, frame, log};
+
+/// The version of every format in a data folder.
+pub const FORMAT_VERSION: u32 = 1;
+
+const IDENTITY: &str = "identity";
+const IDENTITY_DRAFT: &str = "identity.draft";
+const MAX_OWNER_BYTES: usize = 1024;
+const MAX_IDENTITY_BYTES: u64 = 4096;
+
+/// A folder of the file system. It stays locked until this is dropped, or the process ends.
+#[derive(Debug)]
+pub struct FolderDisk {
+    path: PathBuf,
+    folder: File,
+}
+
+impl FolderDisk {
+    /// Opens the folder, making it if need be, for `owner`: one line that names a node and its
+    /// ledger. A folder that is in use, another's, or in an unknown format is refused and left
+    /// exactly as it was.
+    pub fn open(path: impl AsRef<Path>, owner: &str) -> Result<Self> {
+        if owner.len() > MAX_OWNER_BYTES || owner.contains('\n') {
+            return Err(StoreError::Refused { what: "an owner that is not one short line" });
+        }
+        let path = path.as_ref().to_owned();
+        let shown = path.display().to_string();
+        create_folder(&path).about(&shown)?;
+        let folder = File::open(&path).about(&shown)?;
+        match folder.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StoreError::InUse { folder: path }),
+            Err(TryLockError::Error(error)) => return Err(StoreError::io(&shown, error)),
+        }
+
+        let disk = Self { path, folder };
+        let found = disk.read_identity().about(&shown)?;
+        disk.check_identity(&found, owner)?;
+        let line = identity_line(FORMAT_VERSION, owner);
+        let wanted = format!("{line}\n{line}\n");
+        if found != wanted.as_bytes() {
+            disk.write_identity(&wanted).about(&shown)?;
+        }
+        Ok(disk)
+    }
+
+    /// Where the folder is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn read_identity(&self) -> io::Result<Vec<u8>> {
+        match Disk::open(self, IDENTITY) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            file => file?.read_up_to(0, MAX_IDENTITY_BYTES),
+        }
+    }
+
+    fn check_identity(&self, identity: &[u8], expected: &str) -> Result<()> {
+        let folder = self.path.clone();
+        let (first, second) = identity.split_at(identity.len() / 2);
+        match parse_identity(first).or_else(|| parse_identity(second)) {
+            Some((FORMAT_VERSION, found)) if found == expected => Ok(()),
+            Some((FORMAT_VERSION, found)) => Err(StoreError::WrongOwner {
+                folder,
+                found: found.to_owned(),
+                expected: expected.to_owned(),
+            }),
+            Some((found, _)) => Err(StoreError::UnknownVersion { folder, found }),
+            None if self.holds_data()? => Err(StoreError::Unidentified { folder }),
+            None => Ok(()),
+        }
+    }
+
+    fn holds_data(&self) -> Result<bool> {
+        let prefixes = [log::PREFIX, checkpoints::PREFIX, archive::PREFIX];
+        let names = self.list().about(&self.path.display().to_string())?;
+        Ok(names.iter().any(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))))
+    }
+
+    fn write_identity(&self, identity: &str) -> io::Result<()> {
+        super::remove_if_present(self, IDENTITY_DRAFT)?;
+        let file = self.create(IDENTITY_DRAFT)?;
+        file.write_at(0, identity.as_bytes())?;
+        file.sync()?;
+        self.rename(IDENTITY_DRAFT, IDENTITY)?;
+        self.sync_folder()
+    }
+}
+
+/// Makes a folder and its missing parents durably: a loss of power must not take a whole disk.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+pub(super) fn identity_line(version: u32, owner: &str) -> String {
+    let body = format!("{version} {owner}");
+    format!("{:08x} {body}", frame::checksum(&[body.as_bytes()]))
+}
+
+fn parse_identity(line: &[u8]) -> Option<(u32, &str)> {
+    let line = str::from_utf8(line).ok()?.strip_suffix('\n')?;
+    let (version, owner) = line.split_once(' ')?.1.split_once(' ')?;
+    let version = version.parse().ok()?;
+    (line == identity_line(version, owner)).then_some((version, owner))
+}
+
+impl Disk for FolderDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(FolderFile(File::create_new(self.path.join(name))?)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let file = File::options().read(true).write(true).open(self.path.join(name))?;
+        Ok(Arc::new(FolderFile(file)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let volume = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+}
+
+struct FolderFile(File);
+
+impl DiskFile for FolderFile {
+    fn size_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn set_len(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.set_len(size_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

@@ -1,0 +1,89 @@
+//! A flat folder of files: all that the stores ask of an operating system.
+
+mod folder;
+#[cfg(any(test, feature = "simulation"))]
+mod memory;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use folder::{FORMAT_VERSION, FolderDisk};
+#[cfg(any(test, feature = "simulation"))]
+pub use memory::MemoryDisk;
+
+/// A flat folder of files.
+///
+/// Until [`sync_folder`](Disk::sync_folder) returns, a loss of power may undo any of the creations,
+/// renames and removals before it, in any combination. Each is undone whole or not at all.
+pub trait Disk: Send + Sync {
+    /// The names of all files, in ascending order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes an empty file. It is an error if the name is taken.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Opens a file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Renames a file, replacing any that has the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the folder's names durable, but not the files' contents.
+    fn sync_folder(&self) -> io::Result<()>;
+    /// How many more bytes there is room for.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. It stays usable when it is renamed or removed.
+pub trait DiskFile: Send + Sync {
+    /// The file's length.
+    fn size_bytes(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`. After a failure, some may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file short, or extends it with zeros.
+    fn set_len(&self, size_bytes: u64) -> io::Result<()>;
+    /// Makes the contents and length durable. After a failure, what was unsynced may never become
+    /// durable, even if it can still be read and a later sync succeeds.
+    fn sync(&self) -> io::Result<()>;
+}
+
+impl dyn DiskFile {
+    /// Reads up to `limit` bytes from `offset`: fewer if the file ends first. So a length that came
+    /// from the disk cannot make us allocate more than the file holds.
+    pub(crate) fn read_up_to(&self, offset: u64, limit: u64) -> io::Result<Vec<u8>> {
+        let length = self.size_bytes()?.saturating_sub(offset).min(limit);
+        let mut bytes = vec![0; usize::try_from(length).map_err(io::Error::other)?];
+        if length > 0 {
+            self.read_at(offset, &mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    /// Writes zeros over `range`, and syncs after each step.
+    ///
+    /// `fallocate` would not do: the first write to a block that it reserved still changes the
+    /// file system's own records, and the sync must then wait for those too.
+    pub(crate) fn preallocate(&self, range: Range<u64>, step_bytes: u64) -> io::Result<()> {
+        let zeros = vec![0; step_bytes.min(range.end.saturating_sub(range.start)) as usize];
+        for offset in range.clone().step_by(step_bytes as usize) {
+            self.write_at(offset, &zeros[..step_bytes.min(range.end - offset) as usize])?;
+            self.sync()?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether a failed read means that the bytes are lost, as opposed to out of reach for now.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::UnexpectedEof
+        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
+/// Removes a file, if it is there.
+pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,81 @@
+//! What can go wrong with a disk, and what to do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+/// The result of a call to a store.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// A failure of a store. Each message ends with what the operator should do.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain the fields")]
+pub enum StoreError {
+    /// Another process holds the folder.
+    #[error("{} is in use by another process; stop it, or choose another folder", folder.display())]
+    InUse { folder: PathBuf },
+
+    /// The folder was made for another node or ledger.
+    #[error("{} belongs to {found}, not to {expected}; choose another folder", folder.display())]
+    WrongOwner { folder: PathBuf, found: String, expected: String },
+
+    /// The folder is in a format that this build does not know.
+    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it", folder.display())]
+    UnknownVersion { folder: PathBuf, found: u32 },
+
+    /// The folder holds data, but nothing legible says whose.
+    #[error("{} holds data but no legible identity file; empty it, and the node will catch up from its peers", folder.display())]
+    Unidentified { folder: PathBuf },
+
+    /// There is no room left.
+    #[error("the disk is full (writing {file}); free some space")]
+    Full { file: String },
+
+    /// The operating system reported an error.
+    #[error("cannot use {file}: {source}; check the disk and the folder's permissions")]
+    Io { file: String, source: io::Error },
+
+    /// An earlier write failed, so nobody knows what is on the disk until it is opened again.
+    #[error("an earlier write to the {store} failed; check the disk and restart the node")]
+    Poisoned { store: &'static str },
+
+    /// A checkpoint or the index failed a check. The caller removes or clears it.
+    #[error("{file} is damaged ({detail}); it must be fetched or built again")]
+    Damaged { file: String, detail: String },
+
+    /// There is no such checkpoint.
+    #[error("{file} does not exist; use another checkpoint")]
+    Missing { file: String },
+
+    /// The disk did its part, but the caller's own code failed to write or read a checkpoint.
+    #[error("the contents of {file} are unusable: {source}; use another checkpoint")]
+    Contents { file: String, source: io::Error },
+
+    /// The call broke its contract, and changed nothing.
+    #[error("the store refused {what}; please report this as a bug")]
+    Refused { what: &'static str },
+
+    /// A setting is out of range.
+    #[error("the store setting {name} is out of range; set it between {least} and {most}")]
+    Setting { name: &'static str, least: u64, most: u64 },
+}
+
+impl StoreError {
+    pub(crate) fn io(file: &str, source: io::Error) -> Self {
+        let file = file.to_owned();
+        match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { file },
+            _ => Self::Io { file, source },
+        }
+    }
+}
+
+/// Names the file that an I/O error is about.
+pub(crate) trait About<T> {
+    fn about(self, file: &str) -> Result<T>;
+}
+
+impl<T> About<T> for io::Result<T> {
+    fn about(self, file: &str) -> Result<T> {
+        self.map_err(|source| StoreError::io(file, source))
+    }
+}

@@ -1,0 +1,39 @@
+//! A member's disk.
+//!
+//! | | holds | when it is damaged |
+//! |---|---|---|
+//! | [`Log`] | the committee's entries since a checkpoint, and the ballot | it becomes an older log |
+//! | [`Checkpoints`] | the whole state at a log position | the read fails; use an older one or a peer's |
+//! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
+//! | [`Index`] | rows derived from the archive | it is wiped, and built again |
+//!
+//! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
+//! mean is the caller's business.
+//!
+//! Every call is synchronous, and none reads a clock or draws randomness. The first three stores
+//! share one [`Disk`], which is a [`FolderDisk`] in a node. With the `simulation` feature, the same
+//! code runs on a `MemoryDisk`, which loses power, fills up and flips bits as a seed dictates.
+//!
+//! The disk is trusted for two things only: what it has synced survives a loss of power, and a
+//! write that is cut short leaves each sector either old or new.
+
+mod archive;
+mod checkpoints;
+mod disk;
+mod error;
+mod frame;
+mod index;
+mod log;
+mod settings;
+
+pub use archive::{Archive, MAX_RECORD_BYTES, Scrubbed};
+pub use checkpoints::{Checkpoints, Chunk};
+#[cfg(any(test, feature = "simulation"))]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, DiskFile, FORMAT_VERSION, FolderDisk};
+pub use error::{Result, StoreError};
+#[cfg(any(test, feature = "simulation"))]
+pub use index::MemoryIndex;
+pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
+pub use log::{Damage, Log, Recovery, Spares};
+pub use settings::Settings;

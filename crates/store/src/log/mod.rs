@@ -1,0 +1,185 @@
+//! The committee's log and ballot, on disk.
+//!
+//! The disk holds a history of [`Write`]s, and is never changed in place: entries that replace
+//! others are simply written later. Opening plays the history back, and stops at the first thing
+//! that it cannot trust. So whatever happens to the disk, what comes back is the log **as it was
+//! after some earlier write**, which a member treats like any other old disk. Without damage, that
+//! includes every write whose [`Log::append`] returned.
+//!
+//! The history is cut into segments, a file each. An append is one write and one sync, of blocks
+//! that the file already has, also when it starts a new segment: discarded segments are reused, and
+//! [`Spares::prepare`] makes more. No file is renamed, because headers give the order.
+//!
+//! Opening writes the newest segment afresh, blanks its tail, and removes every file that is not in
+//! the log. So nothing that one start has rejected can come back at the next.
+
+mod format;
+mod recovery;
+mod spares;
+
+use std::sync::Arc;
+
+use kedge_committee::{Durable, LogIndex, Position, Write, WriteId};
+
+use self::format::{Header, Tip};
+use self::recovery::Replay;
+pub use self::recovery::{Damage, Recovery};
+pub use self::spares::Spares;
+use crate::error::About;
+use crate::{Disk, DiskFile, Result, Settings, StoreError, frame};
+
+pub(crate) const PREFIX: &str = "log-";
+/// The most that one append may write. A larger one is refused.
+const MAX_APPEND_BYTES: u64 = 1 << 30;
+
+/// The committee's log and ballot, on disk.
+///
+/// After a failed write or sync, nobody knows what the disk holds. Every later call then fails, and
+/// the node must stop.
+pub struct Log {
+    spares: Arc<Spares>,
+    segment_bytes: u64,
+    /// Oldest first, and never empty.
+    segments: Vec<Segment>,
+    /// The newest segment's file, and where its end mark is.
+    file: Arc<dyn DiskFile>,
+    offset: u64,
+    tip: Tip,
+    poisoned: bool,
+}
+
+struct Segment {
+    name: String,
+    header: Header,
+}
+
+impl Log {
+    /// Opens the log of a member that starts from the checkpoint at `base`, and repairs it.
+    ///
+    /// If the log holds `base`, or starts right after it, this returns the entries that follow.
+    /// Otherwise it drops them all for good, and keeps the ballot. All that it returns is durable.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+        base: Position,
+    ) -> Result<(Self, Durable, Recovery)> {
+        settings.check()?;
+        let mut names = disk.list().about("the data folder")?;
+        names.retain(|name| spares::number_of(name).is_some());
+        let highest = names.iter().filter_map(|name| spares::number_of(name)).max();
+        let spares = Arc::new(Spares::new(disk.clone(), settings, highest.unwrap_or(0) + 1));
+
+        let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } =
+            Replay::run(&*disk, &names, base)?;
+        for name in names.iter().filter(|name| segments.iter().all(|kept| kept.name != **name)) {
+            disk.remove(name).about(name)?;
+        }
+        disk.sync_folder().about("the data folder")?;
+
+        if segments.is_empty() {
+            let header = Header { sequence: 0, start: tip };
+            tip.chain = header.write(&mut bytes);
+            segments.push(Segment { name: spares.take()?.0, header });
+        }
+        let offset = bytes.len() as u64;
+        format::write_end_mark(&mut bytes, tip.chain);
+        let file = rewrite(&*disk, &segments[segments.len() - 1].name, &bytes, settings)?;
+
+        let segment_bytes = settings.log_segment_bytes;
+        let mut log = Self { spares, segment_bytes, segments, file, offset, tip, poisoned: false };
+        let recovery = Recovery { damage, reset: entries.is_none() };
+        if recovery.reset {
+            let id = WriteId::default();
+            log.append(&[Write { id, reset: Some(base), entries: Vec::new(), ballot: None }])?;
+        }
+        let durable = Durable { ballot: tip.ballot, base, entries: entries.unwrap_or_default() };
+        Ok((log, durable, recovery))
+    }
+
+    /// Carries out `writes` in order, with one sync. A crash keeps the first so many, each whole.
+    pub fn append(&mut self, writes: &[Write]) -> Result<()> {
+        self.check()?;
+        let size_bytes: u64 = writes.iter().map(format::record_bytes).sum();
+        if size_bytes > MAX_APPEND_BYTES {
+            return Err(StoreError::Refused { what: "an append that is too large" });
+        }
+        let Some(tip) = writes.iter().try_fold(self.tip, Tip::after) else {
+            return Err(StoreError::Refused { what: "a write that leaves a gap in the log" });
+        };
+        if writes.is_empty() {
+            return Ok(());
+        }
+
+        self.poisoned = true;
+        let size_bytes = size_bytes + frame::OVERHEAD_BYTES as u64;
+        let mut bytes = Vec::with_capacity(format::MAX_HEADER_BYTES + size_bytes as usize);
+        let mut chain = self.tip.chain;
+        if self.offset + size_bytes > self.segment_bytes {
+            chain = self.start_segment()?.write(&mut bytes);
+        }
+        for write in writes {
+            chain = format::write_record(&mut bytes, chain, write);
+        }
+        let end = self.offset + bytes.len() as u64;
+        format::write_end_mark(&mut bytes, chain);
+
+        let synced = self.file.write_at(self.offset, &bytes).and_then(|()| self.file.sync());
+        synced.about(&self.newest().name)?;
+        (self.offset, self.tip, self.poisoned) = (end, Tip { chain, ..tip }, false);
+        Ok(())
+    }
+
+    /// Discards the segments that no checkpoint at `index` or later needs. The ballot is kept.
+    pub fn discard_through(&mut self, index: LogIndex) -> Result<()> {
+        self.check()?;
+        let reaches_back = |segment: &Segment| segment.header.start.last.index <= index;
+        let first_needed = self.segments.iter().rposition(reaches_back).unwrap_or(0);
+
+        // Oldest first and one at a time, so that a crash leaves no gap.
+        self.poisoned = true;
+        let mut discarded = self.segments.drain(..first_needed);
+        discarded.try_for_each(|segment| self.spares.retire(segment.name))?;
+        self.poisoned = false;
+        Ok(())
+    }
+
+    /// The spare segments, for another thread to [prepare](Spares::prepare).
+    pub fn spares(&self) -> Arc<Spares> {
+        self.spares.clone()
+    }
+
+    fn check(&self) -> Result<()> {
+        if self.poisoned { Err(StoreError::Poisoned { store: "log" }) } else { Ok(()) }
+    }
+
+    fn newest(&self) -> &Segment {
+        self.segments.last().expect("the newest segment is never discarded")
+    }
+
+    fn start_segment(&mut self) -> Result<Header> {
+        let header = Header { sequence: self.newest().header.sequence + 1, start: self.tip };
+        let (name, file) = self.spares.take()?;
+        self.segments.push(Segment { name, header });
+        (self.file, self.offset) = (file, 0);
+        Ok(header)
+    }
+}
+
+/// Makes a segment hold `bytes` and then zeros. Writing what we have just read is not idle: the
+/// last process may have died before its sync, or of it, and then the bytes are only in memory.
+fn rewrite(
+    disk: &dyn Disk,
+    name: &str,
+    bytes: &[u8],
+    settings: &Settings,
+) -> Result<Arc<dyn DiskFile>> {
+    let file = disk.open(name).about(name)?;
+    let end = bytes.len() as u64;
+    file.write_at(0, bytes).and_then(|()| file.sync()).about(name)?;
+    file.set_len(end).and_then(|()| file.sync()).about(name)?;
+    match file.preallocate(end..settings.log_segment_bytes, settings.sync_step_bytes).about(name) {
+        // A member on a full disk can still start, and answer reads.
+        Ok(()) | Err(StoreError::Full { .. }) => Ok(file),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,89 @@
+//! The sizes and limits of the stores.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, StoreError};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// The largest chunk of a checkpoint that any setting allows, and so the most that a reader holds.
+pub(crate) const MAX_CHUNK_BYTES: u64 = 64 * MIB;
+/// The most heights in one archive file that any setting allows.
+pub(crate) const MAX_SEGMENT_HEIGHTS: u64 = 1 << 16;
+
+/// The sizes and limits of the stores. Any of them may change from one start to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The size of a log segment. A larger append gets a segment to itself.
+    pub log_segment_bytes: u64,
+    /// How many discarded log segments are kept for reuse. The rest are removed.
+    pub log_spare_segments: u64,
+    /// The unit in which a new checkpoint is checksummed and served to peers.
+    pub checkpoint_chunk_bytes: u64,
+    /// Bulk writes are synced this often, so that the log's syncs never queue behind much.
+    pub sync_step_bytes: u64,
+    /// How many heights share an archive file. An archive that has files keeps their number.
+    pub archive_segment_heights: u64,
+    /// The most archive files held open for reading, and as many again for writing.
+    pub archive_open_files: u64,
+    /// The archive syncs by itself once this much is unsynced.
+    pub archive_unsynced_bytes: u64,
+    /// The index's cache of blocks read.
+    pub index_cache_bytes: u64,
+    /// The index's buffer of new rows. An index that exists keeps its size.
+    pub index_memtable_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            log_segment_bytes: 16 * MIB,
+            log_spare_segments: 8,
+            checkpoint_chunk_bytes: MIB,
+            sync_step_bytes: 256 * KIB,
+            archive_segment_heights: 4096,
+            archive_open_files: 16,
+            archive_unsynced_bytes: MIB,
+            index_cache_bytes: 16 * MIB,
+            index_memtable_bytes: 16 * MIB,
+        }
+    }
+}
+
+impl Settings {
+    /// Sizes so small that a short simulated run reaches every limit.
+    #[cfg(any(test, feature = "simulation"))]
+    pub fn tiny() -> Self {
+        Self {
+            log_segment_bytes: 4 * KIB,
+            log_spare_segments: 2,
+            checkpoint_chunk_bytes: KIB,
+            sync_step_bytes: 4 * KIB,
+            archive_segment_heights: 4,
+            archive_open_files: 2,
+            archive_unsynced_bytes: 16 * KIB,
+            ..Self::default()
+        }
+    }
+
+    /// Checks that every setting is in range. Each store does this when it is opened.
+    pub fn check(&self) -> Result<()> {
+        let ranges = [
+            ("log_segment_bytes", self.log_segment_bytes, 64, 1024 * MIB),
+            ("log_spare_segments", self.log_spare_segments, 0, 256),
+            ("checkpoint_chunk_bytes", self.checkpoint_chunk_bytes, 1, MAX_CHUNK_BYTES),
+            ("sync_step_bytes", self.sync_step_bytes, 1, 1024 * MIB),
+            ("archive_segment_heights", self.archive_segment_heights, 1, MAX_SEGMENT_HEIGHTS),
+            ("archive_open_files", self.archive_open_files, 1, 256),
+            ("archive_unsynced_bytes", self.archive_unsynced_bytes, 0, 1024 * MIB),
+            ("index_cache_bytes", self.index_cache_bytes, 0, 65_536 * MIB),
+            ("index_memtable_bytes", self.index_memtable_bytes, KIB, 1024 * MIB),
+        ];
+        match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
+            Some((name, _, least, most)) => Err(StoreError::Setting { name, least, most }),
+            None => Ok(()),
+        }
+    }
+}
