@@ -1,0 +1,18 @@
+//! What a client can ask of one node, and what it gets back, as plain data.
+//!
+//! The gateway turns network calls into [`Request`]s, and the simulator's clients make them
+//! directly. Each gets exactly one answer, in bounded time: a [`Reply`] or a [`Failure`].
+//!
+//! Every read of a shard is linearizable, whichever member serves it. A shard knows only its own
+//! heights, so a read *at an anchored height* takes two steps: the main shard's [`Request::Cut`]
+//! names a block of every shard, and each shard is asked about its block.
+
+mod failure;
+mod reply;
+mod request;
+mod status;
+
+pub use failure::{Failure, Overload, Refusal};
+pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
+pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
+pub use status::{Counters, Readiness, Status};

@@ -1,0 +1,104 @@
+//! The questions.
+
+use kedge_ledger::{
+    AccountId, Checked, Height, MainHeight, OrderId, Place, Sequence, ShardId, Ticket,
+};
+
+/// The most lines in a page. A larger limit is lowered to this.
+pub const MAX_PAGE: u32 = 4096;
+/// The most accounts in one [`Query::AccountsAt`].
+pub const MAX_ACCOUNTS: usize = 4096;
+
+/// Matches an answer with its request. The asker chooses it, and never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Something asked of one node.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Of a shard's leader: execute these orders or openings. Submissions keep their order.
+    /// Gives [`Reply::Orders`](crate::Reply::Orders) or [`Reply::Openings`](crate::Reply::Openings).
+    Submit(Checked),
+    /// Of the leader of the ticket's destination: as [`Request::Delivery`], but if the receipt has
+    /// not arrived it waits for that, and gives up with `None` only after some seconds.
+    AwaitDelivery(Ticket),
+    /// Of a shard's member: the account as it stands. Gives [`Reply::Account`](crate::Reply::Account).
+    Account(AccountId),
+    /// Of a member of the payer's shard: what took this nonce, if anything has.
+    /// Gives [`Reply::Record`](crate::Reply::Record).
+    Order(OrderId),
+    /// Of a member of the ticket's destination: what became of this receipt, if it has arrived.
+    /// Gives [`Reply::Record`](crate::Reply::Record).
+    Delivery(Ticket),
+    /// Of a shard's member: a question that may need the disk.
+    Query(Query),
+    /// Of a main member: every shard's newest header at this anchored height, or at the newest.
+    /// Gives [`Reply::Cut`](crate::Reply::Cut).
+    Cut(Option<MainHeight>),
+    /// Of any node: how it is doing. It is answered even by a member that is catching up.
+    /// Gives [`Reply::Status`](crate::Reply::Status).
+    Status,
+    /// Of a member that waits for absent colleagues: take the operator's word that its disk is
+    /// current. Gives [`Reply::Done`](crate::Reply::Done).
+    Vouch,
+    /// Of a member: pass leadership on, if it leads. Gives [`Reply::Done`](crate::Reply::Done).
+    HandOver,
+    /// Of a shard's member: make proofs cost this from now on.
+    /// Gives [`Reply::Done`](crate::Reply::Done).
+    SetProofCost {
+        /// CPU time for each block.
+        cpu_ms: u32,
+        /// More CPU time for each order in it.
+        cpu_us_per_transfer: u32,
+    },
+}
+
+/// A question about a shard's past.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// An account's acknowledged records, oldest first.
+    /// Gives [`Reply::Statement`](crate::Reply::Statement).
+    Statement {
+        /// Whose.
+        account: AccountId,
+        /// The first place to look at. The default is the beginning.
+        from: Place,
+        /// The most lines to give.
+        limit: u32,
+    },
+    /// All the shard's acknowledged records, oldest first. Gives [`Reply::Feed`](crate::Reply::Feed).
+    Feed {
+        /// The first place to look at. The default is the beginning.
+        from: Place,
+        /// The most records to give.
+        limit: u32,
+    },
+    /// Accounts as they stood after a sealed block. Gives [`Reply::Standings`](crate::Reply::Standings).
+    AccountsAt {
+        /// The block.
+        height: Height,
+        /// Up to [`MAX_ACCOUNTS`] accounts of this shard.
+        accounts: Vec<AccountId>,
+    },
+    /// The whole state after a sealed block. Gives [`Reply::Snapshot`](crate::Reply::Snapshot).
+    SnapshotAt(Height),
+    /// The receipts that had been sent by an anchored block and not received by the other ends.
+    /// Gives [`Reply::Bundles`](crate::Reply::Bundles).
+    InFlightAt {
+        /// The block.
+        height: Height,
+        /// How many receipts each destination had received. Those not named had none.
+        received: Vec<(ShardId, Sequence)>,
+    },
+    /// Evidence for a record of an anchored block.
+    /// Gives [`Reply::RecordEvidence`](crate::Reply::RecordEvidence).
+    RecordEvidence(Place),
+    /// An account's path to the header of a recent sealed block. With that header's anchor from a
+    /// cut, it is evidence. Gives [`Reply::BalanceInclusion`](crate::Reply::BalanceInclusion).
+    BalanceInclusion {
+        /// The block.
+        height: Height,
+        /// The account.
+        account: AccountId,
+    },
+}
