@@ -1,0 +1,7 @@
+//! Tools that try to break Kedge. They are never shipped.
+//!
+//! Each is a module with its own `Options`, and a `run` that gives a [`Findings`].
+
+mod findings;
+
+pub use findings::{Findings, progress_bar, publish};
