@@ -1,7 +1,55 @@
-//! One replicated log on five seats.
+//! One replicated log on five seats: Raft, and a safe way back for a member whose disk may be old.
+//!
+//! A [`Committee`] is one member's part in it. It does no I/O, reads no clock, and takes its
+//! randomness from its [`BootId`], so the same calls always give the same outputs. Tell it what has
+//! happened with the `handle_*` methods, call [`Committee::poll`] until that returns `None`, and
+//! sleep until [`Committee::deadline`]. Several calls before one round of polling share one write
+//! and one append to each follower.
+//!
+//! # What it promises
+//!
+//! - Every member hands out the same entries in the same order. An entry is handed out only once it
+//!   is synced on three disks, and on this member's own.
+//! - A term has at most one leader.
+//! - The index of a read is at least that of every entry handed out, by any member, before the read
+//!   began.
+//! - A member neither leads nor serves reads until it is ready, and until then votes only for logs
+//!   that hold everything it could have forgotten.
+//!
+//! # What it assumes
+//!
+//! - Messages may be lost, delayed, duplicated and reordered, and clocks may be wrong. But the
+//!   sender's seat is known, and members do not lie. A message that makes no sense is dropped.
+//! - Any number of members may crash and lose their unsynced writes. At most two at a time are
+//!   *damaged*: back with an old or empty disk, and not yet ready again.
+//! - No two starts have the same boot id, and a seat runs one process at a time. Two at once are
+//!   *twins*, which are reported but not survived.
+//!
+//! # When it makes progress
+//!
+//! While three ready members can reach each other. Once fewer are ready, it needs all five, or an
+//! operator to [vouch](Committee::vouch) for a disk. `docs/rejoining.md` has the protocol and its
+//! reasons; comments in this crate refer to its rules by number.
 
+mod committee;
+mod election;
+mod leadership;
 mod log;
+mod message;
+mod outbox;
+mod peers;
+mod reads;
+mod rejoin;
+mod replica;
+mod status;
 mod time;
 
-pub use log::{Ballot, Durable, Entry, LogIndex, Position, Term, Write, WriteId};
-pub use time::Moment;
+pub use committee::{Committee, NotLeader};
+pub use log::{
+    Ballot, Durable, Entry, LogIndex, MAX_PAYLOAD_BYTES, Position, Term, Write, WriteId,
+};
+pub use message::{BootId, MAX_MESSAGE_BYTES, Message, MessageKind};
+pub use outbox::Output;
+pub use reads::{MAX_WAITING_READS, ReadId};
+pub use status::{Counters, Standing, Status};
+pub use time::{BadTiming, Moment, Timing};

@@ -5,6 +5,9 @@ use bytes::Bytes;
 use derive_more::Display;
 use kedge_ledger::Seat;
 
+/// The largest payload that may be proposed.
+pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
 /// A period with at most one leader.
 #[derive(
     Clone,
@@ -71,6 +74,13 @@ pub struct Position {
     pub index: LogIndex,
 }
 
+impl Position {
+    /// Whether an entry here could directly follow one at `previous`.
+    pub(crate) fn follows(self, previous: Position) -> bool {
+        self.index == previous.index.next() && self.term >= previous.term.max(Term(1))
+    }
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
@@ -89,7 +99,7 @@ pub struct Ballot {
     pub vote: Option<Seat>,
 }
 
-/// What a member finds on its disk when it starts. The default is an empty disk.
+/// What a member finds on its disk when it starts, all of it synced. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Durable {
     /// The last ballot written.

@@ -1,0 +1,307 @@
+//! One member: a thin loop over Raft, rejoining, elections and reads.
+
+mod lead;
+mod receive;
+
+use bytes::Bytes;
+use kedge_ledger::Seat;
+
+use crate::election::Election;
+use crate::leadership::Leadership;
+use crate::log::{Durable, MAX_PAYLOAD_BYTES, Position, Term, WriteId};
+use crate::message::{Body, BootId, Floor, Message, RaftBody};
+use crate::outbox::{Outbox, Output};
+use crate::peers::Peers;
+use crate::reads::{ReadId, Reads};
+use crate::rejoin::Rejoin;
+use crate::replica::Replica;
+use crate::status::{Counters, Status};
+use crate::time::{Clock, Moment, Timing, Uptime};
+
+/// This member does not lead, or is handing over. Nothing was appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this member does not lead its committee")]
+pub struct NotLeader;
+
+/// One member's part in its committee, for one boot.
+pub struct Committee {
+    seat: Seat,
+    boot: BootId,
+    timing: Timing,
+    clock: Clock,
+    next_beat: Uptime,
+    /// The earliest time at which to say again that a checkpoint is needed.
+    next_checkpoint_notice: Uptime,
+    replica: Replica,
+    peers: Peers,
+    rejoin: Rejoin,
+    election: Election,
+    /// Present exactly while Raft has this member as its leader.
+    leadership: Option<Leadership>,
+    reads: Reads,
+    outbox: Outbox,
+    counters: Counters,
+}
+
+impl Committee {
+    /// Starts a member, silent, from whatever its disk holds.
+    ///
+    /// # Panics
+    ///
+    /// If `timing` would not pass [`Timing::validate`].
+    pub fn start(seat: Seat, boot: BootId, timing: Timing, durable: Durable, now: Moment) -> Self {
+        timing.validate().expect("settings are validated when they are read");
+        let mut committee = Committee {
+            seat,
+            boot,
+            timing,
+            clock: Clock::start(now, &timing),
+            next_beat: timing.heartbeat(),
+            next_checkpoint_notice: Uptime::ZERO,
+            replica: Replica::start(seat, durable),
+            peers: Peers::default(),
+            rejoin: Rejoin::new(seat),
+            election: Election::new(seat, boot, timing),
+            leadership: None,
+            reads: Reads::default(),
+            outbox: Outbox::default(),
+            counters: Counters::default(),
+        };
+        committee.ask_for_floor();
+        committee
+    }
+
+    /// Takes a message from the member in seat `from`.
+    pub fn handle_message(&mut self, now: Moment, from: Seat, message: Message) {
+        self.clock.advance(now);
+        self.receive(from, message);
+    }
+
+    /// Does whatever has fallen due, once, however late the call.
+    pub fn handle_time(&mut self, now: Moment) {
+        self.clock.advance(now);
+        let now = self.clock.uptime();
+        if now >= self.next_beat {
+            self.next_beat = now + self.timing.heartbeat();
+            self.beat();
+        }
+        if self.campaign_at().is_some_and(|at| now >= at) {
+            self.counters.campaigns += 1;
+            self.election.campaigned(now);
+            self.replica.campaign();
+            self.settle();
+        }
+    }
+
+    /// When [`Committee::handle_time`] is next needed. Any other call may change this.
+    pub fn deadline(&self) -> Moment {
+        let next = self.campaign_at().map_or(self.next_beat, |at| at.min(self.next_beat));
+        self.clock.moment_of(next)
+    }
+
+    /// Takes a hint that `seat` has died: its connection was closed or reset. The next message from
+    /// that seat cancels the hint, so hand over the connection's last messages first.
+    pub fn handle_link_down(&mut self, now: Moment, seat: Seat) {
+        self.clock.advance(now);
+        if seat == self.seat {
+            return;
+        }
+        self.peers.link_down(seat);
+        self.suspect(seat);
+        if self.leadership.is_some() {
+            self.replica.report_unreachable(seat);
+        }
+    }
+
+    /// Takes word that this write, and every one before it, is synced.
+    pub fn handle_written(&mut self, id: WriteId) {
+        self.replica.handle_written(id);
+        self.outbox.release(self.replica.synced().0);
+        self.settle();
+    }
+
+    /// Appends an entry. It has committed if and only if that position is later handed out.
+    ///
+    /// The caller bounds how much it leaves uncommitted.
+    ///
+    /// # Panics
+    ///
+    /// If the payload is longer than [`MAX_PAYLOAD_BYTES`].
+    pub fn propose(&mut self, payload: Bytes) -> Result<Position, NotLeader> {
+        assert!(payload.len() <= MAX_PAYLOAD_BYTES, "an entry of {} bytes", payload.len());
+        self.replica.append(payload).ok_or(NotLeader)
+    }
+
+    /// Begins a linearizable read. It ends in [`Output::ReadReady`] or [`Output::ReadFailed`] within
+    /// about an election timeout, and waits that long for a leader if there is none.
+    pub fn read(&mut self, now: Moment, id: ReadId) {
+        self.clock.advance(now);
+        if self.is_ready() && !self.reads.is_full() {
+            self.reads.push(id, self.clock.uptime() + self.timing.election_max());
+        } else {
+            self.outbox.push(Output::ReadFailed { id });
+        }
+    }
+
+    /// Forgets the entries through a position that a durable checkpoint covers.
+    pub fn compact(&mut self, through: Position) {
+        self.replica.compact(through.index);
+    }
+
+    /// Takes word that the application has durably installed a peer's checkpoint of committed state.
+    ///
+    /// If this returns `true`, the next entry handed out is the one after `checkpoint`. The log is
+    /// reset by a write, unless it holds that position. It returns `false`, and changes nothing, if
+    /// entries have been handed out that far, or if another entry is known to have committed there.
+    pub fn restore(&mut self, now: Moment, checkpoint: Position) -> bool {
+        self.clock.advance(now);
+        let restored = self.replica.restore(checkpoint);
+        self.counters.restores += u64::from(restored);
+        self.settle();
+        restored
+    }
+
+    /// Takes an operator's word that this disk has forgotten nothing, and stops waiting for the
+    /// others. If that word is wrong, committed entries can be lost.
+    pub fn vouch(&mut self, now: Moment) {
+        self.clock.advance(now);
+        if !self.is_ready() {
+            self.counters.vouches += 1;
+            self.take_floor(self.own_floor());
+        }
+    }
+
+    /// The next thing to do. Call this until it returns `None`, after any other `&mut` call.
+    pub fn poll(&mut self) -> Option<Output> {
+        if self.outbox.is_empty() {
+            self.flush();
+        }
+        self.outbox.pop().or_else(|| self.replica.take_committed().map(Output::Committed))
+    }
+
+    /// Whether this member has rejoined. Once true, it stays true.
+    pub fn is_ready(&self) -> bool {
+        self.rejoin.is_ready()
+    }
+
+    /// The best guess at who leads.
+    pub fn leader(&self) -> Option<Seat> {
+        self.replica.leader().filter(|_| self.is_loyal())
+    }
+
+    /// The term in which this member leads, once every entry of earlier terms has been handed out.
+    pub fn leading(&self) -> Option<Term> {
+        let term = self.leadership.as_ref()?.term;
+        (self.replica.handed_out().term == term).then_some(term)
+    }
+
+    /// How this member stands.
+    pub fn status(&self) -> Status {
+        Status {
+            standing: self.rejoin.standing(),
+            term: self.replica.term(),
+            leader: self.leader(),
+            base: self.replica.base(),
+            last: self.replica.last(),
+            committed: self.replica.committed(),
+            twins: self.peers.twins(),
+            counters: self.counters,
+        }
+    }
+
+    /// Repeats whatever is unanswered, and gives up on whatever has taken too long.
+    fn beat(&mut self) {
+        self.beat_as_leader();
+        self.rejoin.beat();
+        self.ask_for_floor();
+        for id in self.reads.expire(self.clock.uptime()) {
+            self.outbox.push(Output::ReadFailed { id });
+        }
+        for seat in self.seat.others() {
+            if let Some(challenge) = self.peers.next_challenge(seat) {
+                self.send(seat, Body::Challenge(challenge));
+            }
+        }
+    }
+
+    /// Does the work that is put off until polling, so that a batch of calls shares it.
+    fn flush(&mut self) {
+        if let Some(write) = self.replica.take_write() {
+            self.outbox.push(Output::Write(write));
+        }
+        if let Some(leader) = self.leader()
+            && let Some(question) = self.reads.next_question(leader)
+        {
+            match &mut self.leadership {
+                Some(leadership) => leadership.rounds.ask(self.seat, question),
+                None => self.send(leader, Body::AskRead(question)),
+            }
+        }
+        self.flush_as_leader();
+    }
+
+    /// Follows up a step of Raft. Its messages are addressed here and now, so that an answer goes
+    /// to the boot that asked (rule 1).
+    fn settle(&mut self) {
+        let now = self.clock.uptime();
+        self.follow_role();
+        for (to, term, body) in self.replica.take_messages() {
+            if body == (RaftBody::PreVote { granted: true }) {
+                self.election.granted_pre_vote(now);
+            }
+            let write = self.replica.covering_write();
+            let must_wait = body.waits_for_disk() && write > self.replica.synced().0;
+            let output = self.address(to, Body::Raft(term, body));
+            if must_wait { self.outbox.hold(write, output) } else { self.outbox.push(output) }
+        }
+        let (write, last) = self.replica.synced();
+        if self.rejoin.hear_synced(write, last) {
+            self.election.became_ready(now);
+        }
+    }
+
+    /// Asks for a barrier and calls the roll, if this member wants a floor (rule 3).
+    fn ask_for_floor(&mut self) {
+        let Some(question) = self.rejoin.question() else { return };
+        for seat in self.seat.others() {
+            self.send(seat, Body::RollCall(question));
+            self.send(seat, Body::AskBarrier);
+        }
+    }
+
+    /// Rule 4.
+    fn take_floor(&mut self, floor: Floor) {
+        self.replica.spend_vote(floor.term);
+        self.rejoin.take_floor(floor.log, self.replica.covering_write());
+        self.settle();
+    }
+
+    fn own_floor(&self) -> Floor {
+        Floor { term: self.replica.term(), log: self.replica.last() }
+    }
+
+    /// Stops standing by `seat` if it is our leader, because it may have died.
+    fn suspect(&mut self, seat: Seat) {
+        if self.replica.leader() == Some(seat) {
+            self.election.lost_leader(self.clock.uptime(), seat);
+        }
+    }
+
+    fn is_loyal(&self) -> bool {
+        self.leadership.is_some() || self.election.is_loyal(self.clock.uptime())
+    }
+
+    fn campaign_at(&self) -> Option<Uptime> {
+        (self.is_ready() && self.leadership.is_none()).then(|| self.election.campaign_at())
+    }
+
+    fn send(&mut self, to: Seat, body: Body) {
+        self.outbox.push(self.address(to, body));
+    }
+
+    fn address(&self, to: Seat, body: Body) -> Output {
+        let (sender, addressee) = (self.boot, self.peers.boot(to));
+        let message = Message { sender, addressee, sender_is_ready: self.is_ready(), body };
+        Output::Send { to, message }
+    }
+}

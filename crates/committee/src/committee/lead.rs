@@ -1,0 +1,127 @@
+//! What a member does only while it leads.
+
+use bytes::Bytes;
+use kedge_ledger::Seat;
+
+use super::Committee;
+use crate::leadership::{IN_STEP_BEATS, Leadership};
+use crate::log::Term;
+use crate::message::{Body, Question, RaftBody};
+use crate::time::Moment;
+
+impl Committee {
+    /// On a leader, the followers that are ready, connected, and within about three heartbeats of
+    /// it, both in when they last answered and in how far their logs reach. Otherwise nobody.
+    pub fn followers_in_step(&self, now: Moment) -> impl Iterator<Item = Seat> {
+        let now = self.clock.uptime_at(now);
+        let within = self.timing.heartbeat() * IN_STEP_BEATS as u32;
+        self.seat.others().filter(move |seat| {
+            self.leadership.as_ref().is_some_and(|leadership| {
+                self.peers.is_available(*seat)
+                    && leadership.has_heard(now, *seat, within)
+                    && self.replica.matched(*seat) >= leadership.in_step_index()
+            })
+        })
+    }
+
+    /// If leading, passes leadership to the follower in step that has the longest log. Proposals
+    /// fail until it has taken over, or for an election timeout if it does not.
+    pub fn hand_over(&mut self, now: Moment) {
+        self.clock.advance(now);
+        let best = self.followers_in_step(now).max_by_key(|seat| self.replica.matched(*seat));
+        if let (Some(leadership), Some(heir)) = (&mut self.leadership, best) {
+            leadership.hand_over_until = Some(self.clock.uptime() + self.timing.election_min());
+            self.replica.begin_hand_over(heir);
+            self.settle();
+        }
+    }
+
+    /// Begins or ends our leadership when Raft does.
+    pub(super) fn follow_role(&mut self) {
+        let now = self.clock.uptime();
+        if self.replica.is_leader() && self.leadership.is_none() {
+            self.counters.elections += 1;
+            self.leadership = Some(Leadership::begin(now, self.replica.last()));
+        } else if !self.replica.is_leader() && self.leadership.take().is_some() {
+            // Whoever deposed us gets a full timeout to make itself known.
+            self.election.heard_leader(now);
+        }
+    }
+
+    pub(super) fn beat_as_leader(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let now = self.clock.uptime();
+        if !leadership.has_majority(now, self.seat, self.timing.election_max()) {
+            self.counters.step_downs += 1;
+            self.replica.step_down();
+            return self.settle();
+        }
+        if leadership.hand_over_until.take_if(|until| now >= *until).is_some() {
+            self.replica.abandon_hand_over();
+        }
+        leadership.mark_commit(self.replica.committed().index);
+        self.replica.send_heartbeats();
+        self.settle();
+        self.ask_for_confirmation();
+    }
+
+    pub(super) fn flush_as_leader(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let committed = self.replica.committed();
+        // Until an entry of its own commits, a leader does not know how far the log is committed.
+        if committed.term == leadership.term && leadership.rounds.begin(committed.index) {
+            self.ask_for_confirmation();
+        }
+        for seat in self.seat.others() {
+            if let Some(leadership) = &mut self.leadership
+                && let Some(barrier) = leadership.passed_barrier(seat, committed.index)
+            {
+                self.send(seat, Body::Barrier(barrier));
+                self.replica.resume(seat);
+            }
+            self.replica.replicate(seat);
+        }
+        self.settle();
+    }
+
+    pub(super) fn hear_follower(&mut self, seat: Seat, is_heartbeat_reply: bool) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.hear(self.clock.uptime(), seat);
+        if is_heartbeat_reply && self.replica.has_outrun(seat) {
+            let compacted = RaftBody::Compacted { through: self.replica.base() };
+            self.send(seat, Body::Raft(self.replica.term(), compacted));
+        }
+    }
+
+    pub(super) fn receive_ask_barrier(&mut self, from: Seat) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.await_barrier(from, || self.replica.append(Bytes::new()));
+        }
+    }
+
+    pub(super) fn receive_ask_read(&mut self, from: Seat, question: Question) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.rounds.ask(from, question);
+        }
+    }
+
+    pub(super) fn receive_confirmed(&mut self, from: Seat, number: Question, term: Term) {
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.term == term);
+        let Some(round) = leadership.and_then(|it| it.rounds.confirm(from, number)) else { return };
+        for (seat, question) in Seat::ALL.into_iter().zip(round.questions) {
+            match question {
+                Some(question) if seat == self.seat => self.serve_reads(question, round.index),
+                Some(question) => self.send(seat, Body::ReadAt(question, round.index)),
+                None => {}
+            }
+        }
+    }
+
+    fn ask_for_confirmation(&mut self) {
+        let open = self.leadership.as_ref().and_then(|leadership| leadership.rounds.open());
+        let Some(round) = open else { return };
+        for seat in self.seat.others() {
+            self.send(seat, Body::Confirm(round, self.replica.term()));
+        }
+    }
+}

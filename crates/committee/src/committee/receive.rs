@@ -1,0 +1,127 @@
+//! What a member does with each message.
+
+use kedge_ledger::Seat;
+
+use super::Committee;
+use crate::log::{LogIndex, Position, Term};
+use crate::message::{Body, Floor, Message, Question, RaftBody};
+use crate::outbox::Output;
+
+impl Committee {
+    pub(super) fn receive(&mut self, from: Seat, message: Message) {
+        let Message { sender, addressee, sender_is_ready, body } = message;
+        if from == self.seat || !body.is_well_formed() {
+            self.counters.nonsense += 1;
+            return;
+        }
+        if self.peers.hear(from, sender, sender_is_ready) {
+            self.follow_new_boot(from);
+        }
+        match body {
+            Body::Hello => {}
+            // A challenge is meant for both of two boots, so its address does not matter.
+            Body::Challenge(challenge) => self.send(from, Body::Alive(challenge)),
+            _ if addressee != Some(self.boot) => self.send(from, Body::Hello),
+
+            Body::Raft(term, body) => self.receive_raft(from, term, body),
+            Body::AskBarrier => self.receive_ask_barrier(from),
+            Body::Barrier(position) => self.receive_barrier(position),
+            Body::RollCall(question) => self.send(from, Body::Present(question, self.own_floor())),
+            Body::Present(question, answer) => self.receive_present(from, question, answer),
+            Body::AskRead(question) => self.receive_ask_read(from, question),
+            Body::ReadAt(question, index) => self.serve_reads(question, index),
+            Body::Confirm(round, term) => {
+                if !self.rejoin.is_silent() && term == self.replica.term() {
+                    self.send(from, Body::Confirmed(round, term));
+                }
+            }
+            Body::Confirmed(round, term) => self.receive_confirmed(from, round, term),
+            Body::Alive(challenge) => {
+                if self.peers.hear_alive(from, sender, challenge) {
+                    self.outbox.push(Output::Twin { seat: from });
+                }
+            }
+        }
+    }
+
+    pub(super) fn serve_reads(&mut self, question: Question, index: LogIndex) {
+        for id in self.reads.answered(question) {
+            self.outbox.push(Output::ReadReady { id, index });
+        }
+    }
+
+    /// Whatever the seat told us before may since have been forgotten (rule 2).
+    fn follow_new_boot(&mut self, seat: Seat) {
+        self.suspect(seat);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.forget(seat);
+            self.replica.reset_progress(seat);
+        }
+        if self.rejoin.question().is_some() {
+            self.rejoin.start_over();
+            self.ask_for_floor();
+        }
+    }
+
+    fn receive_barrier(&mut self, position: Position) {
+        if self.rejoin.question().is_some() {
+            self.counters.barrier_exits += 1;
+            self.take_floor(Floor { term: position.term, log: position });
+        }
+    }
+
+    fn receive_present(&mut self, from: Seat, question: Question, answer: Floor) {
+        if let Some(floor) = self.rejoin.hear_present(from, question, answer, self.own_floor()) {
+            self.counters.roll_call_exits += 1;
+            self.take_floor(floor);
+        }
+    }
+
+    fn receive_raft(&mut self, from: Seat, term: Term, body: RaftBody) {
+        use RaftBody::{Append, Appended, AskVote, Compacted, Heartbeat, HeartbeatReply, Mismatch};
+
+        if !self.rejoin.admits(&body) {
+            return;
+        }
+        if self.replica.contradicts(term, &body) {
+            self.counters.nonsense += 1;
+            return;
+        }
+        if let Compacted { through } = body
+            && !self.replica.reaches(through)
+        {
+            return self.need_checkpoint(from, through.index);
+        }
+        let is_from_leader = matches!(body, Append { .. } | Compacted { .. } | Heartbeat { .. });
+        let is_from_follower = matches!(body, Appended { .. } | Mismatch { .. } | HeartbeatReply);
+        let is_from_candidate = matches!(body, AskVote { .. });
+        let is_heartbeat_reply = body == HeartbeatReply;
+
+        let (now, before) = (self.clock.uptime(), self.replica.ballot());
+        self.replica.step(from, term, body, self.is_loyal());
+        let ballot = self.replica.ballot();
+        if ballot != before && ballot.vote.is_some() {
+            self.election.voted(now);
+        }
+        self.settle();
+
+        if term != ballot.term {
+            return;
+        }
+        if is_from_leader {
+            self.election.heard_leader(now);
+        } else if is_from_candidate && self.replica.is_candidate() {
+            self.election.met_rival(now);
+        } else if is_from_follower {
+            self.hear_follower(from, is_heartbeat_reply);
+        }
+    }
+
+    fn need_checkpoint(&mut self, from: Seat, at_least: LogIndex) {
+        let now = self.clock.uptime();
+        if now >= self.next_checkpoint_notice {
+            self.next_checkpoint_notice = now + self.timing.election_min();
+            self.outbox.push(Output::NeedCheckpoint { from, at_least });
+        }
+    }
+}

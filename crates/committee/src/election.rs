@@ -1,0 +1,107 @@
+//! When to stand by a leader, and when to campaign.
+//!
+//! A campaign opens with a pre-vote, which disturbs nobody unless three members have given up on
+//! the leader. So campaigning early or often is cheap. Splitting a real vote is not.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kedge_ledger::Seat;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::message::BootId;
+use crate::time::{Timing, Uptime};
+
+/// The most election timeouts that a vote is given to produce a leader.
+const MAX_BACKOFF: u32 = 4;
+
+pub(crate) struct Election {
+    seat: Seat,
+    timing: Timing,
+    random: ChaCha8Rng,
+    loyal_until: Uptime,
+    campaign_at: Uptime,
+    /// Votes cast since there was last a leader.
+    fruitless_votes: u32,
+}
+
+impl Election {
+    pub(crate) fn new(seat: Seat, boot: BootId, timing: Timing) -> Election {
+        let mut seed = [seat.index() as u8; 32];
+        seed[..16].copy_from_slice(&boot.0.to_le_bytes());
+        Election {
+            seat,
+            timing,
+            random: ChaCha8Rng::from_seed(seed),
+            loyal_until: Uptime::ZERO,
+            campaign_at: Uptime::ZERO,
+            fruitless_votes: 0,
+        }
+    }
+
+    /// Whether a leader was heard recently enough that its rivals are ignored.
+    pub(crate) fn is_loyal(&self, now: Uptime) -> bool {
+        now < self.loyal_until
+    }
+
+    pub(crate) fn campaign_at(&self) -> Uptime {
+        self.campaign_at
+    }
+
+    pub(crate) fn heard_leader(&mut self, now: Uptime) {
+        self.loyal_until = now + self.timing.election_min();
+        self.campaign_at = now + self.timeout();
+        self.fruitless_votes = 0;
+    }
+
+    /// The followers campaign in turn, starting after the leader's seat. Even the first waits a
+    /// little, for the others to hear the same news.
+    pub(crate) fn lost_leader(&mut self, now: Uptime, leader: Seat) {
+        let turn = leader.others().take_while(|seat| *seat != self.seat).count() as u32;
+        let wait = self.timing.stagger() * turn + self.timing.stagger() / 4;
+        self.loyal_until = now;
+        self.campaign_at = self.campaign_at.min(now + wait);
+    }
+
+    /// The end of a roll call makes several members ready at once, so they too take turns.
+    pub(crate) fn became_ready(&mut self, now: Uptime) {
+        let turn = self.seat.index() as u32 + 1;
+        self.campaign_at = self.campaign_at.max(now + self.timing.stagger() * turn);
+    }
+
+    pub(crate) fn campaigned(&mut self, now: Uptime) {
+        self.campaign_at = now + self.short_wait();
+    }
+
+    /// Gives the other member time to follow up, but less than it takes to ask again: one that
+    /// cannot hear our answers must not keep us waiting for ever.
+    pub(crate) fn granted_pre_vote(&mut self, now: Uptime) {
+        self.campaign_at = self.campaign_at.max(now + self.short_wait() / 2);
+    }
+
+    /// An election takes two syncs, so on slow disks only a growing wait lets one finish.
+    pub(crate) fn voted(&mut self, now: Uptime) {
+        self.fruitless_votes = (self.fruitless_votes + 1).min(MAX_BACKOFF);
+        self.campaign_at = now + self.timeout() * self.fruitless_votes;
+    }
+
+    /// Another candidate stands in our term. The vote may be split, so do not wait long for it.
+    pub(crate) fn met_rival(&mut self, now: Uptime) {
+        if self.fruitless_votes == 1 {
+            self.campaign_at = self.campaign_at.min(now + self.short_wait());
+        }
+    }
+
+    fn timeout(&mut self) -> Duration {
+        self.draw(self.timing.election_min()..self.timing.election_max())
+    }
+
+    fn short_wait(&mut self) -> Duration {
+        self.draw(self.timing.heartbeat()..2 * self.timing.heartbeat())
+    }
+
+    fn draw(&mut self, range: Range<Duration>) -> Duration {
+        self.random.random_range(range)
+    }
+}

@@ -1,0 +1,88 @@
+//! What a leader keeps beside Raft's own state. None of it outlives the term.
+
+use std::time::Duration;
+
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+
+use crate::log::{LogIndex, Position, Term};
+use crate::reads::Rounds;
+use crate::time::Uptime;
+
+/// How many heartbeats a follower may be unheard for, or behind by, and still be in step.
+pub(crate) const IN_STEP_BEATS: usize = 3;
+
+pub(crate) struct Leadership {
+    pub(crate) term: Term,
+    pub(crate) rounds: Rounds,
+    /// When to give up on the hand-over that is under way.
+    pub(crate) hand_over_until: Option<Uptime>,
+    heard_at: [Uptime; SEATS],
+    barriers: [Option<Barrier>; SEATS],
+    /// The commit index at each of the last few heartbeats, oldest first.
+    commit_marks: [LogIndex; IN_STEP_BEATS],
+}
+
+/// An entry appended after a boot asked for it (rule 3).
+struct Barrier {
+    position: Position,
+    is_awaited: bool,
+}
+
+impl Leadership {
+    /// Begins with the term's `first` entry. Every follower gets a full timeout to show itself.
+    pub(crate) fn begin(now: Uptime, first: Position) -> Leadership {
+        Leadership {
+            term: first.term,
+            rounds: Rounds::default(),
+            hand_over_until: None,
+            heard_at: [now; SEATS],
+            barriers: Default::default(),
+            commit_marks: [first.index; IN_STEP_BEATS],
+        }
+    }
+
+    pub(crate) fn hear(&mut self, now: Uptime, seat: Seat) {
+        self.heard_at[seat.index()] = now;
+    }
+
+    pub(crate) fn has_heard(&self, now: Uptime, seat: Seat, within: Duration) -> bool {
+        now <= self.heard_at[seat.index()] + within
+    }
+
+    pub(crate) fn has_majority(&self, now: Uptime, own: Seat, within: Duration) -> bool {
+        own.others().filter(|seat| self.has_heard(now, *seat, within)).count() + 1 >= MAJORITY
+    }
+
+    pub(crate) fn mark_commit(&mut self, committed: LogIndex) {
+        self.commit_marks.rotate_left(1);
+        self.commit_marks[IN_STEP_BEATS - 1] = committed.max(self.commit_marks[0]);
+    }
+
+    /// How far the log of a follower in step reaches, at the least.
+    pub(crate) fn in_step_index(&self) -> LogIndex {
+        self.commit_marks[0]
+    }
+
+    /// Drops what was meant for the boot that held `seat` until now.
+    pub(crate) fn forget(&mut self, seat: Seat) {
+        self.barriers[seat.index()] = None;
+        self.rounds.forget(seat);
+    }
+
+    /// Notes that `seat` waits for its barrier, and calls `append` if it has none yet.
+    pub(crate) fn await_barrier(&mut self, seat: Seat, append: impl FnOnce() -> Option<Position>) {
+        let barrier = &mut self.barriers[seat.index()];
+        let position = barrier.as_ref().map(|barrier| barrier.position).or_else(append);
+        *barrier = position.map(|position| Barrier { position, is_awaited: true });
+    }
+
+    /// The barrier that `seat` waits for, if it has committed. It is returned once for each request.
+    pub(crate) fn passed_barrier(&mut self, seat: Seat, committed: LogIndex) -> Option<Position> {
+        let barrier = self.barriers[seat.index()].as_mut()?;
+        if !barrier.is_awaited || barrier.position.index > committed {
+            return None;
+        }
+        barrier.is_awaited = false;
+        Some(barrier.position)
+    }
+}

@@ -1,0 +1,224 @@
+//! What members say to one another.
+//!
+//! These are our own types, encoded with borsh. Only the Raft messages that a peer has any business
+//! sending can be spelled at all: there is no proposal, forwarded read or snapshot (rule 7).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use derive_more::Display;
+
+use crate::log::{LogIndex, MAX_PAYLOAD_BYTES, Position, Term};
+
+/// No encoded [`Message`] is larger.
+pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
+
+/// No real term or index gets this far, and no arithmetic below it overflows.
+const MAX_NUMBER: u64 = 1 << 62;
+
+/// Names one start of one member. It must be drawn at random, anew for every start.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[display("{_0:032x}")]
+pub struct BootId(pub u128);
+
+/// A message from one member to another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    pub(crate) sender: BootId,
+    /// `None` if the sender has never heard from that seat.
+    pub(crate) addressee: Option<BootId>,
+    pub(crate) sender_is_ready: bool,
+    pub(crate) body: Body,
+}
+
+/// Pairs an answer with its question. A member never uses one twice for the same kind of question.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Question(pub(crate) u64);
+
+impl Question {
+    /// Moves on to a new question, and returns it.
+    pub(crate) fn renew(&mut self) -> Question {
+        self.0 += 1;
+        *self
+    }
+}
+
+/// A term and a log that a member must reach before it is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Floor {
+    pub(crate) term: Term,
+    pub(crate) log: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    /// Says nothing but which boot now holds the seat.
+    Hello,
+    Raft(Term, RaftBody),
+    AskBarrier,
+    /// The addressee's barrier has committed, here.
+    Barrier(Position),
+    RollCall(Question),
+    /// The sender's own term and last position.
+    Present(Question, Floor),
+    /// Asks the leader for an index to read at.
+    AskRead(Question),
+    ReadAt(Question, LogIndex),
+    /// Asks whether this is still the newest term.
+    Confirm(Question, Term),
+    Confirmed(Question, Term),
+    /// Asks whichever boot receives it to show that it is running.
+    Challenge(Question),
+    Alive(Question),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RaftBody {
+    Append {
+        previous: Position,
+        entries: Vec<(Term, Bytes)>,
+        committed: LogIndex,
+    },
+    Appended {
+        through: LogIndex,
+    },
+    Mismatch {
+        previous: LogIndex,
+        hint: Position,
+    },
+    /// The leader has forgotten the entries that the addressee seems to need.
+    Compacted {
+        through: Position,
+    },
+    Heartbeat {
+        committed: LogIndex,
+    },
+    HeartbeatReply,
+    AskPreVote {
+        last: Position,
+    },
+    PreVote {
+        granted: bool,
+    },
+    AskVote {
+        last: Position,
+        handed_over: bool,
+    },
+    Vote {
+        granted: bool,
+    },
+    TimeoutNow,
+}
+
+/// What a [`Message`] is for: a label for metrics, and a handle for tests that script a network.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum MessageKind {
+    /// Tells a peer that it has addressed the wrong boot.
+    Hello,
+    /// Entries from the leader, or word that it no longer has them.
+    Append,
+    /// Accepts or refuses entries.
+    AppendReply,
+    /// A leader's sign of life, or the reply.
+    Heartbeat,
+    /// A request for a pre-vote, or the reply.
+    PreVote,
+    /// A request for a vote.
+    AskVote,
+    /// A vote, for or against.
+    Vote,
+    /// A leader's request that the addressee take over.
+    HandOver,
+    /// A request for a barrier, or word that it has committed.
+    Barrier,
+    /// A roll call, or an answer to one.
+    RollCall,
+    /// A follower's request for an index to read at, or the reply.
+    Read,
+    /// A leader's check that it still leads, or the reply.
+    Confirm,
+    /// A challenge to a suspected twin, or the reply.
+    Challenge,
+}
+
+impl Message {
+    /// What this message is for.
+    pub fn kind(&self) -> MessageKind {
+        match &self.body {
+            Body::Hello => MessageKind::Hello,
+            Body::Raft(_, body) => body.kind(),
+            Body::AskBarrier | Body::Barrier(_) => MessageKind::Barrier,
+            Body::RollCall(_) | Body::Present(..) => MessageKind::RollCall,
+            Body::AskRead(_) | Body::ReadAt(..) => MessageKind::Read,
+            Body::Confirm(..) | Body::Confirmed(..) => MessageKind::Confirm,
+            Body::Challenge(_) | Body::Alive(_) => MessageKind::Challenge,
+        }
+    }
+}
+
+impl Body {
+    /// Whether an honest member could have said this, whatever the state of the log.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            Body::Raft(term, body) => term.0 > 0 && body.is_well_formed(*term),
+            Body::Barrier(position) => could_exist(*position, position.term),
+            Body::Present(_, floor) => could_exist(floor.log, floor.term),
+            _ => true,
+        }
+    }
+}
+
+impl RaftBody {
+    /// Whether this speaks for the sender's disk, and so must wait until that has caught up.
+    pub(crate) fn waits_for_disk(&self) -> bool {
+        use MessageKind::{AppendReply, AskVote, PreVote, Vote};
+        matches!(self.kind(), AppendReply | PreVote | AskVote | Vote)
+    }
+
+    fn kind(&self) -> MessageKind {
+        match self {
+            RaftBody::Append { .. } | RaftBody::Compacted { .. } => MessageKind::Append,
+            RaftBody::Appended { .. } | RaftBody::Mismatch { .. } => MessageKind::AppendReply,
+            RaftBody::Heartbeat { .. } | RaftBody::HeartbeatReply => MessageKind::Heartbeat,
+            RaftBody::AskPreVote { .. } | RaftBody::PreVote { .. } => MessageKind::PreVote,
+            RaftBody::AskVote { .. } => MessageKind::AskVote,
+            RaftBody::Vote { .. } => MessageKind::Vote,
+            RaftBody::TimeoutNow => MessageKind::HandOver,
+        }
+    }
+
+    fn is_well_formed(&self, term: Term) -> bool {
+        match self {
+            RaftBody::Append { previous, entries, .. } => {
+                let terms = entries.iter().map(|(term, _)| *term);
+                let lowest = previous.term.max(Term(1));
+                could_exist(*previous, term)
+                    && [lowest].into_iter().chain(terms).chain([term]).is_sorted()
+            }
+            RaftBody::Compacted { through: position }
+            | RaftBody::AskPreVote { last: position }
+            | RaftBody::AskVote { last: position, .. } => could_exist(*position, term),
+            RaftBody::Mismatch { hint, .. } => hint.index.0 < MAX_NUMBER && term.0 < MAX_NUMBER,
+            _ => term.0 < MAX_NUMBER,
+        }
+    }
+}
+
+/// Whether some log could hold `position` during `term`.
+pub(crate) fn could_exist(position: Position, term: Term) -> bool {
+    let genesis_or_not = (position.term.0 == 0) == (position.index.0 == 0);
+    genesis_or_not && position.term <= term && term.0 < MAX_NUMBER && position.index.0 < MAX_NUMBER
+}

@@ -1,0 +1,122 @@
+//! One boot's way from silence to readiness (rules 3 to 6).
+
+use kedge_ledger::{SEATS, Seat};
+
+use crate::log::{Position, WriteId};
+use crate::message::{Floor, Question, RaftBody};
+use crate::status::Standing;
+
+/// How many heartbeats a member spends below a floor before it asks for a new one. The only log
+/// that reached a roll call's floor may since have been lost.
+const FLOOR_PATIENCE_BEATS: u32 = 15;
+
+pub(crate) struct Rejoin {
+    seat: Seat,
+    stage: Stage,
+    /// Present while this member is asking for a floor.
+    answers: Option<[Option<Floor>; SEATS]>,
+    question: Question,
+}
+
+enum Stage {
+    Silent,
+    CatchingUp {
+        floor: Position,
+        /// The write that holds the ballot of rule 4.
+        ballot: WriteId,
+        beats: u32,
+    },
+    Ready,
+}
+
+impl Rejoin {
+    pub(crate) fn new(seat: Seat) -> Rejoin {
+        let answers = Some([None; SEATS]);
+        Rejoin { seat, stage: Stage::Silent, answers, question: Question::default() }
+    }
+
+    pub(crate) fn is_silent(&self) -> bool {
+        matches!(self.stage, Stage::Silent)
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        matches!(self.stage, Stage::Ready)
+    }
+
+    /// Whether Raft may see this message (rules 3 and 5).
+    pub(crate) fn admits(&self, body: &RaftBody) -> bool {
+        match (&self.stage, body) {
+            (Stage::Silent, _) | (Stage::CatchingUp { .. }, RaftBody::TimeoutNow) => false,
+            (
+                Stage::CatchingUp { floor, .. },
+                RaftBody::AskPreVote { last } | RaftBody::AskVote { last, .. },
+            ) => last >= floor,
+            _ => true,
+        }
+    }
+
+    /// The number of the open roll call, while this member is asking for a floor.
+    pub(crate) fn question(&self) -> Option<Question> {
+        self.answers.is_some().then_some(self.question)
+    }
+
+    /// Discards the answers so far, and any still on their way.
+    pub(crate) fn start_over(&mut self) {
+        self.answers = Some([None; SEATS]);
+        self.question.renew();
+    }
+
+    pub(crate) fn beat(&mut self) {
+        if let Stage::CatchingUp { beats, .. } = &mut self.stage {
+            *beats = beats.saturating_add(1);
+            if *beats == FLOOR_PATIENCE_BEATS {
+                self.start_over();
+            }
+        }
+    }
+
+    /// Notes an answer. With the last of the four, returns the best of them and of our `own`.
+    pub(crate) fn hear_present(
+        &mut self,
+        from: Seat,
+        question: Question,
+        answer: Floor,
+        own: Floor,
+    ) -> Option<Floor> {
+        let answers = self.answers.as_mut().filter(|_| question == self.question)?;
+        answers[from.index()] = Some(answer);
+        self.seat.others().try_fold(own, |best, seat| {
+            let answer = answers[seat.index()]?;
+            Some(Floor { term: best.term.max(answer.term), log: best.log.max(answer.log) })
+        })
+    }
+
+    /// Leaves silence, or replaces the floor, even with a lower one (rule 4).
+    pub(crate) fn take_floor(&mut self, floor: Position, ballot: WriteId) {
+        self.stage = Stage::CatchingUp { floor, ballot, beats: 0 };
+        self.answers = None;
+    }
+
+    /// Notes what the disk holds. Returns whether that has just made this member ready (rule 6).
+    pub(crate) fn hear_synced(&mut self, write: WriteId, last: Position) -> bool {
+        let Stage::CatchingUp { floor, ballot, .. } = self.stage else { return false };
+        if write < ballot || last < floor {
+            return false;
+        }
+        self.stage = Stage::Ready;
+        self.answers = None;
+        true
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        match self.stage {
+            Stage::Silent => {
+                let answers = self.answers.unwrap_or_default();
+                let missing = |seat: &Seat| *seat != self.seat && answers[seat.index()].is_none();
+                Standing::Silent { unanswered: Seat::ALL.into_iter().filter(missing).collect() }
+            }
+            Stage::CatchingUp { floor, .. } => Standing::CatchingUp { floor },
+            Stage::Ready => Standing::Ready,
+        }
+    }
+}

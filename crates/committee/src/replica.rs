@@ -1,0 +1,335 @@
+//! Plain Raft, from the `raft` crate, in our own terms. No other module names that crate.
+//!
+//! It decides votes, matches logs, paces appends and counts commits. It is never ticked: timers are
+//! ours, which also keeps its unseeded random timeouts from having any effect.
+
+mod memory;
+mod translate;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kedge_ledger::Seat;
+use raft::eraftpb::{self, MessageType};
+use raft::{Config, INVALID_ID, Progress, Raft, RaftLog, StateRole};
+
+use self::memory::MemoryLog;
+use self::translate::{bare, own_entry, own_message, raft_id, raft_message, seat_of};
+use crate::log::{Ballot, Durable, Entry, LogIndex, Position, Term, Write, WriteId};
+use crate::message::{RaftBody, could_exist};
+
+/// An append is cut off at this size, unless it holds a single entry.
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+/// The most unanswered appends to one follower. Further entries wait in the log.
+const MAX_APPENDS_IN_FLIGHT: usize = 64;
+
+pub(crate) struct Replica {
+    raft: Raft<MemoryLog>,
+    /// The ballot as of the last write issued.
+    issued_ballot: Ballot,
+    /// A reset that no write holds yet.
+    reset: Option<Position>,
+    last_issued: WriteId,
+    unsynced: VecDeque<Unsynced>,
+    /// The last write synced, and where the log ended with it.
+    synced: (WriteId, Position),
+}
+
+struct Unsynced {
+    id: WriteId,
+    last: Position,
+    /// How much of the log, as this write leaves it, later writes leave alone.
+    stands_through: LogIndex,
+}
+
+impl Replica {
+    pub(crate) fn start(seat: Seat, durable: Durable) -> Replica {
+        let config = Config {
+            id: raft_id(seat),
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            ..Config::default()
+        };
+        let log = MemoryLog::new(durable.base, durable.entries);
+        let last = log.last();
+        let mut raft = Raft::new(&config, log, &no_logger()).expect("the configuration is fixed");
+        raft.term = durable.ballot.term.0;
+        raft.vote = durable.ballot.vote.map_or(INVALID_ID, raft_id);
+
+        let mut replica = Replica {
+            raft,
+            issued_ballot: durable.ballot,
+            reset: None,
+            last_issued: WriteId::default(),
+            unsynced: VecDeque::new(),
+            synced: (WriteId::default(), last),
+        };
+        // Entries and checkpoints can reach the disk ahead of the ballot of their term.
+        replica.raise_term(last.term);
+        replica
+    }
+
+    pub(crate) fn ballot(&self) -> Ballot {
+        Ballot { term: self.term(), vote: seat_of(self.raft.vote) }
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    pub(crate) fn leader(&self) -> Option<Seat> {
+        seat_of(self.raft.leader_id)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub(crate) fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    pub(crate) fn base(&self) -> Position {
+        self.raft.store().base()
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        self.position(self.raft.raft_log.last_index())
+    }
+
+    pub(crate) fn committed(&self) -> Position {
+        self.position(self.raft.raft_log.committed)
+    }
+
+    /// The last entry handed out, or passed over for a checkpoint.
+    pub(crate) fn handed_out(&self) -> Position {
+        self.position(self.raft.raft_log.applied)
+    }
+
+    /// Whether our log includes the committed entry at `position`, or starts after it.
+    pub(crate) fn reaches(&self, position: Position) -> bool {
+        position.index <= self.committed().index || self.position(position.index.0) == position
+    }
+
+    /// Whether this is at odds with our own state in a way that `raft` would panic on or believe.
+    pub(crate) fn contradicts(&self, term: Term, body: &RaftBody) -> bool {
+        let is_current = term == self.term();
+        match *body {
+            RaftBody::Heartbeat { committed } => committed > self.last().index,
+            RaftBody::Appended { through: index } | RaftBody::Mismatch { previous: index, .. } => {
+                is_current && self.is_leader() && index > self.last().index
+            }
+            // The requests for votes have not left yet.
+            RaftBody::Vote { .. } => {
+                is_current && self.is_candidate() && self.covering_write() > self.synced.0
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes a peer's message. While `is_loyal`, requests for votes against the leader are ignored.
+    pub(crate) fn step(&mut self, from: Seat, term: Term, body: RaftBody, is_loyal: bool) {
+        // `raft` would count a pre-vote that was granted for an earlier term.
+        if body == (RaftBody::PreVote { granted: true }) && term.0 != self.raft.term + 1 {
+            return;
+        }
+        self.raft.election_elapsed = if is_loyal { 0 } else { self.raft.election_timeout() };
+        self.drive(raft_message(from, term, body));
+    }
+
+    pub(crate) fn take_messages(&mut self) -> impl Iterator<Item = (Seat, Term, RaftBody)> + use<> {
+        std::mem::take(&mut self.raft.msgs).into_iter().map(own_message)
+    }
+
+    pub(crate) fn campaign(&mut self) {
+        self.drive(bare(MessageType::MsgHup));
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+
+    /// Moves up to `term`, and gives up the vote in whichever term that leaves us (rule 4).
+    pub(crate) fn spend_vote(&mut self, term: Term) {
+        self.raise_term(term);
+        self.raft.vote = self.raft.id;
+    }
+
+    fn raise_term(&mut self, term: Term) {
+        if term > self.term() {
+            self.raft.become_follower(term.0, INVALID_ID);
+        }
+    }
+
+    /// The term is 0 if the log does not hold that index.
+    fn position(&self, index: u64) -> Position {
+        let term = self.raft.raft_log.term(index).expect("the log is in memory");
+        Position { term: Term(term), index: LogIndex(index) }
+    }
+
+    fn drive(&mut self, message: eraftpb::Message) {
+        self.raft.step(message).expect("only proposals can be refused");
+    }
+}
+
+/// Leading.
+impl Replica {
+    /// Appends without sending, so that [`Replica::replicate`] can send many entries at once.
+    pub(crate) fn append(&mut self, payload: Bytes) -> Option<Position> {
+        let entry = eraftpb::Entry { data: payload, ..Default::default() };
+        let is_open = self.is_leader() && self.raft.lead_transferee.is_none();
+        (is_open && self.raft.append_entry(&mut [entry])).then(|| self.last())
+    }
+
+    /// Sends `seat` the entries that it has not been sent, as far as its window allows.
+    pub(crate) fn replicate(&mut self, seat: Seat) {
+        let held = self.base().index.next().0..=self.raft.raft_log.last_index();
+        while !self.progress(seat).is_paused() && held.contains(&self.progress(seat).next_idx) {
+            self.raft.send_append(raft_id(seat));
+        }
+    }
+
+    pub(crate) fn send_heartbeats(&mut self) {
+        self.raft.bcast_heartbeat();
+    }
+
+    /// How far `seat` has acknowledged our log.
+    pub(crate) fn matched(&self, seat: Seat) -> LogIndex {
+        LogIndex(self.progress(seat).matched)
+    }
+
+    /// Whether the next entry for `seat` is one that we have forgotten.
+    pub(crate) fn has_outrun(&self, seat: Seat) -> bool {
+        self.progress(seat).next_idx <= self.base().index.0
+    }
+
+    /// Forgets all that `seat` has acknowledged (rule 2). Once it shows that it is listening, its
+    /// log is probed from our end.
+    pub(crate) fn reset_progress(&mut self, seat: Seat) {
+        let last = self.raft.raft_log.last_index();
+        *self.progress_mut(seat) = Progress::new(last, MAX_APPENDS_IN_FLIGHT);
+        self.progress_mut(seat).pause();
+    }
+
+    /// Lets a probe go out, now that `seat` may be listening.
+    pub(crate) fn resume(&mut self, seat: Seat) {
+        self.progress_mut(seat).resume();
+    }
+
+    /// Stops streaming to `seat` until it answers.
+    pub(crate) fn report_unreachable(&mut self, seat: Seat) {
+        self.drive(eraftpb::Message { from: raft_id(seat), ..bare(MessageType::MsgUnreachable) });
+    }
+
+    pub(crate) fn begin_hand_over(&mut self, to: Seat) {
+        self.drive(eraftpb::Message { from: raft_id(to), ..bare(MessageType::MsgTransferLeader) });
+    }
+
+    pub(crate) fn abandon_hand_over(&mut self) {
+        self.raft.abort_leader_transfer();
+    }
+
+    fn progress(&self, seat: Seat) -> &Progress {
+        self.raft.prs().get(raft_id(seat)).expect("every seat is a voter")
+    }
+
+    fn progress_mut(&mut self, seat: Seat) -> &mut Progress {
+        self.raft.mut_prs().get_mut(raft_id(seat)).expect("every seat is a voter")
+    }
+}
+
+/// The disk and the application.
+impl Replica {
+    /// The write, issued or not, that will bring the disk up to our present state.
+    pub(crate) fn covering_write(&self) -> WriteId {
+        let has_changed = self.reset.is_some()
+            || self.ballot() != self.issued_ballot
+            || !self.raft.raft_log.unstable_entries().is_empty();
+        WriteId(self.last_issued.0 + u64::from(has_changed))
+    }
+
+    /// Everything that has changed since the last write.
+    pub(crate) fn take_write(&mut self) -> Option<Write> {
+        let id = Some(self.covering_write()).filter(|id| *id > self.last_issued)?;
+        let (last, ballot) = (self.last(), self.ballot());
+        let log = &mut self.raft.raft_log;
+        let entries: Vec<Entry> = log.unstable_entries().iter().map(own_entry).collect();
+        if let Some(first) = entries.first() {
+            log.store.splice(&entries);
+            log.stable_entries(last.index.0, last.term.0);
+            self.replaced_after(LogIndex(first.position.index.0 - 1));
+        }
+        self.unsynced.push_back(Unsynced { id, last, stands_through: last.index });
+        self.last_issued = id;
+
+        let before = std::mem::replace(&mut self.issued_ballot, ballot);
+        let ballot = (ballot != before).then_some(ballot);
+        Some(Write { id, reset: self.reset.take(), entries, ballot })
+    }
+
+    pub(crate) fn handle_written(&mut self, id: WriteId) {
+        while let Some(write) = self.unsynced.pop_front_if(|write| write.id <= id) {
+            self.synced = (write.id, write.last);
+            let through = self.position(write.stands_through.0);
+            self.raft.on_persist_entries(through.index.0, through.term.0);
+        }
+    }
+
+    /// The last write synced, and where the log ended with it.
+    pub(crate) fn synced(&self) -> (WriteId, Position) {
+        self.synced
+    }
+
+    /// The next entry that is both committed and synced here.
+    pub(crate) fn take_committed(&mut self) -> Option<Entry> {
+        let log = &self.raft.raft_log;
+        let index =
+            Some(log.applied + 1).filter(|next| *next <= log.committed.min(log.persisted))?;
+        self.raft.commit_apply(index);
+        self.raft.store().get(LogIndex(index)).cloned()
+    }
+
+    /// Forgets entries through `index`, but none that has yet to be handed out or to be written.
+    pub(crate) fn compact(&mut self, index: LogIndex) {
+        let log = &mut self.raft.raft_log;
+        log.store.forget_through(LogIndex(index.0.min(log.applied).min(log.unstable.offset - 1)));
+    }
+
+    /// Carries on after `checkpoint`, unless we are already past it or know it to be impossible.
+    pub(crate) fn restore(&mut self, checkpoint: Position) -> bool {
+        let index = checkpoint.index;
+        if index <= self.handed_out().index || !could_exist(checkpoint, checkpoint.term) {
+            return false;
+        }
+        if self.position(index.0) == checkpoint {
+            // What follows it may have been acknowledged, so the log stays.
+            self.raft.raft_log.commit_to(index.0);
+            self.raft.raft_log.applied = index.0;
+            return true;
+        }
+        if index <= self.committed().index {
+            return false;
+        }
+        if self.raft.state != StateRole::Follower {
+            self.step_down();
+        }
+        self.raise_term(checkpoint.term);
+        self.raft.raft_log = RaftLog::new(MemoryLog::new(checkpoint, Vec::new()), no_logger());
+        self.reset = Some(checkpoint);
+        self.replaced_after(LogIndex::default());
+        true
+    }
+
+    fn replaced_after(&mut self, index: LogIndex) {
+        for write in self.unsynced.iter_mut().rev().take_while(|write| write.stands_through > index)
+        {
+            write.stands_through = index;
+        }
+    }
+}
+
+fn no_logger() -> slog::Logger {
+    slog::Logger::root(slog::Discard, slog::o!())
+}

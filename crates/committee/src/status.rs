@@ -1,0 +1,65 @@
+//! What a member can tell an operator about itself.
+
+use kedge_ledger::Seat;
+
+use crate::log::{Position, Term};
+
+/// A member's view of itself and its committee.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// How far it has rejoined, and what it waits for.
+    pub standing: Standing,
+    /// The newest term that it knows.
+    pub term: Term,
+    /// Who it thinks leads.
+    pub leader: Option<Seat>,
+    /// The newest entry that it has forgotten. Its log starts after this.
+    pub base: Position,
+    /// The end of its log, synced or not.
+    pub last: Position,
+    /// The newest entry that it knows to be committed.
+    pub committed: Position,
+    /// The seats that it has seen run two processes at once, since it started.
+    pub twins: Vec<Seat>,
+    /// How often it has taken the rare paths, since it started.
+    pub counters: Counters,
+}
+
+/// How far a member has rejoined. Every start goes through these in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It does not know what it may have forgotten, and takes no part in Raft. It waits for a
+    /// leader's barrier, or for the rest of the roll call.
+    Silent {
+        /// The seats that have not answered the roll call.
+        unanswered: Vec<Seat>,
+    },
+    /// It takes entries, and waits for its synced log to reach the floor.
+    CatchingUp {
+        /// A log that gets this far holds everything that the member could have forgotten.
+        floor: Position,
+    },
+    /// It is a full member, until it next stops.
+    Ready,
+}
+
+/// Counts of the rare paths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::AddAssign)]
+pub struct Counters {
+    /// Floors taken from a leader's barrier.
+    pub barrier_exits: u64,
+    /// Floors taken from a roll call.
+    pub roll_call_exits: u64,
+    /// Floors taken on an operator's word.
+    pub vouches: u64,
+    /// Checkpoints taken over from a peer.
+    pub restores: u64,
+    /// Pre-votes begun.
+    pub campaigns: u64,
+    /// Elections won.
+    pub elections: u64,
+    /// Times that it stopped leading because it heard from no majority.
+    pub step_downs: u64,
+    /// Messages dropped because no honest member could have sent them.
+    pub nonsense: u64,
+}
