@@ -1,0 +1,113 @@
+//! Bearer tokens. The operator signs them, so a node needs only the genesis to check one.
+//!
+//! A token opens the door and nothing more: money moves only on its owner's signature.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::{Debug, Display};
+use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, SignatureBatch, formats};
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "kedge_";
+
+/// What a token allows. Each scope includes those before it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    derive_more::FromStr,
+)]
+pub enum Scope {
+    /// Balances, statuses, statements, the feed and evidence.
+    #[display("read")]
+    Read,
+    /// Submitting orders.
+    #[display("pay")]
+    Pay,
+    /// Opening accounts, and giving nodes instructions.
+    #[display("operate")]
+    Operate,
+}
+
+/// What the operator signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// Tells one holder from another. The operator chooses it.
+    pub id: u64,
+    /// What the holder may do.
+    pub scope: Scope,
+}
+
+/// A grant and a signature over it. Its text, which `Display` gives and `Debug` hides, is a secret.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[debug("token for {grant:?}")]
+#[serde(try_from = "String", into = "String")]
+pub struct Token {
+    grant: Grant,
+    signature: Signature,
+}
+
+/// Why a token opens nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    /// The text is not a token.
+    #[error("the token is malformed: it should be `{PREFIX}` and then hexadecimal digits")]
+    Malformed,
+    /// It is forged, altered, or for another ledger.
+    #[error("the token was not issued by this ledger's operator")]
+    NotIssued,
+}
+
+impl Token {
+    /// Issues a token for one ledger.
+    pub fn issue(ledger: LedgerId, operator: &SecretKey, grant: Grant) -> Self {
+        Self { grant, signature: operator.sign(ledger, &grant) }
+    }
+
+    /// What the token allows, if this ledger's operator issued it.
+    pub fn check(&self, genesis: &Genesis) -> Result<Grant, TokenError> {
+        let mut batch = SignatureBatch::new(genesis.id());
+        batch.add(genesis.operator, &self.grant, self.signature);
+        batch.all_valid().then_some(self.grant).ok_or(TokenError::NotIssued)
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{PREFIX}{}", hex::encode(self.encode()))
+    }
+}
+
+impl FromStr for Token {
+    type Err = TokenError;
+
+    fn from_str(text: &str) -> Result<Self, TokenError> {
+        let bytes = text.strip_prefix(PREFIX).and_then(|digits| hex::decode(digits).ok());
+        bytes.and_then(|bytes| Self::decode(&bytes).ok()).ok_or(TokenError::Malformed)
+    }
+}
+
+impl TryFrom<String> for Token {
+    type Error = TokenError;
+
+    fn try_from(text: String) -> Result<Self, TokenError> {
+        text.parse()
+    }
+}
+
+impl From<Token> for String {
+    fn from(token: Token) -> Self {
+        token.to_string()
+    }
+}
+
+formats!(Grant = "grant", Token = "token");

@@ -1,0 +1,177 @@
+//! `cluster.toml`: all that a client needs in order to find a ledger and to trust it.
+//!
+//! ```toml
+//! genesis = "genesis.bin"        # paths are relative to this file
+//! authority = "authority.pem"    # the certificate of the ledger's own CA
+//! token = "kedge_01..."
+//! operator_key = "operator.key"  # optional: needed to open accounts
+//!
+//! [trial]                        # optional: accounts whose keys follow from one seed
+//! seed = "accounts.seed"
+//! accounts = 1000
+//! custodial = false
+//!
+//! [nodes]
+//! main-0 = "10.0.0.1:7100"
+//! shard-0-0 = "ledger-7.example.com:7100"
+//! ```
+//!
+//! The genesis file holds an encoded [`Charter`]. A key or seed file holds 64 hexadecimal digits.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kedge_api::Token;
+use kedge_ledger::{AccountId, Charter, Format, Genesis, NodeId, SecretKey};
+use serde::{Deserialize, Serialize};
+
+/// A ledger as a client knows it.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// What all evidence is checked against.
+    pub genesis: Arc<Genesis>,
+    /// The certificate, in PEM, of the authority that issued the nodes' certificates.
+    pub authority: String,
+    /// The `host:port` at which each node serves clients.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// What is shown to the nodes.
+    pub token: Token,
+    /// The key that opens accounts, if this is the operator's file.
+    pub operator: Option<SecretKey>,
+    /// The seeded accounts, if this is a ledger for trials.
+    pub trial: Option<Trial>,
+}
+
+/// Accounts whose keys all follow from one seed: the treasury, and 1 to `accounts`.
+#[derive(Clone, Copy, derive_more::Debug, PartialEq, Eq)]
+pub struct Trial {
+    /// What the keys are derived from.
+    #[debug(skip)]
+    pub seed: [u8; 32],
+    /// The number of the last account at genesis.
+    pub accounts: u64,
+    /// Whether accounts 1 to `accounts` all have the key of account 1.
+    pub custodial: bool,
+}
+
+impl Trial {
+    /// The key of `account`. One that is opened later gets a key of its own.
+    pub fn key(&self, account: AccountId) -> SecretKey {
+        let in_custody = self.custodial && (1..=self.accounts).contains(&account.get());
+        let custodian = AccountId::new(1).ok().filter(|_| in_custody);
+        SecretKey::derive(&self.seed, custodian.unwrap_or(account))
+    }
+}
+
+/// The file as it is written, with paths in place of what they hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The authority's certificate.
+    pub authority: PathBuf,
+    /// What is shown to the nodes.
+    pub token: Token,
+    /// The file with the seed of the operator's key.
+    pub operator_key: Option<PathBuf>,
+    /// The seeded accounts.
+    pub trial: Option<TrialFile>,
+    /// The `host:port` at which each node serves clients.
+    pub nodes: BTreeMap<NodeId, String>,
+}
+
+/// A [`Trial`] as it is written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrialFile {
+    /// The file with the seed.
+    pub seed: PathBuf,
+    /// The number of the last account at genesis.
+    pub accounts: u64,
+    /// Whether accounts 1 to `accounts` all have the key of account 1.
+    #[serde(default)]
+    pub custodial: bool,
+}
+
+/// A file cannot be read or written, or makes no sense.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}", path.display())]
+pub struct FileError {
+    /// Which file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub source: io::Error,
+}
+
+impl Cluster {
+    /// Reads a cluster file, and the files that it names.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let file = ClusterFile::load(path)?;
+        let beside = |name: &Path| path.parent().unwrap_or(Path::new("")).join(name);
+        let trial = |TrialFile { seed, accounts, custodial }| {
+            Ok(Trial { seed: read_seed(&beside(&seed))?, accounts, custodial })
+        };
+        let operator = file.operator_key.map(|name| read_seed(&beside(&name))).transpose()?;
+        Ok(Self {
+            genesis: Arc::new(read_genesis(&beside(&file.genesis))?),
+            authority: with_file(&beside(&file.authority), |path| fs::read_to_string(path))?,
+            nodes: file.nodes,
+            token: file.token,
+            operator: operator.map(SecretKey::from_seed),
+            trial: file.trial.map(trial).transpose()?,
+        })
+    }
+}
+
+impl ClusterFile {
+    /// Reads the file alone.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        with_file(path, |path| toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other))
+    }
+
+    /// Writes the file, which only its owner can read because it holds a token.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        with_file(path, |path| {
+            write_private(path, &toml::to_string(self).map_err(io::Error::other)?)
+        })
+    }
+}
+
+/// Reads a genesis file.
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    with_file(path, |path| {
+        let charter = Charter::decode(&fs::read(path)?).map_err(io::Error::other)?;
+        Genesis::new(charter).map_err(io::Error::other)
+    })
+}
+
+/// Reads a key's seed, or the seed of the trial accounts.
+pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
+    with_file(path, |path| {
+        hex::FromHex::from_hex(fs::read_to_string(path)?.trim())
+            .map_err(|_| io::Error::other("it should hold 64 hexadecimal digits"))
+    })
+}
+
+/// Writes a seed to a file that only its owner can read.
+pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
+    with_file(path, |path| write_private(path, &(hex::encode(seed) + "\n")))
+}
+
+fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let mut options = fs::File::options();
+    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+fn with_file<T>(path: &Path, work: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, FileError> {
+    work(path).map_err(|source| FileError { path: path.into(), source })
+}

@@ -1,0 +1,65 @@
+//! What the gateway needs from the node behind it.
+
+use kedge_service::{Failure, Finality, Reply, Request};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+
+/// The node behind a gateway.
+pub trait Backend: Send + Sync + 'static {
+    /// Queues `calls` for the host, in order and after those of every `ask` that has returned.
+    ///
+    /// It must not block. Its queue needs no limit of its own, because the gateway bounds the
+    /// calls that are unanswered.
+    fn ask(&self, calls: Vec<Call>);
+
+    /// How far this node's shard is final. A node that is in no shard leaves it at the default.
+    fn finality(&self) -> watch::Receiver<Finality>;
+
+    /// Whether the node has caught up. The health service reports it.
+    fn ready(&self) -> watch::Receiver<bool>;
+}
+
+/// A request, and the way back for its answer.
+#[derive(Debug)]
+pub struct Call {
+    /// What is asked. A submission has had its signature checked, and is sound.
+    pub request: Request,
+    /// Where the answer goes.
+    pub responder: Responder,
+}
+
+/// Takes one answer, on any thread and without blocking. Dropping it answers [`Failure::Unknown`].
+#[derive(Debug)]
+pub struct Responder {
+    tag: u64,
+    way_back: Option<mpsc::UnboundedSender<Answered>>,
+    /// The request's share of the node's limit, given back with the answer.
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+/// An answer, with the tag that its asker chose.
+pub type Answered = (u64, Result<Reply, Failure>);
+
+impl Responder {
+    /// A responder that sends its answer, with `tag`, down `way_back`.
+    pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
+        Self { tag, way_back: Some(way_back), _room: None }
+    }
+
+    /// Gives the answer.
+    pub fn answer(mut self, answer: Result<Reply, Failure>) {
+        self.send(answer);
+    }
+
+    fn send(&mut self, answer: Result<Reply, Failure>) {
+        if let Some(way_back) = self.way_back.take() {
+            // An asker that has gone needs no answer.
+            let _ = way_back.send((self.tag, answer));
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.send(Err(Failure::Unknown));
+    }
+}

@@ -1,0 +1,5 @@
+//! A node's front door.
+
+mod backend;
+
+pub use backend::{Answered, Backend, Call, Responder};
