@@ -25,6 +25,8 @@ mod frame;
 mod index;
 mod log;
 mod settings;
+#[cfg(test)]
+mod testing;
 
 pub use archive::{Archive, MAX_RECORD_BYTES, Scrubbed};
 pub use checkpoints::{Checkpoints, Chunk};

@@ -87,3 +87,21 @@ impl Settings {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_setting_that_is_left_out_has_its_default_and_an_unknown_one_is_refused() {
+        let settings: Settings = toml::from_str("log_spare_segments = 3").unwrap();
+        assert_eq!(settings, Settings { log_spare_segments: 3, ..Settings::default() });
+        assert!(toml::from_str::<Settings>("log_spare_segment = 3").is_err());
+    }
+
+    #[test]
+    fn a_setting_out_of_range_is_named() {
+        let error = Settings { sync_step_bytes: 0, ..Settings::default() }.check().unwrap_err();
+        assert!(matches!(error, StoreError::Setting { name: "sync_step_bytes", .. }));
+    }
+}

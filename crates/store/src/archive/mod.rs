@@ -15,6 +15,8 @@
 
 mod heights;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -3,6 +3,8 @@
 mod folder;
 #[cfg(any(test, feature = "simulation"))]
 mod memory;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::ops::Range;

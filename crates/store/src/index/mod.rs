@@ -8,6 +8,8 @@
 mod fjall;
 #[cfg(any(test, feature = "simulation"))]
 mod memory;
+#[cfg(test)]
+mod tests;
 
 pub use self::fjall::FjallIndex;
 #[cfg(any(test, feature = "simulation"))]

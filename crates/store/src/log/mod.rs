@@ -4,7 +4,8 @@
 //! others are simply written later. Opening plays the history back, and stops at the first thing
 //! that it cannot trust. So whatever happens to the disk, what comes back is the log **as it was
 //! after some earlier write**, which a member treats like any other old disk. Without damage, that
-//! includes every write whose [`Log::append`] returned.
+//! includes every write whose [`Log::append`] returned. (If the *start* of the history is lost, so
+//! that it no longer reaches back to the checkpoint, the ballot comes back without any entries.)
 //!
 //! The history is cut into segments, a file each. An append is one write and one sync, of blocks
 //! that the file already has, also when it starts a new segment: discarded segments are reused, and
@@ -14,8 +15,12 @@
 //! the log. So nothing that one start has rejected can come back at the next.
 
 mod format;
+#[cfg(test)]
+mod model_tests;
 mod recovery;
 mod spares;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

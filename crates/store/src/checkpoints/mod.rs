@@ -8,6 +8,9 @@
 //!
 //! A checkpoint is written under a draft's name, synced in small steps, and then renamed.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::sync::Arc;
