@@ -31,6 +31,8 @@
 //! operator to [vouch](Committee::vouch) for a disk. `docs/rejoining.md` has the protocol and its
 //! reasons; comments in this crate refer to its rules by number.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod committee;
 mod election;
 mod leadership;

@@ -11,6 +11,8 @@
 //! 6. That [`Anchor`] turns the block's [`Bundle`]s into [`Evidence`], which is an input for the
 //!    payee's shard.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod account;
 mod block;
 mod books;

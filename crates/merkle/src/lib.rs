@@ -10,6 +10,8 @@
 //! - The root covers the tree's depth, which binds every position.
 //! - Positions ascend strictly, and every hash in a proof is used exactly once.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod hash;
 mod paged;
 mod proof;

@@ -6,6 +6,8 @@
 //! and the CPU that the prover burns only models what a real prover would cost. Nobody can check
 //! that it was burnt, and nothing depends on it.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod prover;
 mod rejection;
 mod verifier;
