@@ -222,3 +222,6 @@ pub(crate) fn could_exist(position: Position, term: Term) -> bool {
     let genesis_or_not = (position.term.0 == 0) == (position.index.0 == 0);
     genesis_or_not && position.term <= term && term.0 < MAX_NUMBER && position.index.0 < MAX_NUMBER
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn position(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: LogIndex(index) }
+}
+
+fn append(previous: Position, terms: &[u64]) -> RaftBody {
+    let entries = terms.iter().map(|term| (Term(*term), Bytes::from_static(b"pay"))).collect();
+    RaftBody::Append { previous, entries, committed: LogIndex(4) }
+}
+
+fn hex_of(value: &impl BorshSerialize) -> String {
+    hex::encode(borsh::to_vec(value).unwrap())
+}
+
+/// Spells each number as borsh does a `u64`, and leaves whatever follows a `#` as it is.
+fn spell(words: &str) -> String {
+    let spell_word = |word: &str| match word.strip_prefix('#') {
+        Some(bytes) => bytes.to_owned(),
+        None => hex::encode(word.parse::<u64>().unwrap().to_le_bytes()),
+    };
+    words.split(' ').map(spell_word).collect()
+}
+
+#[test]
+fn the_envelope_is_pinned() {
+    let (sender, addressee) = (BootId(0xa1), Some(BootId(0xb2)));
+    let message = Message { sender, addressee, sender_is_ready: true, body: Body::Hello };
+    let golden = "a100000000000000000000000000000001b20000000000000000000000000000000100";
+    assert_eq!(hex_of(&message), golden);
+    assert_eq!(borsh::from_slice::<Message>(&hex::decode(golden).unwrap()).unwrap(), message);
+}
+
+#[test]
+fn every_body_is_pinned() {
+    let (question, term, at) = (Question(9), Term(3), position(2, 5));
+    let raft = |body| Body::Raft(term, body);
+    let golden = [
+        (Body::Hello, "#00"),
+        (raft(append(at, &[3])), "#01 3 #00 2 5 #01000000 3 #03000000706179 4"),
+        (raft(RaftBody::Appended { through: LogIndex(6) }), "#01 3 #01 6"),
+        (raft(RaftBody::Mismatch { previous: LogIndex(6), hint: at }), "#01 3 #02 6 2 5"),
+        (raft(RaftBody::Compacted { through: at }), "#01 3 #03 2 5"),
+        (raft(RaftBody::Heartbeat { committed: LogIndex(4) }), "#01 3 #04 4"),
+        (raft(RaftBody::HeartbeatReply), "#01 3 #05"),
+        (raft(RaftBody::AskPreVote { last: at }), "#01 3 #06 2 5"),
+        (raft(RaftBody::PreVote { granted: true }), "#01 3 #07 #01"),
+        (raft(RaftBody::AskVote { last: at, handed_over: true }), "#01 3 #08 2 5 #01"),
+        (raft(RaftBody::Vote { granted: false }), "#01 3 #09 #00"),
+        (raft(RaftBody::TimeoutNow), "#01 3 #0a"),
+        (Body::AskBarrier, "#02"),
+        (Body::Barrier(at), "#03 2 5"),
+        (Body::RollCall(question), "#04 9"),
+        (Body::Present(question, Floor { term, log: at }), "#05 9 3 2 5"),
+        (Body::AskRead(question), "#06 9"),
+        (Body::ReadAt(question, LogIndex(4)), "#07 9 4"),
+        (Body::Confirm(question, term), "#08 9 3"),
+        (Body::Confirmed(question, term), "#09 9 3"),
+        (Body::Challenge(question), "#0a 9"),
+        (Body::Alive(question), "#0b 9"),
+    ];
+    for (body, words) in golden {
+        assert_eq!(hex_of(&body), spell(words), "{body:?}");
+        assert!(body.is_well_formed(), "{body:?}");
+    }
+}
+
+#[test]
+fn what_no_honest_member_says_is_not_well_formed() {
+    let nonsense = [
+        Body::Raft(Term(0), RaftBody::HeartbeatReply),
+        Body::Raft(Term(u64::MAX), RaftBody::TimeoutNow),
+        Body::Raft(Term(3), append(position(0, 5), &[])),
+        Body::Raft(Term(3), append(position(0, 0), &[0])),
+        Body::Raft(Term(3), append(position(2, 5), &[1])),
+        Body::Raft(Term(3), append(position(2, 5), &[3, 2])),
+        Body::Raft(Term(3), append(position(2, 5), &[4])),
+        Body::Raft(Term(3), append(position(2, u64::MAX), &[2])),
+        Body::Raft(Term(3), RaftBody::AskPreVote { last: position(4, 1) }),
+        Body::Barrier(position(1, 0)),
+        Body::Present(Question(1), Floor { term: Term(1), log: position(2, 5) }),
+    ];
+    for body in nonsense {
+        assert!(!body.is_well_formed(), "{body:?}");
+    }
+}
+
+proptest! {
+    /// Small bytes get past the tags, and so reach every variant.
+    #[test]
+    fn arbitrary_bytes_never_panic_the_decoder(
+        bytes in prop::collection::vec(prop_oneof![8 => 0..2u8, 2 => 0..13u8, 1 => any::<u8>()], 0..160)
+    ) {
+        let mut rest = bytes.as_slice();
+        if let Ok(message) = Message::deserialize(&mut rest) {
+            message.body.is_well_formed();
+            prop_assert_eq!(borsh::to_vec(&message).unwrap(), &bytes[..bytes.len() - rest.len()]);
+        }
+    }
+}

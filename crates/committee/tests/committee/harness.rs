@@ -1,0 +1,413 @@
+//! Five machines, each with its own clock and disk, and a wire on which letters lie until a test
+//! delivers them. The promises are checked after every step, whatever else a test asserts.
+
+mod disk;
+mod record;
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_committee::{
+    BootId, Committee, Counters, LogIndex, Message, MessageKind, Moment, Output, Position, ReadId,
+    Status, Timing, Write,
+};
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+
+pub(crate) use self::disk::Disk;
+pub(crate) use self::record::{Ending, Record};
+
+pub(crate) const ALL: &[usize] = &[0, 1, 2, 3, 4];
+
+/// More hops than this without time passing is a storm of messages.
+const MAX_HOPS: usize = 500;
+
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Letter {
+    pub(crate) from: usize,
+    pub(crate) to: usize,
+    pub(crate) message: Message,
+}
+
+impl Letter {
+    pub(crate) fn is(&self, kind: MessageKind) -> bool {
+        self.message.kind() == kind
+    }
+
+    pub(crate) fn is_among(&self, group: &[usize]) -> bool {
+        group.contains(&self.from) && group.contains(&self.to)
+    }
+}
+
+pub(crate) fn any(_: &Letter) -> bool {
+    true
+}
+
+pub(crate) fn among(group: &[usize]) -> impl Fn(&Letter) -> bool {
+    |letter| letter.is_among(group)
+}
+
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub(crate) seat: usize,
+    pub(crate) now: Moment,
+    pub(crate) disk: Disk,
+    /// How long a write takes to sync.
+    pub(crate) disk_delay: Duration,
+    /// Whether it has been given an old disk, and has not been ready since.
+    pub(crate) is_damaged: bool,
+    /// Whether outputs are left to pile up, so that several steps make one batch.
+    pub(crate) is_batching: bool,
+    pub(crate) process: Option<Process>,
+}
+
+pub(crate) struct Process {
+    pub(crate) committee: Committee,
+    pub(crate) applied: Position,
+    pub(crate) needs_checkpoint: Option<(usize, LogIndex)>,
+    pub(crate) unsynced: VecDeque<(Moment, Write)>,
+    pub(crate) open_reads: Vec<ReadId>,
+    pub(crate) twin_alarms: Vec<Seat>,
+    boot: BootId,
+}
+
+pub(crate) struct Cluster {
+    /// One for each seat, and then any twins, which can send but get no letters.
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) wire: Vec<Letter>,
+    pub(crate) record: Record,
+    /// The sum over all processes that have stopped.
+    pub(crate) counters: Counters,
+    last_number: u128,
+}
+
+/// Machines and their processes.
+impl Cluster {
+    /// Five empty machines, all switched off.
+    pub(crate) fn new(seed: u64) -> Cluster {
+        Cluster {
+            machines: (0..SEATS).map(|seat| Machine { seat, ..Machine::default() }).collect(),
+            wire: Vec::new(),
+            record: Record::default(),
+            counters: Counters::default(),
+            last_number: u128::from(seed) << 64,
+        }
+    }
+
+    /// Five ready members, of which seat 0 leads and has committed one proposal.
+    pub(crate) fn led_by_0(seed: u64) -> Cluster {
+        let mut cluster = Cluster::new(seed);
+        ALL.iter().for_each(|&at| cluster.restart(at));
+        cluster.deliver(any);
+        cluster.elect(0, ALL, any);
+        cluster.propose(0).expect("seat 0 leads");
+        cluster.deliver(any);
+        assert!(ALL.iter().all(|&at| cluster.process(at).applied.index == LogIndex(2)));
+        cluster
+    }
+
+    /// Stops a process, and loses its unsynced writes.
+    pub(crate) fn crash(&mut self, at: usize) {
+        if let Some(process) = self.machines[at].process.take() {
+            self.counters += process.committee.status().counters;
+        }
+    }
+
+    pub(crate) fn restart(&mut self, at: usize) {
+        self.crash(at);
+        let boot = BootId(self.unique_number());
+        let machine = &mut self.machines[at];
+        let (seat, durable) = (Seat::ALL[machine.seat], machine.disk.open());
+        machine.process = Some(Process {
+            applied: durable.base,
+            committee: Committee::start(seat, boot, Timing::default(), durable, machine.now),
+            needs_checkpoint: None,
+            unsynced: VecDeque::new(),
+            open_reads: Vec::new(),
+            twin_alarms: Vec::new(),
+            boot,
+        });
+        self.poll(at);
+    }
+
+    pub(crate) fn copy_disk(&self, at: usize) -> Disk {
+        self.machines[at].disk.clone()
+    }
+
+    pub(crate) fn may_damage(&self, at: usize) -> bool {
+        ALL.iter().filter(|&&other| other != at && self.machines[other].is_damaged).count() < 2
+    }
+
+    pub(crate) fn restart_with(&mut self, at: usize, disk: Disk) {
+        assert!(self.may_damage(at), "the test damages a third seat");
+        self.machines[at].disk = disk;
+        self.machines[at].is_damaged = true;
+        self.restart(at);
+    }
+
+    pub(crate) fn process(&self, at: usize) -> &Process {
+        self.machines[at].process.as_ref().expect("the machine is running")
+    }
+
+    pub(crate) fn member(&self, at: usize) -> &Committee {
+        &self.process(at).committee
+    }
+
+    pub(crate) fn status(&self, at: usize) -> Status {
+        self.member(at).status()
+    }
+
+    pub(crate) fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&at| self.machines[at].process.is_some()).collect()
+    }
+
+    /// The member that leads in the newest term.
+    pub(crate) fn leader(&self) -> Option<usize> {
+        let leading = |at| Some((self.member(at).leading()?, at));
+        self.running().into_iter().filter_map(leading).max().map(|(_, at)| at)
+    }
+
+    fn unique_number(&mut self) -> u128 {
+        self.last_number += 1;
+        self.last_number
+    }
+}
+
+/// Single steps. All of them do nothing to a machine that is off.
+impl Cluster {
+    pub(crate) fn call<T>(
+        &mut self,
+        at: usize,
+        call: impl FnOnce(&mut Committee, Moment) -> T,
+    ) -> Option<T> {
+        let machine = &mut self.machines[at];
+        let result = call(&mut machine.process.as_mut()?.committee, machine.now);
+        if !machine.is_batching {
+            self.poll(at);
+        }
+        Some(result)
+    }
+
+    pub(crate) fn propose(&mut self, at: usize) -> Option<Position> {
+        let payload = Bytes::copy_from_slice(&self.unique_number().to_le_bytes());
+        self.call(at, |member, _| member.propose(payload).ok())?
+    }
+
+    pub(crate) fn read(&mut self, at: usize) -> ReadId {
+        let id = self.record.begin_read();
+        self.machines[at].process.iter_mut().for_each(|process| process.open_reads.push(id));
+        self.call(at, |member, now| member.read(now, id));
+        id
+    }
+
+    pub(crate) fn link_down(&mut self, at: usize, seat: usize) {
+        self.call(at, |member, now| member.handle_link_down(now, Seat::ALL[seat]));
+    }
+
+    /// Saves a checkpoint of all that has been applied, and compacts the log.
+    pub(crate) fn checkpoint(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let Some(applied) = machine.process.as_ref().map(|process| process.applied) else { return };
+        machine.disk.checkpoint = applied;
+        self.call(at, |member, _| member.compact(applied));
+    }
+
+    /// Installs the checkpoint of the machine `from`, if that is ahead.
+    pub(crate) fn fetch_checkpoint(&mut self, at: usize, from: usize) {
+        let checkpoint = self.machines[from].disk.checkpoint;
+        let machine = &mut self.machines[at];
+        let Some(process) = &mut machine.process else { return };
+        let is_ahead = checkpoint.index > process.applied.index;
+        if is_ahead {
+            machine.disk.checkpoint = checkpoint;
+            process.applied = checkpoint;
+        }
+        process.needs_checkpoint = None;
+        assert_eq!(self.call(at, |member, now| member.restore(now, checkpoint)), Some(is_ahead));
+    }
+
+    /// Syncs the oldest unsynced write.
+    pub(crate) fn sync_one(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let oldest = machine.process.as_mut().and_then(|process| process.unsynced.pop_front());
+        let Some((_, write)) = oldest else { return };
+        let id = write.id;
+        machine.disk.apply(write);
+        self.call(at, |member, _| member.handle_written(id));
+    }
+
+    /// Moves one machine's clock on, and does what has fallen due.
+    pub(crate) fn advance(&mut self, at: usize, by: Duration) {
+        self.machines[at].now += by;
+        self.call(at, |member, now| {
+            if now >= member.deadline() {
+                member.handle_time(now);
+                assert!(member.deadline() > now, "a member never gets to sleep");
+            }
+        });
+    }
+
+    pub(crate) fn post(&mut self, letter: Letter) {
+        let Letter { from, to, message } = letter;
+        self.call(to, |member, now| member.handle_message(now, Seat::ALL[from], message));
+    }
+
+    /// Forges the address on a letter, which follows the sender's boot and a tag.
+    pub(crate) fn readdress(&self, letter: &mut Letter, to: usize) {
+        let mut bytes = borsh::to_vec(&letter.message).unwrap();
+        bytes[17..33].copy_from_slice(&self.process(to).boot.0.to_le_bytes());
+        (letter.to, letter.message) = (to, borsh::from_slice(&bytes).unwrap());
+    }
+
+    pub(crate) fn poll(&mut self, at: usize) {
+        let Machine { seat, now, disk, disk_delay, is_damaged, process, .. } =
+            &mut self.machines[at];
+        let Some(process) = process else { return };
+        while let Some(output) = process.committee.poll() {
+            match output {
+                Output::Send { to, message } => {
+                    self.wire.push(Letter { from: *seat, to: to.index(), message });
+                }
+                Output::Write(write) => process.unsynced.push_back((*now, write)),
+                Output::Committed(entry) => {
+                    assert_eq!(entry.position.index, process.applied.index.next());
+                    assert!(disk.holds(entry.position), "an entry came before its own sync");
+                    process.applied = entry.position;
+                    self.record.commit(entry);
+                }
+                Output::ReadReady { id, index } => self.record.end_read(id, Some(index)),
+                Output::ReadFailed { id } => self.record.end_read(id, None),
+                Output::NeedCheckpoint { from, at_least } => {
+                    process.needs_checkpoint = Some((from.index(), at_least));
+                }
+                Output::Twin { seat } => process.twin_alarms.push(seat),
+            }
+        }
+        if process.committee.leader() == Some(Seat::ALL[*seat]) {
+            self.record.lead(process.committee.status().term, process.boot);
+        }
+        *is_damaged &= !process.committee.is_ready();
+        let is_due = process.unsynced.front().is_some_and(|(at, _)| now.since(*at) >= *disk_delay);
+        let has_alarm = !process.twin_alarms.is_empty();
+
+        assert!(!has_alarm || self.machines.len() > SEATS, "a false alarm about twins");
+        self.check_copies();
+        if is_due {
+            self.sync_one(at);
+        }
+    }
+
+    /// An entry must stay on three seats, counting those that are still making up for damage. This
+    /// fails long before a client could see any harm.
+    fn check_copies(&self) {
+        let Some(entry) = self.record.committed.last() else { return };
+        let counts = |machine: &&Machine| machine.is_damaged || machine.disk.holds(entry.position);
+        let copies = self.machines.iter().filter(counts).count();
+        assert!(copies >= MAJORITY, "a committed entry is on only {copies} disks");
+    }
+}
+
+/// Whole moves.
+impl Cluster {
+    /// Takes letters off the wire.
+    pub(crate) fn intercept(&mut self, wanted: impl Fn(&Letter) -> bool) -> Vec<Letter> {
+        let (taken, left) = mem::take(&mut self.wire).into_iter().partition(wanted);
+        self.wire = left;
+        taken
+    }
+
+    /// Delivers the letters that pass, but not the answers to them. Returns whether there were any.
+    pub(crate) fn hop(&mut self, passes: impl Fn(&Letter) -> bool) -> bool {
+        let letters = self.intercept(passes);
+        let any = !letters.is_empty();
+        letters.into_iter().for_each(|letter| self.post(letter));
+        any
+    }
+
+    /// Delivers the letters that pass, until there are none. No time goes by.
+    pub(crate) fn deliver(&mut self, passes: impl Fn(&Letter) -> bool) {
+        assert!((0..MAX_HOPS).any(|_| !self.hop(&passes)), "a storm of messages");
+    }
+
+    /// Lets time go by for `group` alone, and delivers the letters that pass.
+    pub(crate) fn wait(
+        &mut self,
+        group: &[usize],
+        time: Duration,
+        passes: impl Fn(&Letter) -> bool,
+    ) {
+        self.deliver(&passes);
+        for _ in 0..time.as_millis().div_ceil(50) {
+            group.iter().for_each(|&at| self.advance(at, ms(50)));
+            self.deliver(&passes);
+        }
+    }
+
+    /// Lets `at` hold a roll call that reaches only the seats `with`.
+    pub(crate) fn call_roll(&mut self, at: usize, with: &[usize]) {
+        self.wait(&[at], ms(200), |letter| {
+            (letter.is(MessageKind::RollCall) || letter.is(MessageKind::Hello))
+                && with.iter().any(|&other| letter.is_among(&[at, other]))
+        });
+    }
+
+    /// Has `group` give up on its leader, and lets `at` campaign among them if it is willing to.
+    pub(crate) fn elect(&mut self, at: usize, group: &[usize], passes: impl Fn(&Letter) -> bool) {
+        for &voter in group {
+            let leader = self.call(voter, |member, _| member.leader()).flatten();
+            leader.into_iter().for_each(|leader| self.link_down(voter, leader.index()));
+        }
+        let campaigns =
+            |cluster: &mut Cluster| cluster.call(at, |it, _| it.status().counters.campaigns);
+        let before = campaigns(self);
+        for _ in 0..30 {
+            if campaigns(self) == before {
+                self.advance(at, ms(100));
+            }
+        }
+        self.deliver(|letter| letter.is_among(group) && passes(letter));
+    }
+
+    /// Ends all faults. Every running member must then become ready, apply a new entry and serve
+    /// a read, and no earlier read may be left hanging.
+    pub(crate) fn settle(&mut self) {
+        let (running, before) = (self.running(), self.record.last_index());
+        for machine in &mut self.machines {
+            (machine.disk_delay, machine.is_batching) = (Duration::ZERO, false);
+        }
+        for _ in 0..150 {
+            self.wait(&running, ms(100), any);
+            for &at in &running {
+                if let Some((from, _)) = self.process(at).needs_checkpoint {
+                    self.fetch_checkpoint(at, from);
+                }
+            }
+            let Some(leader) = self.leader() else { continue };
+            self.propose(leader);
+            let reads: Vec<ReadId> = running.iter().map(|&at| self.read(at)).collect();
+            self.deliver(any);
+            let has_caught_up = |&at: &usize| {
+                let process = self.process(at);
+                process.applied.index > before
+                    && process.open_reads.iter().all(|id| self.record.ending(*id).is_some())
+            };
+            if running.iter().all(has_caught_up)
+                && reads.iter().all(|id| self.record.ending(*id) == Some(Ending::Served))
+            {
+                return;
+            }
+        }
+        let statuses: Vec<Status> = running.iter().map(|&at| self.status(at)).collect();
+        panic!("no progress in calm: {statuses:#?}");
+    }
+
+    pub(crate) fn is_committed(&self, position: Position) -> bool {
+        let entry = self.record.committed.get(position.index.0 as usize - 1);
+        entry.is_some_and(|entry| entry.position == position)
+    }
+}

@@ -1,0 +1,54 @@
+//! What the members have told their applications, checked against the promises as it comes in.
+
+use std::collections::BTreeMap;
+
+use kedge_committee::{BootId, Entry, LogIndex, ReadId, Term};
+
+#[derive(Default)]
+pub(crate) struct Record {
+    /// Every entry that any member has handed out.
+    pub(crate) committed: Vec<Entry>,
+    pub(crate) leaders: BTreeMap<Term, BootId>,
+    /// For each read, how much had been handed out when it began, and how it has ended.
+    reads: Vec<(LogIndex, Option<Ending>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    Served,
+    Failed,
+}
+
+impl Record {
+    pub(crate) fn last_index(&self) -> LogIndex {
+        LogIndex(self.committed.len() as u64)
+    }
+
+    pub(crate) fn commit(&mut self, entry: Entry) {
+        match self.committed.get(entry.position.index.0 as usize - 1) {
+            Some(earlier) => assert_eq!(*earlier, entry, "a committed entry was lost"),
+            None => self.committed.push(entry),
+        }
+    }
+
+    pub(crate) fn lead(&mut self, term: Term, boot: BootId) {
+        let first = *self.leaders.entry(term).or_insert(boot);
+        assert_eq!(first, boot, "term {term} has two leaders");
+    }
+
+    pub(crate) fn begin_read(&mut self) -> ReadId {
+        self.reads.push((self.last_index(), None));
+        ReadId(self.reads.len() as u64 - 1)
+    }
+
+    pub(crate) fn end_read(&mut self, id: ReadId, served_at: Option<LogIndex>) {
+        let (at_least, ending) = &mut self.reads[id.0 as usize];
+        assert!(served_at.is_none_or(|index| index >= *at_least), "a read was stale");
+        assert_eq!(*ending, None, "a read ended twice");
+        *ending = Some(if served_at.is_some() { Ending::Served } else { Ending::Failed });
+    }
+
+    pub(crate) fn ending(&self, id: ReadId) -> Option<Ending> {
+        self.reads[id.0 as usize].1
+    }
+}

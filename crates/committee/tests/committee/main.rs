@@ -1,0 +1,8 @@
+//! Five members on a pretend network, through the public interface alone.
+
+mod failover;
+mod harness;
+mod random;
+mod rejoining;
+mod replication;
+mod twins;
