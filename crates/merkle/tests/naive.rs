@@ -1,0 +1,167 @@
+//! Trees and proofs agree with a tree that is defined by recursion and remembers nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_merkle::{Hash, Leaf, Paged, Position, Tag, Tree};
+use proptest::{collection, option, prelude::*};
+
+const TAG: Tag = Tag::new("test");
+
+/// What a leaf holds, if anything.
+type Content = Option<u8>;
+
+fn leaf(content: Content) -> Leaf {
+    content.map_or(Leaf::ABSENT, |byte| TAG.leaf(&[byte]))
+}
+
+/// The specification, sharing no code with the crate.
+#[derive(Default)]
+struct Naive {
+    depth: u8,
+    contents: BTreeMap<u64, u8>,
+}
+
+impl Naive {
+    fn set(&mut self, position: Position, content: Content) {
+        let Some(byte) = content else {
+            self.contents.remove(&position.into());
+            return;
+        };
+        self.contents.insert(position.into(), byte);
+        while u64::from(position) >= 1 << self.depth {
+            self.depth += 1;
+        }
+    }
+
+    fn leaves(&self, positions: impl IntoIterator<Item = Position>) -> Vec<(Position, Leaf)> {
+        let content = |at: Position| self.contents.get(&at.into()).copied();
+        positions.into_iter().map(|at| (at, leaf(content(at)))).collect()
+    }
+
+    fn root(&self) -> Hash {
+        let bytes = [&[self.depth][..], &self.subtree(0, 1 << self.depth)].concat();
+        Hash(blake3::keyed_hash(&[0xFE; 32], &bytes).into())
+    }
+
+    fn subtree(&self, start: u64, width: u64) -> [u8; 32] {
+        match self.contents.range(start..start + width).next() {
+            None => [0; 32],
+            Some((_, &byte)) if width == 1 => {
+                let key = b"test\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+                blake3::keyed_hash(key, &[byte]).into()
+            }
+            Some(_) => {
+                let halves = [start, start + width / 2].map(|at| self.subtree(at, width / 2));
+                blake3::keyed_hash(&[0xFF; 32], halves.as_flattened()).into()
+            }
+        }
+    }
+}
+
+/// Mostly near one another, so that they share parents, and now and then very far off.
+fn position() -> impl Strategy<Value = Position> {
+    prop_oneof![
+        8 => 0..8u32,
+        4 => 0..300u32,
+        1 => (0..32u32, 0..2u32).prop_map(|(power, less)| (1 << power) - less),
+        1 => prop_oneof![any::<Position>(), Just(Position::MAX)],
+    ]
+}
+
+fn content() -> impl Strategy<Value = Content> {
+    option::weighted(0.7, any::<u8>())
+}
+
+fn writes() -> impl Strategy<Value = Vec<(Position, Content)>> {
+    collection::vec((position(), content()), 0..10)
+}
+
+fn apply(tree: &mut Tree, naive: &mut Naive, writes: &[(Position, Content)]) {
+    tree.update(writes.iter().map(|&(at, content)| (at, leaf(content))));
+    writes.iter().for_each(|&(at, content)| naive.set(at, content));
+}
+
+fn both(depth: u8, writes: &[(Position, Content)]) -> (Tree, Naive) {
+    let (mut tree, mut naive) = (Tree::with_depth(depth), Naive { depth, ..Naive::default() });
+    apply(&mut tree, &mut naive, writes);
+    (tree, naive)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn writes_in_any_order_give_the_naive_root(
+        depth in 0..4u8,
+        rounds in collection::vec(writes(), 0..5),
+    ) {
+        let (mut tree, mut naive) = both(depth, &[]);
+        for writes in rounds {
+            apply(&mut tree, &mut naive, &writes);
+            prop_assert_eq!(tree.root(), naive.root());
+        }
+    }
+
+    #[test]
+    fn a_path_proves_its_leaf_and_no_other(writes in writes(), at in position()) {
+        let (tree, naive) = both(0, &writes);
+        let at = (u64::from(at) % (1 << naive.depth)) as Position;
+        let path = tree.path(at);
+        prop_assert_eq!(path.root(naive.leaves([at])[0].1), Ok(naive.root()));
+        prop_assert_ne!(path.root(TAG.leaf(b"other")), Ok(naive.root()));
+    }
+
+    #[test]
+    fn a_multiproof_follows_the_tree_through_an_update(
+        depth in 0..4u8,
+        writes in writes(),
+        changes in collection::btree_map(position(), content(), 0..6),
+    ) {
+        let (mut tree, mut naive) = both(depth, &writes);
+        let positions = || changes.keys().copied();
+        let proof = tree.multiproof(positions());
+        prop_assert_eq!(proof.root(&naive.leaves(positions())), Ok(naive.root()));
+
+        apply(&mut tree, &mut naive, &Vec::from_iter(changes.clone()));
+        prop_assert_eq!(proof.root_after(&naive.leaves(positions())), Ok(naive.root()));
+        prop_assert_eq!(tree.root(), naive.root());
+    }
+
+    #[test]
+    fn no_leaf_or_hash_of_a_multiproof_can_be_changed(
+        writes in writes(),
+        positions in collection::btree_set(position(), 0..6),
+    ) {
+        let (tree, naive) = both(0, &writes);
+        let (proof, leaves) = (tree.multiproof(positions.clone()), naive.leaves(positions));
+        for index in 0..leaves.len() {
+            for forgery in [Leaf::ABSENT, TAG.leaf(b"other")] {
+                let mut forged = leaves.clone();
+                forged[index].1 = forgery;
+                prop_assert_eq!(proof.root(&forged) == Ok(tree.root()), forged == leaves);
+            }
+        }
+        for index in 0..proof.siblings.len() {
+            let mut forged = proof.clone();
+            forged.siblings[index].0[0] ^= 1;
+            prop_assert_ne!(forged.root(&leaves), Ok(tree.root()));
+        }
+    }
+
+    #[test]
+    fn a_paged_array_is_a_map_and_its_clone_stands_still(before in writes(), after in writes()) {
+        let (mut array, mut map) = (Paged::default(), BTreeMap::new());
+        let mut copies = Vec::new();
+        for writes in [before, after] {
+            writes.iter().for_each(|&(at, content)| array.set(at, content));
+            map.extend(writes);
+            copies.push((array.clone(), map.clone()));
+        }
+        for (array, map) in copies {
+            let filled = |entry: &(Position, Content)| entry.1.is_some();
+            let expected: BTreeSet<_> = map.clone().into_iter().filter(filled).collect();
+            prop_assert!(array.iter().filter(filled).eq(expected));
+            prop_assert!(map.into_iter().all(|(at, content)| array.get(at) == content));
+        }
+    }
+}
