@@ -1,0 +1,153 @@
+//! Turns a script's plans into real inputs, each with what it means to the model.
+
+use kedge_ledger::{
+    AccountId, Bundle, Evidence, EvidenceError, Flaw, Format, Header, Input, Opening, Openings,
+    Order, Orders, PublicKey, QuorumError, Receipt, Ticket, Transfer,
+    testing::{account, transfer},
+};
+use kedge_merkle::Tree;
+
+use crate::{
+    naive::{self, Meaning},
+    script::{AmountPlan, Junk, OrderPlan, Payer, Plan},
+    world::World,
+};
+
+impl World {
+    /// The input that `plan` stands for on the shard `at`, unless there is none as things are.
+    pub(crate) fn input(&mut self, at: usize, plan: &Plan) -> Option<(Input, Meaning)> {
+        match *plan {
+            Plan::Orders { payer, ref orders } => {
+                let payer = self.payer(at, payer)?;
+                let orders = (0..).zip(orders).map(|(nth, it)| self.order(at, payer, nth, it));
+                Some(self.signed(payer, orders.collect()))
+            }
+            Plan::Theft { payer, thief } => {
+                let all = AmountPlan::BalancePlus(0);
+                let plan = OrderPlan { nonce_offset: 0, payee: Some(thief), amount: all };
+                let order = self.order(at, self.payer(at, payer)?, 0, &plan);
+                Some(self.signed(account(thief), vec![order]))
+            }
+            Plan::Open { ref accounts } => {
+                let ids = || accounts.iter().map(|&number| account(number));
+                let opening = |account| Opening { account, owner: self.owner(account) };
+                Some((self.ledger.open(ids()), Meaning::Openings(ids().map(opening).collect())))
+            }
+            Plan::Deliver { source, offset } => {
+                let due = self.due(at);
+                let next = &self.mail[*due.get(source % due.len().max(1))?].1.first;
+                let ends = |ticket: &Ticket| (ticket.source, ticket.destination);
+                let channel: Vec<_> =
+                    self.mail.iter().filter(|sent| ends(&sent.1.first) == ends(next)).collect();
+                let index = channel.iter().position(|sent| sent.1.first == *next)?;
+                Some(delivery(channel.get(index.checked_add_signed(offset)?)?))
+            }
+            Plan::Replay { bundle } => self.mail.get(bundle % self.mail.len().max(1)).map(delivery),
+            Plan::Junk(junk) => self.junk(at, junk),
+        }
+    }
+
+    /// Where in the mail the bundles are that the shard `at` can take next.
+    pub(crate) fn due(&self, at: usize) -> Vec<usize> {
+        let shard = &self.shards[at].model;
+        let is_due = |first: Ticket| {
+            first.destination == shard.id && first.sequence == shard.next_from(first.source)
+        };
+        (0..self.mail.len()).filter(|&index| is_due(self.mail[index].1.first)).collect()
+    }
+
+    fn payer(&self, at: usize, payer: Payer) -> Option<AccountId> {
+        let accounts = &self.shards[at].model.accounts;
+        match payer {
+            Payer::Local(nth) => accounts.keys().copied().cycle().nth(nth),
+            Payer::Richest => accounts.keys().copied().max_by_key(|id| accounts[id].balance),
+            Payer::Any(number) => Some(account(number)),
+        }
+    }
+
+    fn order(&self, at: usize, payer: AccountId, nth: i64, plan: &OrderPlan) -> Order {
+        let known = self.shards[at].model.accounts.get(&payer);
+        let (balance, next) = known.map_or((0, 0), |it| (it.balance as u64, it.nonce));
+        let amount = match plan.amount {
+            AmountPlan::Exactly(amount) => amount,
+            AmountPlan::BalancePlus(more) => balance.wrapping_add_signed(more),
+        };
+        let nonce = next.wrapping_add_signed(nth + plan.nonce_offset);
+        let transfer = transfer(payer.get(), nonce, plan.payee.unwrap_or(0), amount);
+        if plan.payee.is_some() { Order::Pay(transfer) } else { Order::Cancel(transfer.id()) }
+    }
+
+    fn owner(&self, account: AccountId) -> PublicKey {
+        self.ledger.keys.owner(account).public()
+    }
+
+    fn signed(&self, signer: AccountId, orders: Vec<Order>) -> (Input, Meaning) {
+        let signed = self.ledger.sign(Orders(orders.clone()), &self.ledger.keys.owner(signer));
+        (Input::Orders(signed), Meaning::Orders(self.owner(signer), orders))
+    }
+
+    fn junk(&mut self, at: usize, junk: Junk) -> Option<(Input, Meaning)> {
+        // No script names these buckets, so the first is still on shard 0, and so on.
+        let ghost = account((self.shards.len() * 100 + at) as u64);
+        let (ledger, keys) = (&self.ledger, self.ledger.keys);
+        let opened = |owner, key| {
+            Input::Openings(ledger.sign(Openings(vec![Opening { account: ghost, owner }]), &key))
+        };
+        let next_bundle = || self.due(at).first().map(|&index| self.mail[index].0.clone());
+        let (input, flaw) = match junk {
+            Junk::NoOrders => (ledger.orders([]), Flaw::BatchSize),
+            Junk::AlteredOrder => {
+                let payer = self.payer(at, Payer::Richest)?;
+                let one = AmountPlan::Exactly(1);
+                let to = |payee| {
+                    let plan = OrderPlan { nonce_offset: 0, payee: Some(payee), amount: one };
+                    Orders(vec![self.order(at, payer, 0, &plan)])
+                };
+                let mut signed = ledger.sign(to(1), &keys.owner(payer));
+                signed.body = to(2);
+                (Input::Orders(signed), Flaw::Signature)
+            }
+            Junk::OpenedByStranger => {
+                (opened(self.owner(ghost), keys.owner(ghost)), Flaw::NotOperator)
+            }
+            Junk::WeakOwner => (opened(PublicKey([0; 32]), keys.operator()), Flaw::WeakKey),
+            Junk::AlteredBundle => {
+                let mut evidence = next_bundle()?;
+                evidence.claim.receipts.push(evidence.claim.receipts[0]);
+                (evidence.into(), EvidenceError::NotInBlock.into())
+            }
+            Junk::UncertifiedBundle => {
+                let mut evidence = next_bundle()?;
+                evidence.anchor.main.signatures.0[2].1.0[0] ^= 1;
+                (evidence.into(), EvidenceError::from(QuorumError::Signature).into())
+            }
+            Junk::MintedBundle => {
+                let payer = ghost.get() + 1;
+                return Some(self.forged(at, [u64::MAX, 1].map(|it| transfer(payer, 0, 0, it))));
+            }
+            Junk::GhostBundle => {
+                return Some(self.forged(at, [transfer(ghost.get(), 0, ghost.get(), 1)]));
+            }
+        };
+        Some((input, Meaning::Flawed(flaw)))
+    }
+
+    /// The next bundle from the next shard, which that shard never sent.
+    fn forged<const N: usize>(&mut self, at: usize, transfers: [Transfer; N]) -> (Input, Meaning) {
+        let model = &self.shards[at].model;
+        let origin = self.ledger.genesis.headers().nth((at + 1) % self.shards.len()).unwrap();
+        let source = origin.shard();
+        let first = Ticket { source, destination: model.id, sequence: model.next_from(source) };
+        let receipts = transfers.map(Receipt::Credit).to_vec();
+        let claim =
+            Bundle { destination: model.id, first: first.sequence, receipts: receipts.clone() };
+        let outbox = Tree::from_iter([claim.leaf()]);
+        let anchor = self.ledger.anchor_one(Header { outbox: outbox.root(), ..origin });
+        let evidence = Evidence { claim, path: outbox.path(0), anchor };
+        delivery(&(evidence, naive::Bundle { first, receipts }))
+    }
+}
+
+fn delivery((evidence, bundle): &(Evidence<Bundle>, naive::Bundle)) -> (Input, Meaning) {
+    (evidence.clone().into(), Meaning::Bundle(bundle.clone()))
+}
