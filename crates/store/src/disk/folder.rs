@@ -38,14 +38,7 @@ impl FolderDisk {
         }
         let path = path.as_ref().to_owned();
         let shown = path.display().to_string();
-        create_folder(&path).about(&shown)?;
-        let folder = File::open(&path).about(&shown)?;
-        match folder.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(StoreError::InUse { folder: path }),
-            Err(TryLockError::Error(error)) => return Err(StoreError::io(&shown, error)),
-        }
-
+        let folder = lock_folder(&path)?;
         let disk = Self { path, folder };
         let found = disk.read_identity().about(&shown)?;
         disk.check_identity(&found, owner)?;
@@ -98,6 +91,17 @@ impl FolderDisk {
         file.sync()?;
         self.rename(IDENTITY_DRAFT, IDENTITY)?;
         self.sync_folder()
+    }
+}
+
+/// Makes the folder if need be, and locks it for as long as the result is kept.
+pub(crate) fn lock_folder(path: &Path) -> Result<File> {
+    let shown = path.display().to_string();
+    let folder = create_folder(path).and_then(|()| File::open(path)).about(&shown)?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(StoreError::InUse { folder: path.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(StoreError::io(&shown, error)),
     }
 }
 

@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use folder::lock_folder;
 pub use folder::{FORMAT_VERSION, FolderDisk};
 #[cfg(any(test, feature = "simulation"))]
 pub use memory::MemoryDisk;

@@ -4,17 +4,23 @@
 //! dropping batches, and may keep later ones. So every batch is numbered, and writes its number to
 //! two rows of our own: the *latest* row, and the next place in a *ring*. The ring is longer than
 //! the journal's backlog can be. If a start finds a number missing from it, the index is wiped.
+//!
+//! `fjall` also believes its *manifests*, the lists of its tables, without looking at the checksums
+//! that it keeps of them. So a start looks first.
 
 use std::fs::{self, File};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Direction, Index, MAX_KEY_BYTES, Row, Rows, check_keys};
+use crate::disk::{is_damage, lock_folder};
 use crate::error::About;
 use crate::{Result, Settings, StoreError};
 
@@ -40,6 +46,8 @@ pub struct FjallIndex {
     wiped: Option<String>,
     /// Empty only after a failure to clear. Inserts lock it, so no reader sees half a batch.
     tree: RwLock<Option<Tree>>,
+    /// On the folder around the tree's, so that nobody judges or wipes a tree that is in use.
+    _lock: File,
 }
 
 struct Tree {
@@ -53,7 +61,8 @@ impl FjallIndex {
     /// middle is wiped, and [`wiped`](Self::wiped) says why.
     pub fn open(path: impl AsRef<Path>, settings: &Settings) -> Result<Self> {
         settings.check()?;
-        let path = std::path::absolute(path).about(NAME)?;
+        let _lock = lock_folder(path.as_ref())?;
+        let path = std::path::absolute(path).about(NAME)?.join("tree");
         let (tree, wiped) = match Tree::open(&path, settings) {
             Ok(tree) => (tree, None),
             Err(error @ (StoreError::Damaged { .. } | StoreError::Io { .. })) => {
@@ -62,7 +71,7 @@ impl FjallIndex {
             }
             Err(error) => return Err(error),
         };
-        Ok(Self { path, settings: settings.clone(), wiped, tree: RwLock::new(Some(tree)) })
+        Ok(Self { path, settings: settings.clone(), wiped, tree: RwLock::new(Some(tree)), _lock })
     }
 
     /// Why the index was wiped when it was opened, if it was.
@@ -70,10 +79,16 @@ impl FjallIndex {
         self.wiped.as_deref()
     }
 
+    /// Moves every row into a table, so that a test knows where to find them.
+    #[cfg(test)]
+    pub(super) fn flush(&self) -> Result<()> {
+        self.read(|tree| tree.rows.rotate_memtable_and_wait())
+    }
+
     fn read<T>(&self, action: impl FnOnce(&Tree) -> fjall::Result<T>) -> Result<T> {
         let tree = self.tree.read();
         let tree = tree.as_ref().ok_or(StoreError::Poisoned { store: "history index" })?;
-        guarded(&self.path, || action(tree))
+        guarded(|| action(tree))
     }
 }
 
@@ -86,7 +101,7 @@ impl Index for FjallIndex {
 
         let mut tree = self.tree.write();
         let tree = tree.as_mut().ok_or(StoreError::Poisoned { store: "history index" })?;
-        guarded(&self.path, || tree.insert(&sorted))
+        guarded(|| tree.insert(&sorted))
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
@@ -131,7 +146,10 @@ impl Index for FjallIndex {
 
 impl Tree {
     fn open(path: &Path, settings: &Settings) -> Result<Self> {
-        let tree = guarded(path, || {
+        if !guarded(|| Ok(manifests_are_sound(path)?))? {
+            return Err(damaged("a list of its tables fails its check"));
+        }
+        let tree = guarded(|| {
             let database = Database::builder(path)
                 .worker_threads(1)
                 .cache_size(settings.index_cache_bytes)
@@ -165,6 +183,25 @@ impl Tree {
         }
         Ok(())
     }
+}
+
+/// Each keyspace has a file `current`, with the number (u64) and the XXH3 (u128) of its manifest.
+fn manifests_are_sound(path: &Path) -> io::Result<bool> {
+    let keyspaces = path.join("keyspaces");
+    if !keyspaces.exists() {
+        return Ok(true);
+    }
+    for keyspace in fs::read_dir(keyspaces)? {
+        let keyspace = keyspace?.path();
+        let current = fs::read(keyspace.join("current"))?;
+        let Ok((number, checksum)) = <(u64, u128)>::deserialize(&mut &current[..]) else {
+            return Ok(false);
+        };
+        if xxh3_128(&fs::read(keyspace.join(format!("v{number}")))?) != checksum {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// How many batches the tree holds, or nothing if they are not the first so many.
@@ -210,12 +247,11 @@ fn wipe(path: &Path) -> io::Result<()> {
 }
 
 /// Calls into `fjall`, which asserts on some of the bytes that it reads.
-fn guarded<T>(path: &Path, action: impl FnOnce() -> fjall::Result<T>) -> Result<T> {
+fn guarded<T>(action: impl FnOnce() -> fjall::Result<T>) -> Result<T> {
     match catch_unwind(AssertUnwindSafe(action)) {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(fjall::Error::Locked)) => Err(StoreError::InUse { folder: path.to_owned() }),
         Ok(Err(fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))))
-            if error.raw_os_error().is_some() && !crate::disk::is_damage(&error) =>
+            if error.raw_os_error().is_some() && !is_damage(&error) =>
         {
             Err(StoreError::io(NAME, error))
         }

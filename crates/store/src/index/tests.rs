@@ -80,7 +80,7 @@ fn open_harmed(original: &Path, file: &Path, harm: impl FnOnce(&mut Vec<u8>)) ->
         fs::create_dir_all(moved(&path).parent().unwrap()).unwrap();
         fs::copy(&path, moved(&path)).unwrap();
     }
-    fs::create_dir_all(moved(&original.join("keyspaces/1/tables"))).unwrap();
+    fs::create_dir_all(moved(&original.join("tree/keyspaces/1/tables"))).unwrap();
     let mut bytes = fs::read(file).unwrap();
     harm(&mut bytes);
     fs::write(moved(file), bytes).unwrap();
@@ -97,10 +97,16 @@ fn open_harmed(original: &Path, file: &Path, harm: impl FnOnce(&mut Vec<u8>)) ->
     }
 }
 
-/// An index of `batches` batches, opened twice so that its journal is cut to what it holds.
+/// An index with a table for every 15 batches, and the rest in its journal alone. It is opened
+/// twice, which cuts the journal to what it holds.
 fn closed_index(path: &Path, batches: u64) {
-    let index = FjallIndex::open(path, &settings()).unwrap();
-    (1..=batches).for_each(|number| index.insert(batch(number)).unwrap());
+    let index = FjallIndex::open(path, &Settings::default()).unwrap();
+    for number in 1..=batches {
+        index.insert(batch(number)).unwrap();
+        if number % 15 == 0 {
+            index.flush().unwrap();
+        }
+    }
     drop(index);
     FjallIndex::open(path, &settings()).unwrap();
 }
@@ -122,10 +128,22 @@ fn damage_to_any_file_leaves_the_first_batches_or_is_found_out() {
 }
 
 #[test]
+fn a_flipped_bit_in_a_list_of_tables_wipes_the_index() {
+    let folder = tempfile::tempdir().unwrap();
+    closed_index(folder.path(), 40);
+    let keyspace = folder.path().join("tree/keyspaces/1");
+    let number = fs::read(keyspace.join("current")).unwrap()[0];
+    let manifest = keyspace.join(format!("v{number}"));
+    for offset in 0..40 {
+        assert_eq!(open_harmed(folder.path(), &manifest, |bytes| bytes[offset] ^= 1), None);
+    }
+}
+
+#[test]
 fn a_batch_that_the_journal_silently_drops_from_the_middle_is_missed() {
     let folder = tempfile::tempdir().unwrap();
     closed_index(folder.path(), 3);
-    let journal = folder.path().join("0.jnl");
+    let journal = folder.path().join("tree/0.jnl");
     let batch_bytes = fs::metadata(&journal).unwrap().len() as usize / 3;
     let without = |number: usize| {
         let cut = (number - 1) * batch_bytes..number * batch_bytes;

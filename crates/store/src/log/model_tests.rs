@@ -82,6 +82,7 @@ struct Member {
     history: Vec<State>,
     /// The place in the history that a start may not fall behind.
     acknowledged: usize,
+    lost_a_header: bool,
 }
 
 impl Member {
@@ -147,13 +148,13 @@ impl Member {
         let (log, durable, recovery) = Log::open(self.disk.shared(), &settings(), self.base)?;
         let allowed = &self.history[self.acknowledged..];
         // Without its first segment, a log keeps a later ballot but cannot reach back to the base.
-        let beheaded = self.acknowledged == 0
-            && recovery.reset
-            && matches!(recovery.damage.first(), Some(Damage::Header { .. }));
+        self.lost_a_header |= matches!(recovery.damage.first(), Some(Damage::Header { .. }));
+        let beheaded = self.lost_a_header && self.acknowledged == 0 && recovery.reset;
         let moment = allowed.iter().rposition(|state| {
             state.seen_from(self.base) == durable || (beheaded && state.ballot == durable.ballot)
         });
-        let moment = moment.unwrap_or_else(|| panic!("{durable:?} never was, or is too old"));
+        let moment =
+            moment.unwrap_or_else(|| panic!("{durable:?} never was, or is too old: {recovery:?}"));
 
         // What came after that moment must never be seen again.
         self.history.truncate(self.acknowledged + moment + 1);
@@ -177,7 +178,8 @@ proptest! {
         let (disk, base) = (MemoryDisk::with_sector_bytes(16), Position::default());
         let log = Log::open(disk.shared(), &settings(), base).unwrap().0;
         let history = vec![State::default()];
-        let mut member = Member { disk, log, base, term: 1, history, acknowledged: 0 };
+        let mut member =
+            Member { disk, log, base, term: 1, history, acknowledged: 0, lost_a_header: false };
 
         for (step, power_loss) in steps.into_iter().chain([(Step::LosePower(0), None)]) {
             if member.take(&step).is_err() {
