@@ -1,0 +1,7 @@
+//! Scenarios for the ledger's data. The transition function is tested against a model in
+//! `kedge-proof`, where each of its blocks can be verified as well.
+
+mod evidence;
+mod genesis;
+mod signatures;
+mod state;

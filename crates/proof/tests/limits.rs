@@ -1,0 +1,92 @@
+//! A block that is exactly at a limit is made and verified. One unit more starts the next.
+
+use kedge_ledger::{
+    Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, Void,
+    testing::{Fixture, Setup, account, shard, transfer},
+};
+use kedge_proof::{Proof, Trace, verify};
+
+fn ledger(limits: Limits) -> Fixture {
+    Setup { limits, ..Setup::new(2, [u64::MAX, 0]) }.build()
+}
+
+/// One signature over `count` payments to the other shard.
+fn payments(ledger: &Fixture, first: u64, count: u64) -> Input {
+    ledger.orders((first..first + count).map(|nonce| Order::Pay(transfer(0, nonce, 1, 1))))
+}
+
+fn assert_verifies(ledger: &Fixture, Sealed { block, witness }: &Sealed) {
+    let (header, trace) =
+        (block.header, Trace { pieces: block.pieces.clone(), witness: witness.clone() });
+    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, trace };
+    let proof = Proof::decode(&proof.encode()).unwrap();
+    assert_eq!(verify(&ledger.genesis, header.prior_root, proof).map(|it| *it), Ok(header));
+    assert!(Format::decode(&block.encode()).as_ref() == Ok(block));
+}
+
+/// Executes payments, one to a piece, until a block seals itself.
+fn first_block(limits: Limits) -> Vec<Piece> {
+    let ledger = ledger(limits);
+    let mut state = ledger.origin(shard(0));
+    let execute = |nonce| {
+        let piece = ledger.piece([payments(&ledger, nonce, 1)]);
+        state.execute(&ledger.genesis, piece).unwrap().sealed
+    };
+    let sealed = (0..1000).find_map(execute).unwrap();
+    assert_verifies(&ledger, &sealed);
+    sealed.block.pieces
+}
+
+#[test]
+fn a_block_holds_exactly_its_operations_and_exactly_its_bytes() {
+    let roomy = Limits { bundle_receipts: 1, ..Limits::MAX };
+    let pieces = first_block(Limits { block_operations: 60, ..roomy });
+    assert_eq!(pieces.len(), 60);
+
+    let block_bytes = pieces.iter().map(|it| borsh::to_vec(it).unwrap().len() as u64).sum();
+    assert_eq!(first_block(Limits { block_bytes, ..roomy }).len(), 60);
+    assert_eq!(first_block(Limits { block_bytes: block_bytes - 1, ..roomy }).len(), 59);
+}
+
+#[test]
+fn a_bundle_holds_exactly_its_receipts() {
+    let mut ledger = ledger(Limits::MAX);
+    let [mut source, mut destination] = [0, 1].map(|number| ledger.origin(shard(number)));
+    let sent = ledger.block(&mut source, [payments(&ledger, 0, 2 * 1024 + 1)]);
+    let anchor = ledger.anchor_one(sent.block.header);
+    let bundles = ledger.bundles(&sent.block, &anchor);
+    assert!(bundles.iter().map(|it| it.claim.receipts.len()).eq([1024, 1024, 1]));
+
+    let received = ledger.block(&mut destination, bundles.into_iter().map(Input::from));
+    assert_eq!(received.block.header.state.balances.0, 2 * 1024 + 1);
+    assert_verifies(&ledger, &received);
+}
+
+#[test]
+fn a_signature_covers_exactly_a_batch() {
+    let ledger = ledger(Limits::MAX);
+    let too_long = payments(&ledger, 0, MAX_BATCH as u64 + 1);
+    assert!(Input::decode(&too_long.encode()).is_err());
+
+    let mut state = ledger.origin(shard(0));
+    let piece = ledger.piece([too_long, payments(&ledger, 0, MAX_BATCH as u64)]);
+    let voids = state.execute(&ledger.genesis, piece).unwrap().voids;
+    assert_eq!(voids, [Void::Flawed(Flaw::BatchSize)]);
+    assert_eq!(state.open().records().len(), MAX_BATCH);
+}
+
+#[test]
+fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
+    let ledger = Setup::new(1, [1]).build();
+    let mut state = ledger.origin(shard(0));
+    let (operations, batch) = (Limits::MAX.block_operations, MAX_BATCH as u64);
+    // Every order looks at another payee, which makes the witness as long as the block.
+    let pay = |nonce| Order::Pay(transfer(0, nonce, nonce + 1, 1));
+    let inputs = (0..operations / batch).map(|nth| ledger.orders((nth * batch..).take(MAX_BATCH).map(pay)));
+    state.execute(&ledger.genesis, ledger.piece(inputs)).unwrap();
+
+    let one_more = ledger.piece([ledger.open([account(1)])]);
+    let sealed = state.execute(&ledger.genesis, one_more).unwrap().sealed.unwrap();
+    assert_eq!(sealed.block.records.len() as u64, operations);
+    assert_verifies(&ledger, &sealed);
+}
