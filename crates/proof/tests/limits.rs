@@ -82,7 +82,8 @@ fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
     let (operations, batch) = (Limits::MAX.block_operations, MAX_BATCH as u64);
     // Every order looks at another payee, which makes the witness as long as the block.
     let pay = |nonce| Order::Pay(transfer(0, nonce, nonce + 1, 1));
-    let inputs = (0..operations / batch).map(|nth| ledger.orders((nth * batch..).take(MAX_BATCH).map(pay)));
+    let inputs =
+        (0..operations / batch).map(|nth| ledger.orders((nth * batch..).take(MAX_BATCH).map(pay)));
     state.execute(&ledger.genesis, ledger.piece(inputs)).unwrap();
 
     let one_more = ledger.piece([ledger.open([account(1)])]);

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Amount, Anchor, Block, Candidate, CandidateError, Claim, Evidence, EvidenceError, Format, Height,
-    Listing, Quorum, QuorumError, Seat, State, VerifierId,
+    Amount, Anchor, Block, Candidate, CandidateError, Claim, Evidence, EvidenceError, Format,
+    Height, Listing, Quorum, QuorumError, Seat, State, VerifierId,
     testing::{Fixture, Setup, account, shard, transfer},
 };
 
@@ -106,7 +106,8 @@ fn an_enrolment_shows_the_keys_of_its_own_shard_only() {
 fn a_candidate_needs_its_committee_and_two_verifiers() {
     let (ledger, _, Block { header, .. }, _) = paid();
     let verdict = |by, accepted| ledger.verdict(&header, VerifierId::new(by).unwrap(), accepted);
-    let candidate = |verdicts| Candidate { header, endorsements: ledger.endorse(&header), verdicts };
+    let candidate =
+        |verdicts| Candidate { header, endorsements: ledger.endorse(&header), verdicts };
     let check = |it: &Candidate| it.check(ledger.genesis.id(), &ledger.genesis.registry);
     let yes = verdict(0, true);
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+};
 use kedge_ledger::{
     Finding, Flaw, Hash, Input, LedgerId, Opening, Openings, PublicKey, SecretKey, Signature,
     SignatureBatch, Verdict, check_inputs, signing_bytes,
@@ -160,6 +162,9 @@ fn a_verdict_counts_only_for_its_own_verifier_and_finding() {
 
     assert!(genuine(rejection));
     assert!(!genuine(Verdict { verifier: second, ..rejection }));
-    assert!(!genuine(Verdict { finding: ledger.verdict(&header, first, true).finding, ..rejection }));
+    assert!(!genuine(Verdict {
+        finding: ledger.verdict(&header, first, true).finding,
+        ..rejection
+    }));
     assert!(!genuine(ledger.verdict(&header, stranger, true)));
 }
