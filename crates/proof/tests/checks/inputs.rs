@@ -1,8 +1,9 @@
-//! The checks that executing again applies to each input. Failing one makes the input void.
+//! The checks that executing again applies to each input. Failing one leaves the money be.
 
 use kedge_ledger::{
-    Bundle, EvidenceError, Flaw, Format, Header, Inclusion, Input, Opening, Openings, Order,
-    Orders, PublicKey, QuorumError, Receipt, Sequence, Signed, Transfer, Void,
+    Account, Amount, Bundle, Decline, EvidenceError, Flaw, Format, Header, Inclusion, Input, Nonce,
+    Opening, Openings, Order, Orders, PublicKey, QuorumError, Receipt, Record, Sequence, Signed,
+    State, Transfer, Void,
     testing::{Fixture, account, shard, transfer},
 };
 use kedge_merkle::Tree;
@@ -62,6 +63,24 @@ fn a_payer_exists_and_lives_here() {
 #[test]
 fn an_order_has_the_next_nonce() {
     is_void(Void::WrongNonce, |ledger| ledger.pay(transfer(0, 1, 2, 1)));
+}
+
+#[test]
+fn the_last_nonce_cannot_be_used() {
+    let ledger = ledger();
+    let owner = ledger.keys.owner(account(0)).public();
+    let spent = Account { owner, balance: Amount(1), nonce: Nonce(u64::MAX) };
+    let mut state = State::origin(shard(0), ledger.genesis.map(), [(account(0), spent)]).unwrap();
+    let piece = ledger.piece([ledger.pay(transfer(0, u64::MAX, 0, 1))]);
+    assert_eq!(state.execute(&ledger.genesis, piece).unwrap().voids, [Void::WrongNonce]);
+}
+
+#[test]
+fn a_payer_spends_no_more_than_it_has() {
+    let (ledger, transfers) = (ledger(), [transfer(0, 0, 2, 101), transfer(0, 1, 2, 100)]);
+    let sealed = ledger.block(&mut ledger.origin(shard(0)), transfers.map(|it| ledger.pay(it)));
+    let declined = Record::Declined(transfers[0], Decline::InsufficientFunds);
+    assert_eq!(sealed.block.records, [declined, Record::Paid(transfers[1])]);
 }
 
 #[test]
