@@ -3,5 +3,6 @@
 //! Each is a module with its own `Options`, and a `run` that gives a [`Findings`].
 
 mod findings;
+pub mod tamper;
 
 pub use findings::{Findings, progress_bar, publish};

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use kedge_lab::{progress_bar, publish, tamper};
 
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
@@ -16,9 +17,16 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Tool {}
+enum Tool {
+    /// Attack the verifier with tampered blocks.
+    Tamper(tamper::Options),
+}
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { tool, .. } = Arguments::try_parse()?;
-    match tool {}
+    let Arguments { json, tool } = Arguments::parse();
+    match tool {
+        Tool::Tamper(options) => {
+            publish(&tamper::run(&options, &progress_bar(options.cases)), json)
+        }
+    }
 }

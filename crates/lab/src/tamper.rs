@@ -1,0 +1,204 @@
+//! Attacks the verifier with tampered blocks, of which it must accept none.
+//!
+//! The cases come in batches, each with an honest history of its own. A case takes one block of
+//! that history and one kind of attack, in turn. Three things keep the result from being luck:
+//!
+//! - **Each kind is tampering by construction.** The code under test is never asked whether a case
+//!   ought to be rejected. An attack that does not apply to a block, or changes nothing, is drawn
+//!   again and counted as such.
+//! - **Each kind names the reasons that must reject it,** and any other reason fails the run. Three
+//!   of every four invalid blocks carry the committee's genuine signatures, so only the witness and
+//!   executing again can catch them.
+//! - **The forger's work is checked too.** Valid blocks that it builds must be accepted once the
+//!   committee signs them, like every honest block. Its hashes are right: only its lies are wrong.
+
+mod bytes;
+mod forger;
+mod headers;
+mod history;
+mod kind;
+mod orders;
+mod receipts;
+mod report;
+mod vault;
+mod witnesses;
+
+use std::{
+    num::NonZeroUsize,
+    panic::{self, AssertUnwindSafe},
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use indicatif::ProgressBar;
+use kedge_ledger::{Format, Genesis, Hash};
+use kedge_proof::{Proof, Rejection, verify};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng as Random;
+
+pub use self::report::{Report, Tally};
+use self::{
+    forger::{Forger, Forgery},
+    history::{History, Scene},
+    kind::{Attack, Expected, Kind},
+};
+
+/// The cases that share one honest history.
+const BATCH_CASES: u64 = 500;
+/// How many blocks of a history are tried for a case, before it moves on to another history.
+const DRAWS_PER_HISTORY: usize = 64;
+/// How many histories are tried for a case. A kind that applies to none of them fails the run.
+const HISTORIES_PER_CASE: usize = 16;
+
+/// What to run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// How many tampered proofs to try.
+    #[arg(long, default_value_t = 100_000)]
+    pub cases: u64,
+    /// The same seed gives the same findings, on any number of threads.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// How many threads to use [default: one for each core].
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+/// Runs every case, and advances `progress` by one for each.
+pub fn run(options: &Options, progress: &ProgressBar) -> Report {
+    let kinds = kind::all();
+    let next_batch = AtomicU64::new(0);
+    let work = || {
+        let mut report = Report::default();
+        loop {
+            let first = next_batch.fetch_add(BATCH_CASES, Ordering::Relaxed);
+            if first >= options.cases {
+                return report;
+            }
+            let mut batch = Batch::new(options.seed, first, &mut report);
+            let cases = first..options.cases.min(first + BATCH_CASES);
+            for case in cases {
+                batch.run_case(&kinds, case);
+                progress.inc(1);
+            }
+        }
+    };
+    let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+    thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        let reports = workers.into_iter().map(|it| it.join().expect("the forger does not panic"));
+        let report = reports.fold(Report::default(), Report::merge);
+        progress.finish_and_clear();
+        report
+    })
+}
+
+/// What the verifier made of a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Accepted,
+    Undecodable,
+    Rejected(Rejection),
+    Panicked,
+}
+
+/// Gives the verifier what it gets in life: the genesis, a root and some bytes.
+fn judge(genesis: &Genesis, prior_root: Hash, bytes: &[u8]) -> Outcome {
+    let judge = || match Proof::decode(bytes).map(|proof| verify(genesis, prior_root, proof)) {
+        Ok(Ok(_)) => Outcome::Accepted,
+        Ok(Err(rejection)) => Outcome::Rejected(rejection),
+        Err(_) => Outcome::Undecodable,
+    };
+    panic::catch_unwind(AssertUnwindSafe(judge)).unwrap_or(Outcome::Panicked)
+}
+
+/// Consecutive cases, which depend on nothing but the seed and the number of the first.
+struct Batch<'a> {
+    random: Random,
+    history: History,
+    report: &'a mut Report,
+}
+
+impl<'a> Batch<'a> {
+    fn new(seed: u64, first_case: u64, report: &'a mut Report) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        random.set_stream(first_case);
+        Self { history: Self::honest_history(&mut random, report), random, report }
+    }
+
+    /// A new history, once each of its blocks and the forger's lawful version have been judged.
+    fn honest_history(random: &mut Random, report: &mut Report) -> History {
+        let history = History::new(random);
+        for scene in &history.scenes {
+            report.count_honest(scene, history.judge(&scene.honest()));
+            if let Some(lawful) = Forger::new(&history, scene, random).keep_the_rules() {
+                report.count_control(history.judge(&history.endorsed(lawful)));
+            }
+        }
+        history
+    }
+
+    fn run_case(&mut self, kinds: &[Kind], case: u64) {
+        let count = kinds.len() as u64;
+        let (kind, turn) = (&kinds[(case % count) as usize], case / count);
+        for _ in 0..HISTORIES_PER_CASE {
+            for _ in 0..DRAWS_PER_HISTORY {
+                if let Some((outcome, expected)) = self.attempt(kind, turn) {
+                    return self.report.count_case(kind.name, case, outcome, expected(outcome));
+                }
+                self.report.count_redraw(kind.name);
+            }
+            self.history = Self::honest_history(&mut self.random, self.report);
+        }
+        self.report.count_unbuilt(kind.name, case);
+    }
+
+    /// Attacks a random block, unless the attack does not apply to it or changes nothing.
+    fn attempt(&mut self, kind: &Kind, turn: u64) -> Option<(Outcome, Expected)> {
+        let Self { random, history, report } = self;
+        let scene = history.scenes.choose(random)?;
+        let forge = |forge: kind::Forge, random: &mut Random| {
+            forge(Forger::new(history, scene, random)).filter(|it| *it != scene.honest())
+        };
+        match kind.attack {
+            Attack::Bytes(damage) => {
+                let bytes = damage(&scene.proof, random)?;
+                let outcome = judge(&history.ledger.genesis, scene.prior_root(), &bytes);
+                Some((outcome, kind::ANY_REASON))
+            }
+            Attack::Signatures(how, expected) => {
+                Some((history.judge(&forge(how, random)?), expected))
+            }
+            Attack::Invalid(how, expected) if turn % 4 != 3 => {
+                let forgery = history.endorsed(forge(how, random)?);
+                (forgery != scene.honest()).then(|| (history.judge(&forgery), expected))
+            }
+            Attack::Invalid(how, _) => {
+                let forgery = unendorsed(history, scene, forge(how, random)?, random);
+                Some((history.judge(&forgery), kind::NOT_ENDORSED))
+            }
+            Attack::Uncommitted(how) => {
+                let forgery = forge(how, random)?;
+                report.count_control(history.judge(&history.endorsed(forgery.clone())));
+                let forgery = unendorsed(history, scene, forgery, random);
+                Some((history.judge(&forgery), kind::NOT_ENDORSED))
+            }
+        }
+    }
+}
+
+/// The best signatures that a forger can get with two members on its side: the honest header's, or
+/// those two members' and one more of its own making.
+fn unendorsed(history: &History, scene: &Scene, forgery: Forgery, random: &mut Random) -> Forgery {
+    if forgery.proof.header != scene.proof.header && random.random() {
+        let endorsements = scene.proof.endorsements.clone();
+        return Forgery { proof: Proof { endorsements, ..forgery.proof }, ..forgery };
+    }
+    let mut forgery = history.endorsed(forgery);
+    let signature = history.rogue.sign(history.ledger.genesis.id(), &forgery.proof.header);
+    forgery.proof.endorsements.0[random.random_range(0..3)].1 = signature;
+    forgery
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,49 @@
+use std::num::NonZeroUsize;
+
+use indicatif::ProgressBar;
+
+use super::*;
+use crate::Findings;
+
+fn report(cases: u64, threads: usize) -> Report {
+    run(&Options { cases, seed: 1, threads: NonZeroUsize::new(threads) }, &ProgressBar::hidden())
+}
+
+#[test]
+fn no_tampered_block_is_accepted_and_no_honest_one_rejected() {
+    let report = report(3000, 2);
+    assert!(report.passed(), "{report}");
+    assert_eq!((report.cases, report.kinds.len()), (3000, kind::all().len()));
+    assert_eq!(report.honest_records.len(), 8, "every sort of record: {:?}", report.honest_records);
+    assert!(report.controls > report.honest / 2);
+}
+
+#[test]
+fn the_findings_do_not_depend_on_the_threads() {
+    assert_eq!(report(BATCH_CASES + 100, 1), report(BATCH_CASES + 100, 3));
+}
+
+fn report_on(attack: Attack) -> Report {
+    let mut report = Report::default();
+    Batch::new(1, 0, &mut report).run_case(&[Kind { name: "trial", attack }], 0);
+    assert!(!report.passed());
+    assert_eq!(report.outcomes["trial"].first_failure, Some(0));
+    report
+}
+
+#[test]
+fn an_accepted_case_fails_the_run() {
+    assert_eq!(report_on(Attack::Invalid(|it| it.keep_the_rules(), kind::ANY_REASON)).accepted, 1);
+}
+
+#[test]
+fn a_case_that_only_the_signatures_catch_fails_the_run() {
+    let attack = Attack::Signatures(|it| it.keep_the_rules(), kind::rejected!(Mismatch(_)));
+    assert_eq!(report_on(attack).unexpected, 1);
+}
+
+#[test]
+fn an_attack_that_changes_nothing_is_no_case_and_fails_the_run() {
+    let report = report_on(Attack::Invalid(|it| it.seal(), kind::ANY_REASON));
+    assert_eq!((report.cases, report.unexpected), (0, 1));
+}
