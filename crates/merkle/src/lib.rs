@@ -31,6 +31,9 @@ pub type Position = u32;
 /// The depth of a tree that holds every [`Position`].
 pub const MAX_DEPTH: u8 = 32;
 
+/// How much room a list is given before any of its items has been read.
+const BYTES_ON_TRUST: usize = 4096;
+
 /// Decodes a list for `#[borsh(deserialize_with)]`, refusing more than `MAX` items before it
 /// allocates. Memory then grows only with the bytes that are really there.
 pub fn at_most<const MAX: usize, T: BorshDeserialize>(
@@ -41,7 +44,11 @@ pub fn at_most<const MAX: usize, T: BorshDeserialize>(
         let message = format!("a list of {count} items, where at most {MAX} are allowed");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    (0..count).map(|_| T::deserialize_reader(reader)).collect()
+    let mut items = Vec::with_capacity(count.min(BYTES_ON_TRUST / size_of::<T>().max(1)));
+    for _ in 0..count {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
 }
 
 /// The smallest depth that holds `position`.

@@ -93,7 +93,7 @@ impl Multiproof {
             }
             if level < depth {
                 let sibling = |at| if self.holds(level, at) { take() } else { Ok(Hash::EMPTY) };
-                nodes = parents(&nodes, sibling)?;
+                climb(&mut nodes, sibling)?;
             }
         }
         match siblings.next() {
@@ -108,19 +108,24 @@ impl Multiproof {
     }
 }
 
-/// The level above `nodes`, asking for each sibling that is not among them.
-fn parents(
-    nodes: &[(Position, Hash)],
+/// Replaces `nodes` with their parents, asking for each sibling that is not among them.
+fn climb(
+    nodes: &mut Vec<(Position, Hash)>,
     mut sibling: impl FnMut(Position) -> Result<Hash, ProofError>,
-) -> Result<Vec<(Position, Hash)>, ProofError> {
-    let mut parents = Vec::with_capacity(nodes.len());
-    for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
-        let (index, node) = family[0];
-        let other = match family.get(1) {
-            Some(&(_, right)) => right,
-            None => sibling(index ^ 1)?,
+) -> Result<(), ProofError> {
+    let (mut children, mut parents) = (0, 0);
+    while let Some(&(index, node)) = nodes.get(children) {
+        children += 1;
+        let other = match nodes.get(children) {
+            Some(&(next, right)) if next == index ^ 1 => {
+                children += 1;
+                right
+            }
+            _ => sibling(index ^ 1)?,
         };
-        parents.push((index / 2, Hash::parent(index, node, other)));
+        nodes[parents] = (index / 2, Hash::parent(index, node, other));
+        parents += 1;
     }
-    Ok(parents)
+    nodes.truncate(parents);
+    Ok(())
 }
