@@ -232,10 +232,15 @@ impl Accounts for State {
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (books, count) = <(Books, u64)>::deserialize_reader(reader)?;
-        let mut failure = None;
-        let accounts = (0..count).map_while(|_| {
-            BorshDeserialize::deserialize_reader(reader).map_err(|it| failure = Some(it)).ok()
-        });
+        let (mut previous, mut failure) = (None, None);
+        let mut read = || {
+            let (id, account) = <(AccountId, Account)>::deserialize_reader(reader)?;
+            if previous.replace(id.tree_order()) > Some(id.tree_order()) {
+                return Err(io::Error::other("the accounts are not in tree order"));
+            }
+            Ok((id, account))
+        };
+        let accounts = (0..count).map_while(|_| read().map_err(|it| failure = Some(it)).ok());
         let state = Self::restore(books, accounts);
         failure.map_or(state.map_err(io::Error::other), Err)
     }

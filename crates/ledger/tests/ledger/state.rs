@@ -70,3 +70,15 @@ fn a_record_has_the_time_of_its_own_piece() {
     let times = [0, 1, 2].map(|index| Stamp::time_of(state.open().stamps(), index).0);
     assert_eq!(times, [100, 100, 300]);
 }
+
+#[test]
+fn a_snapshot_has_only_one_encoding() {
+    const ENTRY_BYTES: usize = 56;
+    let state = Setup::new(1, [3, 4]).build().origin(shard(0));
+    let mut bytes = borsh::to_vec(state.sealed()).unwrap();
+    assert_eq!(borsh::from_slice::<State>(&bytes).unwrap().summary(), state.summary());
+
+    let entries = bytes.len() - 2 * ENTRY_BYTES;
+    bytes[entries..].rotate_left(ENTRY_BYTES);
+    assert!(borsh::from_slice::<State>(&bytes).is_err());
+}
