@@ -53,6 +53,23 @@ impl Quorum {
         (chosen.len() == MAJORITY).then_some(Self(chosen))
     }
 
+    /// Three valid signatures over `value`, if there are that many. Invalid ones are taken out.
+    pub fn gather_valid(
+        ledger: LedgerId,
+        keys: &CommitteeKeys,
+        value: &impl Format,
+        by_seat: &mut [Option<Signature>; SEATS],
+    ) -> Option<Self> {
+        let quorum = Self::gather(by_seat)?;
+        if quorum.check(ledger, keys, value).is_ok() {
+            return Some(quorum);
+        }
+        for seat in Seat::ALL {
+            by_seat[seat.index()].take_if(|it| !keys.signed(ledger, seat, value, *it));
+        }
+        Self::gather(by_seat)
+    }
+
     /// Checks that a majority of `keys` signed `value`.
     pub fn check(
         &self,

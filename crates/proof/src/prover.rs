@@ -63,8 +63,6 @@ pub struct Proof {
 }
 
 /// Proves `block` at the given cost, unless `cpu` gives up.
-///
-/// The endorsements are not needed yet: a committee signs while its prover works.
 pub fn prove(block: &Block, witness: &Witness, cost: Cost, cpu: &mut dyn Cpu) -> Option<Trace> {
     let trace = Trace { pieces: block.pieces.clone(), witness: witness.clone() };
     cpu.burn(cost.of(block)).then_some(trace)
