@@ -1,0 +1,44 @@
+//! What a member asks of whoever drives it.
+
+use kedge_ledger::{AccountId, Height, NodeId, Order, OrderId, Ticket};
+use kedge_service::{Failure, Finality, Recorded, Reply, RequestId};
+use kedge_wire::Message;
+
+use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob};
+
+/// Something to be done for a [`Member`](crate::Member).
+#[derive(Debug)]
+pub enum Action {
+    /// Send a message, which may be to this very member.
+    Send(NodeId, Message),
+    /// Answer a client.
+    Answer(RequestId, Result<Reply, Failure>),
+    /// Answer a client from the archive.
+    Recall(RequestId, Recall),
+    /// Refuse a submission for want of this account, once a linearizable read has confirmed that.
+    /// A deposed leader may simply not have heard of it.
+    ConfirmAbsent(RequestId, AccountId),
+    /// Run this, and hand back the result. There is one at a time.
+    Check(CheckJob),
+    /// Run this at low priority, and hand back the result.
+    Prove(ProveJob),
+    /// Put this block in the archive. Blocks come in order, and stay in memory until released.
+    Archive(AnchoredBlock),
+    /// Here is the checkpoint that was asked for.
+    Checkpoint(Box<Checkpoint>),
+    /// More of the shard is final.
+    Final(Finality),
+    /// This member's header for that block is not its committee's. It must stop, and rebuild.
+    Diverged(Height),
+}
+
+/// Records that are known to exist, and are no longer in memory.
+#[derive(Debug)]
+pub enum Recall {
+    /// Submitted orders, each with what took its nonce if that was still at hand.
+    Orders(Vec<(Order, Option<Recorded>)>),
+    /// What took this nonce.
+    Order(OrderId),
+    /// What became of this receipt.
+    Delivery(Ticket),
+}

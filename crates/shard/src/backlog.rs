@@ -1,0 +1,135 @@
+//! Committed entries, on their way to being applied.
+//!
+//! Every member checks every signature before it applies an entry. That is most of a member's work,
+//! so it happens in a job, off the thread that keeps the committee alive. One job runs at a time
+//! and takes all that has piled up, so batches grow, and get cheaper, exactly when the load does.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kedge_committee::{self as committee, Committee, LogIndex, NotLeader, Position};
+use kedge_ledger::{Checked, Genesis};
+
+use crate::{Action, Entry, context::Context};
+
+/// Past this many bytes, a larger batch is no cheaper, and only holds up its first entries.
+const JOB_BYTES: usize = 512 << 10;
+
+/// Checks a run of committed entries.
+#[derive(Debug)]
+pub struct CheckJob {
+    genesis: Arc<Genesis>,
+    entries: Vec<committee::Entry>,
+}
+
+/// The result of a [`CheckJob`].
+#[derive(Debug)]
+pub struct CheckedEntries(Vec<(Position, Option<Entry<Checked>>)>);
+
+impl CheckJob {
+    /// Does the work.
+    pub fn run(self) -> CheckedEntries {
+        let payloads = self.entries.iter().map(|entry| &entry.payload[..]);
+        let checked = Entry::check_all(&self.genesis, payloads);
+        CheckedEntries(self.entries.iter().map(|entry| entry.position).zip(checked).collect())
+    }
+}
+
+struct Waiting {
+    committed: committee::Entry,
+    /// The inner `None` is an entry with no effect.
+    checked: Option<Option<Entry<Checked>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    waiting: VecDeque<Waiting>,
+    bytes: u64,
+    /// Everything up to here is checked, or is in the job.
+    handed_out: LogIndex,
+    job_running: bool,
+    /// What this member proposed, and so need not check again. A position names one entry for ever.
+    own: VecDeque<(Position, Entry<Checked>)>,
+}
+
+impl Backlog {
+    /// Proposes an entry that is already checked, or hands it back.
+    pub(crate) fn propose(
+        &mut self,
+        committee: &mut Committee,
+        entry: Entry<Checked>,
+    ) -> Result<LogIndex, Entry<Checked>> {
+        match committee.propose(entry.payload()) {
+            Ok(position) => {
+                // What is left from an earlier term at this index or later was overwritten.
+                self.own.truncate(self.own.partition_point(|own| own.0.index < position.index));
+                self.own.push_back((position, entry));
+                Ok(position.index)
+            }
+            Err(NotLeader { .. }) => Err(entry),
+        }
+    }
+
+    pub(crate) fn push(&mut self, committed: committee::Entry) {
+        let position = committed.position;
+        let mut checked = committed.payload.is_empty().then_some(None);
+        while let Some((at, entry)) = self.own.pop_front_if(|own| own.0.index <= position.index) {
+            if at == position {
+                checked = Some(Some(entry));
+            }
+        }
+        self.bytes += committed.payload.len() as u64;
+        self.waiting.push_back(Waiting { committed, checked });
+    }
+
+    pub(crate) fn start_job(&mut self, context: &mut Context) {
+        if self.job_running {
+            return;
+        }
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for waiting in self.waiting.range(self.count_through(self.handed_out)..) {
+            if bytes >= JOB_BYTES {
+                break;
+            }
+            self.handed_out = waiting.committed.position.index;
+            if waiting.checked.is_none() {
+                bytes += waiting.committed.payload.len();
+                entries.push(waiting.committed.clone());
+            }
+        }
+        if !entries.is_empty() {
+            self.job_running = true;
+            context.act(Action::Check(CheckJob { genesis: context.genesis.clone(), entries }));
+        }
+    }
+
+    pub(crate) fn finish_job(&mut self, CheckedEntries(entries): CheckedEntries) {
+        self.job_running = false;
+        for (position, entry) in entries {
+            // None is found if a checkpoint has since been installed over it.
+            if let Some(index) = self.count_through(position.index).checked_sub(1) {
+                self.waiting[index].checked = Some(entry);
+            }
+        }
+    }
+
+    /// The next entry, once it is checked.
+    pub(crate) fn pop(&mut self) -> Option<(Position, Option<Entry<Checked>>)> {
+        let next = self.waiting.pop_front_if(|waiting| waiting.checked.is_some())?;
+        self.bytes -= next.committed.payload.len() as u64;
+        Some((next.committed.position, next.checked?))
+    }
+
+    /// Forgets all that is waiting, because a checkpoint has overtaken it.
+    pub(crate) fn clear(&mut self) {
+        self.waiting.clear();
+        self.bytes = 0;
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn count_through(&self, index: LogIndex) -> usize {
+        self.waiting.partition_point(|waiting| waiting.committed.position.index <= index)
+    }
+}

@@ -1,0 +1,55 @@
+//! What all of a member's small machines share.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kedge_committee::Moment;
+use kedge_ledger::{Genesis, NodeId, Seat, SecretKey, ShardId};
+use kedge_service::{Counters, Failure, Reply, RequestId};
+use kedge_wire::{Message, ToMain, ToShard};
+
+use crate::{Action, Settings};
+
+/// Who this member is, what time it is, and the way out.
+pub(crate) struct Context {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) shard: ShardId,
+    pub(crate) seat: Seat,
+    pub(crate) key: SecretKey,
+    pub(crate) settings: Settings,
+    pub(crate) now: Moment,
+    pub(crate) disk_low: bool,
+    pub(crate) counters: Counters,
+    pub(crate) actions: VecDeque<Action>,
+}
+
+impl Context {
+    pub(crate) fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.act(Action::Send(to, message.into()));
+    }
+
+    pub(crate) fn tell(&mut self, seat: Seat, message: ToShard) {
+        self.send(NodeId::Shard(self.shard, seat), message);
+    }
+
+    /// Tells the whole committee, this member included.
+    pub(crate) fn tell_all(&mut self, message: &ToShard) {
+        Seat::ALL.into_iter().for_each(|seat| self.tell(seat, message.clone()));
+    }
+
+    /// Tells every main member, so that it does not matter which of them leads, now or next.
+    pub(crate) fn tell_main(&mut self, message: &ToMain) {
+        Seat::ALL.into_iter().for_each(|seat| self.send(NodeId::Main(seat), message.clone()));
+    }
+
+    pub(crate) fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.act(Action::Answer(id, Ok(reply)));
+    }
+
+    pub(crate) fn fail(&mut self, id: RequestId, failure: impl Into<Failure>) {
+        self.act(Action::Answer(id, Err(failure.into())));
+    }
+}

@@ -1,0 +1,83 @@
+//! The members' signatures over the headers of committed blocks.
+//!
+//! A proof shows that a block is valid. Three endorsements show that it is the block which the
+//! committee committed: each signer computed the header for itself, from its own log.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{Format, Hash, Header, Height, MAJORITY, Quorum, SEATS, Seat, Signature};
+use kedge_wire::{ANCHORS_KEPT, ToShard};
+
+use crate::{Chain, chain::Diverged, context::Context};
+
+/// What has been heard about each block that is unanchored, or soon will be.
+#[derive(Default)]
+pub(crate) struct Endorsements {
+    heard: BTreeMap<Height, [Option<(Hash, Signature)>; SEATS]>,
+    /// This member has endorsed the blocks up to here, or had no need to.
+    endorsed: Height,
+}
+
+impl Endorsements {
+    /// Endorses newly sealed blocks, and forgets anchored ones.
+    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
+        for recent in chain.unanchored().filter(|recent| recent.height() > self.endorsed) {
+            let endorsement = endorse(context, &recent.block.header);
+            context.tell_all(&endorsement);
+        }
+        self.endorsed = chain.sealed();
+        while let Some(oldest) = self.heard.first_entry()
+            && *oldest.key() <= chain.finality().height
+        {
+            oldest.remove();
+        }
+    }
+
+    pub(crate) fn handle_want(context: &mut Context, chain: &Chain, from: Seat, height: Height) {
+        if let Some((block, _)) = chain.provable(height) {
+            let endorsement = endorse(context, &block.header);
+            context.tell(from, endorsement);
+        }
+    }
+
+    /// Fails if a majority has computed another header than this member has.
+    pub(crate) fn handle_endorsement(
+        &mut self,
+        chain: &Chain,
+        from: Seat,
+        height: Height,
+        endorsement: (Hash, Signature),
+    ) -> Result<(), Diverged> {
+        if height <= chain.finality().height || height.0 > chain.sealed().0 + ANCHORS_KEPT {
+            return Ok(());
+        }
+        let heard = self.heard.entry(height).or_default();
+        heard[from.index()] = Some(endorsement);
+
+        let Some((block, _)) = chain.provable(height) else { return Ok(()) };
+        let hashes = || heard.iter().flatten().map(|&(hash, _)| hash);
+        let agreed = hashes().find(|&hash| hashes().filter(|&it| it == hash).count() >= MAJORITY);
+        match agreed {
+            Some(hash) if hash != block.header.hash() => Err(Diverged(height)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Three valid signatures over `header`, if there are that many. Invalid ones are dropped.
+    pub(crate) fn quorum(&mut self, context: &Context, header: &Header) -> Option<Quorum> {
+        let keys = context.genesis.registry.committee(context.shard)?;
+        let heard = self.heard.get_mut(&header.height())?;
+        let hash = header.hash();
+        let mut agreeing = heard.map(|it| it.filter(|it| it.0 == hash).map(|it| it.1));
+        let quorum = Quorum::gather_valid(context.genesis.id(), keys, header, &mut agreeing);
+        for (heard, agreeing) in heard.iter_mut().zip(agreeing) {
+            heard.take_if(|it| it.0 == hash && agreeing.is_none());
+        }
+        quorum
+    }
+}
+
+fn endorse(context: &Context, header: &Header) -> ToShard {
+    let signature = context.key.sign(context.genesis.id(), header);
+    ToShard::Endorsement { height: header.height(), header: header.hash(), signature }
+}

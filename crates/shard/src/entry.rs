@@ -1,0 +1,64 @@
+//! What a shard's log holds.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kedge_ledger::{
+    Anchor, Channel, Checked, Evidence, Format, Genesis, Input, Piece, at_most, check_pieces,
+    formats,
+};
+use kedge_wire::MAX_ITEMS;
+
+/// One step of a shard. With `I` as [`Checked`], all its signatures and evidence have been checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry<I = Input> {
+    /// Adds to the open block.
+    Piece(Piece<I>),
+    /// Closes the open block, unless it is empty.
+    Seal,
+    /// These blocks are final. It is in the log so that replaying never needs the main shard.
+    Anchors(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Anchor>),
+    /// Another shard has credited so many of our receipts, for good.
+    Settled(Box<Evidence<Channel>>),
+}
+
+formats!(Entry = "shard-entry");
+
+impl Entry<Checked> {
+    /// The encoding of the same entry unchecked, which is how the other members will read it.
+    pub(crate) fn payload(&self) -> Bytes {
+        let bytes = borsh::to_vec(&(<Entry>::VERSION, self));
+        bytes.expect("writing to memory cannot fail").into()
+    }
+
+    /// Checks payloads, with all their pieces' signatures in one batch. Whatever does not decode,
+    /// or has bad evidence, becomes nothing: the same nothing in every member.
+    pub(crate) fn check_all<'a>(
+        genesis: &Genesis,
+        payloads: impl Iterator<Item = &'a [u8]>,
+    ) -> Vec<Option<Self>> {
+        let (mut entries, mut pieces, mut places) = (Vec::new(), Vec::new(), Vec::new());
+        for payload in payloads {
+            let entry = match <Entry>::decode(payload) {
+                Ok(Entry::Piece(piece)) => {
+                    places.push(entries.len());
+                    pieces.push(piece);
+                    None
+                }
+                Ok(Entry::Seal) => Some(Self::Seal),
+                Ok(Entry::Anchors(mut anchors)) => {
+                    anchors.retain(|anchor| anchor.check(genesis).is_ok());
+                    Some(Self::Anchors(anchors))
+                }
+                Ok(Entry::Settled(evidence)) => {
+                    evidence.check(genesis).is_ok().then_some(Self::Settled(evidence))
+                }
+                Err(_) => None,
+            };
+            entries.push(entry);
+        }
+        for (place, piece) in places.into_iter().zip(check_pieces(genesis, pieces)) {
+            entries[place] = Some(Self::Piece(piece));
+        }
+        entries
+    }
+}

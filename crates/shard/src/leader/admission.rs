@@ -1,0 +1,329 @@
+//! Which submissions go into the log, and when their clients are answered.
+//!
+//! A submission is refused only here, before it is proposed. From then on its answer is what the
+//! log made of its nonces or, if the term ends first, "unknown".
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_committee::{LogIndex, Moment};
+use kedge_ledger::{
+    AccountId, Amount, Checked, Input, Nonce, Opening, Order, OrderId, Orders, ShardId, Signed,
+    Size,
+};
+use kedge_service::{Answer, Failure, Opened, Overload, Refusal, Reply, RequestId};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Log,
+    early::{Early, Gap, Submission},
+    room::Room,
+};
+use crate::{Action, Chain, Recall, chain::Lookup, context::Context, settings::millis};
+
+/// A draft of this size is proposed without waiting for more.
+const PIECE_BYTES: u64 = 512 << 10;
+/// When to try again if too many orders are pending. They are usually gone in milliseconds.
+const QUEUE_RETRY: Duration = millis(50);
+
+/// A client that waits for an entry to be applied.
+struct Waiter {
+    id: RequestId,
+    asked: Asked,
+}
+
+enum Asked {
+    Orders(Vec<Order>),
+    Openings(Vec<Opening>),
+}
+
+/// A piece in the making.
+#[derive(Default)]
+struct Draft {
+    inputs: Vec<Checked>,
+    size: Size,
+    waiters: Vec<Waiter>,
+}
+
+/// What a submission would add to the log.
+enum Novelty {
+    /// Nothing: all of it is applied.
+    Applied,
+    /// Nothing: the rest is on its way.
+    Pending,
+    /// Something. These payers' next nonces would move on to here.
+    New(FxHashMap<AccountId, Nonce>),
+    /// It cannot be told yet.
+    Early(Gap),
+}
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    early: Early,
+    drafts: VecDeque<Draft>,
+    proposed: VecDeque<(LogIndex, Vec<Waiter>)>,
+    /// Orders and openings that waiters have asked about.
+    pending: u64,
+    /// The next nonce of each payer who has orders that are drafted or proposed.
+    next_nonces: FxHashMap<AccountId, Nonce>,
+    last_proposal: Moment,
+}
+
+impl Admission {
+    pub(crate) fn submit(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &Room,
+        id: RequestId,
+        input: Checked,
+    ) {
+        let mut moved =
+            self.consider(context, chain, room, Submission { id, input, arrived: context.now });
+        while let Some(&next) = moved.last() {
+            match self.early.wake(next) {
+                Some(woken) => moved.extend(self.consider(context, chain, room, woken)),
+                None => drop(moved.pop()),
+            }
+        }
+    }
+
+    /// The size of all that is admitted and not yet proposed.
+    pub(crate) fn drafted(&self) -> Size {
+        self.drafts.iter().map(|draft| draft.size).sum()
+    }
+
+    /// A lone order goes at once. Under load, orders gather so that many share one sync.
+    pub(crate) fn is_due(&self, context: &Context) -> bool {
+        self.drafts.len() > 1 || self.proposal_time(context).is_some_and(|at| at <= context.now)
+    }
+
+    pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
+        self.proposal_time(context).into_iter().chain(self.early.deadline(context))
+    }
+
+    pub(crate) fn propose(
+        &mut self,
+        context: &Context,
+        room: &mut Room,
+        busy: &[ShardId],
+        log: &mut Log,
+    ) {
+        while let Some(Draft { inputs, size, waiters }) = self.drafts.pop_front() {
+            self.last_proposal = context.now;
+            match log.propose_piece(busy.to_vec(), inputs) {
+                Ok(index) => {
+                    room.add_orders(size);
+                    self.proposed.push_back((index, waiters));
+                }
+                Err(inputs) => return self.drafts.push_front(Draft { inputs, size, waiters }),
+            }
+        }
+    }
+
+    pub(crate) fn expire(&mut self, context: &mut Context) {
+        self.early.expire(context);
+    }
+
+    pub(crate) fn acknowledge(&mut self, context: &mut Context, chain: &Chain) {
+        let applied = chain.applied().index;
+        while let Some((_, waiters)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+            for waiter in waiters {
+                self.pending -= waiter.asked.len();
+                if let Asked::Orders(orders) = &waiter.asked {
+                    orders.iter().for_each(|order| self.forget_nonce(order.id()));
+                }
+                waiter.answer(context, chain);
+            }
+        }
+    }
+
+    pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
+        for waiter in self.proposed.into_iter().flat_map(|(_, waiters)| waiters) {
+            context.counters.count("submissions_unknown");
+            context.fail(waiter.id, Failure::Unknown);
+        }
+        let drafted = self.drafts.into_iter().flat_map(|draft| draft.waiters).map(|it| it.id);
+        drafted.chain(self.early.into_requests()).for_each(|id| context.fail(id, refusal));
+    }
+
+    /// Deals with one submission, and gives the orders that early ones may have been waiting to be.
+    fn consider(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &Room,
+        submission: Submission,
+    ) -> Vec<OrderId> {
+        let id = submission.id;
+        match self.judge(context, chain, room, &submission.input) {
+            Err(Refusal::NoSuchAccount(account)) => context.act(Action::ConfirmAbsent(id, account)),
+            Err(refusal) => context.fail(id, refusal),
+            Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
+            Ok((Novelty::Applied, asked)) => Waiter { id, asked }.answer(context, chain),
+            Ok((Novelty::Pending, asked)) => self.wait(Waiter { id, asked }),
+            Ok((Novelty::New(next_nonces), asked)) => {
+                self.draft(submission.input);
+                self.wait(Waiter { id, asked });
+                self.next_nonces.extend(&next_nonces);
+                if !self.early.is_empty() {
+                    let next = |(payer, nonce)| OrderId { payer, nonce };
+                    return next_nonces.into_iter().map(next).collect();
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn judge(
+        &self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &Room,
+        input: &Checked,
+    ) -> Result<(Novelty, Asked), Refusal> {
+        let (novelty, asked) = match input.sound()? {
+            Input::Orders(signed) => {
+                (self.judge_orders(chain, signed)?, Asked::Orders(signed.body.0.clone()))
+            }
+            Input::Openings(signed) => {
+                (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
+            }
+            Input::Bundle(_) => return Err(Refusal::WrongRole),
+        };
+        let queue_is_full = self.pending >= context.settings.limits.pending_orders.max(1);
+        let verdict = match novelty {
+            Novelty::Applied => Ok(()),
+            _ if queue_is_full => {
+                Err(Refusal::Overloaded { cause: Overload::Queue, retry_after: QUEUE_RETRY })
+            }
+            Novelty::Pending => Ok(()),
+            _ => room.admits(context, self.drafted(), input.as_ref().size()),
+        };
+        if let Err(Refusal::Overloaded { cause, .. }) = verdict {
+            context.counters.count(refusal_counter(cause));
+        }
+        verdict.map(|()| (novelty, asked))
+    }
+
+    /// Admits only orders that will take their nonces, or whose nonces are taken by then.
+    fn judge_orders(&self, chain: &Chain, signed: &Signed<Orders>) -> Result<Novelty, Refusal> {
+        let (mut moved, mut all_applied) = (FxHashMap::default(), true);
+        for order in &signed.body.0 {
+            let id = order.id();
+            if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
+                return Err(Refusal::ZeroAmount);
+            }
+            let payer = chain.account(id.payer)?.ok_or(Refusal::NoSuchAccount(id.payer))?;
+            if payer.owner != signed.signer {
+                return Err(Refusal::NotOwner(id.payer));
+            }
+            let next = moved.get(&id.payer).or(self.next_nonces.get(&id.payer));
+            let next = next.copied().unwrap_or(payer.nonce);
+            if id.nonce > next {
+                return Ok(Novelty::Early(Gap { early: id, next }));
+            }
+            if id.nonce == next {
+                moved.insert(id.payer, next.next());
+            }
+            all_applied &= id.nonce < payer.nonce;
+        }
+        Ok(match (all_applied, moved.is_empty()) {
+            (true, _) => Novelty::Applied,
+            (false, true) => Novelty::Pending,
+            (false, false) => Novelty::New(moved),
+        })
+    }
+
+    fn draft(&mut self, input: Checked) {
+        let size = input.as_ref().size();
+        match self.drafts.back_mut().filter(|draft| draft.size.bytes < PIECE_BYTES) {
+            Some(draft) => {
+                draft.inputs.push(input);
+                draft.size = draft.size + size;
+            }
+            None => self.drafts.push_back(Draft { inputs: vec![input], size, waiters: Vec::new() }),
+        }
+    }
+
+    /// Has `waiter` answered once everything admitted so far is applied.
+    fn wait(&mut self, waiter: Waiter) {
+        self.pending += waiter.asked.len();
+        let drafted = self.drafts.back_mut().map(|draft| &mut draft.waiters);
+        let last = drafted.or(self.proposed.back_mut().map(|(_, waiters)| waiters));
+        last.expect("what is pending is in a draft or a proposal").push(waiter);
+    }
+
+    fn forget_nonce(&mut self, applied: OrderId) {
+        if self.next_nonces.get(&applied.payer) == Some(&applied.nonce.next()) {
+            self.next_nonces.remove(&applied.payer);
+        }
+    }
+
+    fn proposal_time(&self, context: &Context) -> Option<Moment> {
+        let interval = Duration::from_micros(context.settings.block.group_commit_us.into());
+        (!self.drafts.is_empty()).then(|| self.last_proposal + interval)
+    }
+}
+
+fn judge_openings(chain: &Chain, openings: &[Opening]) -> Result<Novelty, Refusal> {
+    let mut all_open = true;
+    for opening in openings {
+        all_open &= chain.account(opening.account)?.is_some();
+    }
+    Ok(if all_open { Novelty::Applied } else { Novelty::New(FxHashMap::default()) })
+}
+
+fn refusal_counter(cause: Overload) -> &'static str {
+    match cause {
+        Overload::Queue => "refused_queue",
+        Overload::BlockFull => "refused_block_full",
+        Overload::Unanchored => "refused_unanchored",
+        Overload::Disk => "refused_disk",
+    }
+}
+
+impl Asked {
+    fn len(&self) -> u64 {
+        match self {
+            Self::Orders(orders) => orders.len() as u64,
+            Self::Openings(openings) => openings.len() as u64,
+        }
+    }
+}
+
+impl Waiter {
+    /// Answers from the state alone, so the first answer and every later one are the same.
+    fn answer(self, context: &mut Context, chain: &Chain) {
+        let account = |id| chain.account(id).ok().flatten();
+        let action = match self.asked {
+            Asked::Orders(orders) => {
+                let look_up =
+                    |order: Order| match chain.order(order.id(), &account(order.id().payer)?) {
+                        Lookup::NotYet => None,
+                        Lookup::Found(recorded) => Some((order, Some(recorded))),
+                        Lookup::Archived => Some((order, None)),
+                    };
+                orders.into_iter().map(look_up).collect::<Option<Vec<_>>>().map(|found| {
+                    let answer = |(order, it): &(Order, Option<_>)| Some(Answer::to(order, (*it)?));
+                    match found.iter().map(answer).collect() {
+                        Some(answers) => Action::Answer(self.id, Ok(Reply::Orders(answers))),
+                        None => Action::Recall(self.id, Recall::Orders(found)),
+                    }
+                })
+            }
+            Asked::Openings(openings) => {
+                let result = |opening: &Opening| {
+                    let same_owner = account(opening.account)?.owner == opening.owner;
+                    Some(if same_owner { Opened::Open } else { Opened::Taken })
+                };
+                let is_open = chain.open_size().operations > 0;
+                let height = if is_open { chain.sealed().next() } else { chain.sealed() };
+                let results = openings.iter().map(result).collect::<Option<_>>();
+                results
+                    .map(|results| Action::Answer(self.id, Ok(Reply::Openings { results, height })))
+            }
+        };
+        // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.
+        context.act(action.unwrap_or(Action::Answer(self.id, Err(Failure::Unknown))));
+    }
+}

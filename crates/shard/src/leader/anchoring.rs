@@ -1,0 +1,86 @@
+//! Seeing proved blocks through the main shard, and their anchors into the log.
+//!
+//! The prover sends a candidate and the main leader sends the anchor unasked, so in good times this
+//! only proposes. The rest is for when one of those messages is lost.
+
+use std::time::Duration;
+
+use kedge_committee::Moment;
+use kedge_ledger::{Anchor, Height, NodeId, Seat};
+use kedge_wire::ToMain;
+
+use super::Log;
+use crate::{Chain, Entry, context::Context, prover::Prover, settings::millis};
+
+/// How often the main shard is chased while a block is unanchored.
+const CHASE_INTERVAL: Duration = millis(150);
+
+pub(crate) struct Anchoring {
+    /// Checked anchors that follow those proposed.
+    received: Vec<Anchor>,
+    /// The last block whose anchor is received or proposed.
+    reached: Height,
+    chase_at: Moment,
+    /// The last main member that was asked.
+    asked: Seat,
+    /// The block that was already proved, and next to be anchored, at the last chase.
+    stuck: Option<Height>,
+}
+
+impl Anchoring {
+    pub(crate) fn new(context: &Context, chain: &Chain) -> Self {
+        Self {
+            received: Vec::new(),
+            reached: chain.finality().height,
+            chase_at: context.now,
+            asked: context.seat,
+            stuck: None,
+        }
+    }
+
+    pub(crate) fn handle_anchors(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        anchors: Vec<Anchor>,
+    ) {
+        for anchor in anchors {
+            let next = self.reached.next();
+            if (anchor.header.shard(), anchor.header.height()) == (context.shard, next)
+                && next <= chain.sealed()
+                && anchor.check(&context.genesis).is_ok()
+            {
+                self.reached = next;
+                self.received.push(anchor);
+            }
+        }
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        prover: &Prover,
+        log: &mut Log,
+    ) {
+        if !self.received.is_empty() && log.propose(Entry::Anchors(self.received.clone())).is_some()
+        {
+            self.received.clear();
+        }
+        if self.reached == chain.sealed() || context.now < self.chase_at {
+            return;
+        }
+        self.chase_at = context.now + CHASE_INTERVAL;
+        self.asked = self.asked.next();
+        context.send(NodeId::Main(self.asked), ToMain::WantAnchors(self.reached));
+
+        let next = self.reached.next();
+        let was_stuck = std::mem::replace(&mut self.stuck, prover.candidate(next).map(|_| next));
+        if was_stuck == Some(next) {
+            context.counters.count("candidates_resent");
+            for candidate in (next.0..).map_while(|height| prover.candidate(Height(height))) {
+                context.tell_main(&ToMain::Candidate(Box::new(candidate.clone())));
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! How far each destination has got with this shard's receipts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_committee::Moment;
+use kedge_ledger::{Channel, Evidence, Sequence, ShardId};
+use kedge_wire::Pull;
+
+use super::Log;
+use crate::{Chain, Entry, context::Context, settings::millis};
+
+/// A new leader knows only what is settled, which is seconds old. Until destinations have had this
+/// long to find it, it allows them a larger backlog, so that an election declines nobody.
+const GRACE: Duration = millis(1500);
+const GRACE_FACTOR: u64 = 4;
+
+pub(crate) struct Channels {
+    /// What each destination last said that it had credited. Only backpressure relies on it.
+    credited: BTreeMap<ShardId, Sequence>,
+    /// Checked evidence for the log.
+    settled: BTreeMap<ShardId, Box<Evidence<Channel>>>,
+    grace_until: Moment,
+}
+
+impl Channels {
+    pub(crate) fn new(context: &Context) -> Self {
+        Self {
+            credited: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            grace_until: context.now + GRACE,
+        }
+    }
+
+    pub(crate) fn handle_pull(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        from: ShardId,
+        pull: Pull,
+    ) {
+        let credited = self.credited.entry(from).or_default();
+        *credited = pull.credited.max(*credited);
+        if let Some(evidence) = pull.settled
+            && evidence.claim.received.count > chain.outbox().settled(from)
+            && evidence.check(&context.genesis).is_ok()
+        {
+            self.settled.insert(from, evidence);
+        }
+    }
+
+    /// If a proposal fails, the destination will offer its evidence again.
+    pub(crate) fn advance(&mut self, log: &mut Log) {
+        while let Some((_, evidence)) = self.settled.pop_first() {
+            log.propose(Entry::Settled(evidence));
+        }
+    }
+
+    /// The destinations whose backlog is at its limit. Receipts that still wait for this shard's
+    /// own anchor are not the destination's fault, and do not count.
+    pub(crate) fn busy(&self, context: &Context, chain: &Chain) -> Vec<ShardId> {
+        let is_busy = |&(destination, end): &(ShardId, Sequence)| {
+            let heard = self.credited.get(&destination).copied();
+            let credited = heard.unwrap_or_default().max(chain.outbox().settled(destination));
+            let factor =
+                if heard.is_none() && context.now < self.grace_until { GRACE_FACTOR } else { 1 };
+            let limit = context.settings.limits.channel_receipts.max(1).saturating_mul(factor);
+            end.0.saturating_sub(credited.0) >= limit
+        };
+        chain.outbox().ends().filter(is_busy).map(|(destination, _)| destination).collect()
+    }
+}

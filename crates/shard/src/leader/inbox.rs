@@ -1,0 +1,196 @@
+//! Pulling receipts from the other shards, and putting them in the log.
+//!
+//! There is always one pull waiting at each source, unless its window is full. Whatever is lost or
+//! repeated on the way, the transition function takes only the next bundle of a channel.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_committee::Moment;
+use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size, check_inputs};
+use kedge_wire::{Pull, Receipts, ToShard};
+
+use super::{Log, room::Room};
+use crate::{Chain, context::Context, pulls::LEADER_HOLD, settings::millis};
+
+/// A source's member that has not answered by then is given up on.
+const PATIENCE: Duration = LEADER_HOLD.saturating_add(millis(400));
+/// How long its colleagues' word that it leads is then ignored.
+const AVOIDED: Duration = millis(1000);
+/// The pause before trying the next member when one cannot be reached.
+const RETRY: Duration = millis(20);
+/// How often a source is shown what it may forget.
+const SETTLE_INTERVAL: Duration = millis(2000);
+/// The size at which a piece of credits is full.
+const PIECE_BYTES: u64 = 512 << 10;
+
+struct Source {
+    shard: ShardId,
+    /// Bundles that wait for room in a block, with good evidence and in order.
+    fetched: VecDeque<Checked>,
+    /// The first receipt that has not been fetched.
+    next: Sequence,
+    /// The member to pull from.
+    seat: Seat,
+    is_pulling: bool,
+    /// When to give up on the pull that is out or, with none out, the earliest time for the next.
+    until: Moment,
+    avoided_until: [Moment; SEATS],
+    /// How many receipts the source knows to be final here.
+    settled: Sequence,
+    settle_at: Moment,
+}
+
+pub(crate) struct Inbox {
+    /// Every other shard, in order.
+    sources: Vec<Source>,
+    /// The source that is served next. It moves on with every bundle, so none can be starved.
+    turn: usize,
+}
+
+impl Inbox {
+    pub(crate) fn new(context: &Context, chain: &Chain) -> Self {
+        let source = |shard| Source {
+            shard,
+            fetched: VecDeque::new(),
+            next: chain.books().channel(shard).received.count,
+            seat: context.seat,
+            is_pulling: false,
+            until: context.now,
+            avoided_until: Default::default(),
+            settled: Sequence(0),
+            settle_at: context.now + SETTLE_INTERVAL,
+        };
+        let others = context.genesis.registry.shards().filter(|&shard| shard != context.shard);
+        Self { sources: others.map(source).collect(), turn: 0 }
+    }
+
+    pub(crate) fn handle_receipts(
+        &mut self,
+        context: &mut Context,
+        (shard, seat): (ShardId, Seat),
+        Receipts { bundles, settled, leader }: Receipts,
+    ) {
+        let Some(source) = self.source(shard) else { return };
+        let fresh = bundles.into_iter().skip_while(|it| it.claim.first < source.next);
+        let checked = check_inputs(&context.genesis, fresh.map(Input::Bundle));
+        let all_good = checked.into_iter().all(|bundle| source.take(context, bundle));
+        if !(source.is_pulling && source.seat == seat) {
+            return;
+        }
+        if !all_good {
+            context.counters.count("bundles_refused");
+            return source.give_up(context.now);
+        }
+        (source.is_pulling, source.until, source.settled) = (false, context.now, settled);
+        source.seat = match leader {
+            Some(leader) if source.avoided_until[leader.index()] <= context.now => leader,
+            Some(_) => seat,
+            None => seat.next(),
+        };
+    }
+
+    pub(crate) fn handle_link_down(&mut self, context: &Context, (shard, seat): (ShardId, Seat)) {
+        if let Some(source) = self.source(shard).filter(|source| source.seat == seat) {
+            source.give_up(context.now);
+        }
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &mut Room,
+        drafted: Size,
+        log: &mut Log,
+    ) {
+        while let Some((bundles, size)) = self.next_piece(context, room, drafted) {
+            if log.propose_piece(Vec::new(), bundles).is_err() {
+                // Leadership is being handed over. Should it stay, they are fetched again.
+                return self.refetch(chain);
+            }
+            room.add_credits(size);
+        }
+        self.sources.iter_mut().for_each(|source| source.pull(context, chain));
+    }
+
+    /// Takes a bundle from each source in turn, until one does not fit or none is left.
+    fn next_piece(
+        &mut self,
+        context: &Context,
+        room: &Room,
+        drafted: Size,
+    ) -> Option<(Vec<Checked>, Size)> {
+        let (mut bundles, mut size, mut idle) = (Vec::new(), Size::default(), 0);
+        while idle < self.sources.len() && size.bytes < PIECE_BYTES {
+            let fetched = &mut self.sources[self.turn].fetched;
+            if let Some(next) = fetched.front() {
+                let with_next = size + next.as_ref().size();
+                if !room.admits_credits(context, drafted, with_next) {
+                    break;
+                }
+                bundles.extend(fetched.pop_front());
+                (size, idle) = (with_next, 0);
+            } else {
+                idle += 1;
+            }
+            self.turn = (self.turn + 1) % self.sources.len();
+        }
+        (!bundles.is_empty()).then_some((bundles, size))
+    }
+
+    fn refetch(&mut self, chain: &Chain) {
+        for source in &mut self.sources {
+            source.fetched.clear();
+            source.next = chain.books().channel(source.shard).received.count;
+        }
+    }
+
+    fn source(&mut self, shard: ShardId) -> Option<&mut Source> {
+        let index = self.sources.binary_search_by_key(&shard, |source| source.shard).ok()?;
+        Some(&mut self.sources[index])
+    }
+}
+
+impl Source {
+    /// Keeps `bundle` if it is the next of this channel.
+    fn take(&mut self, context: &Context, bundle: Checked) -> bool {
+        let Ok(Input::Bundle(evidence)) = bundle.sound() else { return false };
+        let (source, claim) = (evidence.anchor.header.shard(), &evidence.claim);
+        if (source, claim.destination, claim.first) != (self.shard, context.shard, self.next) {
+            return false;
+        }
+        self.next = claim.end();
+        self.fetched.push_back(bundle);
+        true
+    }
+
+    fn give_up(&mut self, now: Moment) {
+        self.avoided_until[self.seat.index()] = now + AVOIDED;
+        (self.seat, self.is_pulling, self.until) = (self.seat.next(), false, now + RETRY);
+    }
+
+    fn pull(&mut self, context: &mut Context, chain: &Chain) {
+        if context.now < self.until {
+            return;
+        }
+        if self.is_pulling {
+            context.counters.count("pulls_unanswered");
+            self.give_up(context.now);
+        }
+        let credited = chain.books().channel(self.shard).received.count;
+        let outstanding = self.next.0.saturating_sub(credited.0);
+        let window = u64::from(context.settings.limits.window_receipts.max(1));
+        if outstanding >= window {
+            return;
+        }
+        let mut settled = None;
+        if credited > self.settled && context.now >= self.settle_at {
+            self.settle_at = context.now + SETTLE_INTERVAL;
+            settled = chain.anchored_channel(self.shard).map(Box::new);
+        }
+        let pull =
+            Pull { from: self.next, window: (window - outstanding) as u32, credited, settled };
+        context.send(NodeId::Shard(self.shard, self.seat), ToShard::Pull(pull));
+        (self.is_pulling, self.until) = (true, context.now + PATIENCE);
+    }
+}

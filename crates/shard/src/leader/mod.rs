@@ -1,0 +1,153 @@
+//! What only the leader does. All of it is dropped when the term ends.
+
+mod admission;
+mod anchoring;
+mod channels;
+mod deliveries;
+mod early;
+mod inbox;
+mod room;
+mod turns;
+
+use kedge_committee::{Committee, LogIndex, Moment, Term};
+use kedge_ledger::{Checked, Piece, Seat, ShardId, Timestamp};
+use kedge_service::{Refusal, RequestId};
+use kedge_wire::Pulse;
+
+use self::{
+    admission::Admission, anchoring::Anchoring, channels::Channels, deliveries::Deliveries,
+    inbox::Inbox, room::Room, turns::Turns,
+};
+use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
+
+/// The leader's way into the log.
+pub(crate) struct Log<'a> {
+    pub(crate) committee: &'a mut Committee,
+    pub(crate) backlog: &'a mut Backlog,
+    pub(crate) wall: Timestamp,
+}
+
+impl Log<'_> {
+    /// It fails only while leadership is being handed over, or has just been lost.
+    fn propose(&mut self, entry: Entry<Checked>) -> Option<LogIndex> {
+        self.backlog.propose(self.committee, entry).ok()
+    }
+
+    /// Proposes a piece, or hands its inputs back.
+    fn propose_piece(
+        &mut self,
+        busy: Vec<ShardId>,
+        inputs: Vec<Checked>,
+    ) -> Result<LogIndex, Vec<Checked>> {
+        let entry = Entry::Piece(Piece { time: self.wall, busy, inputs });
+        self.backlog.propose(self.committee, entry).map_err(|entry| match entry {
+            Entry::Piece(piece) => piece.inputs,
+            _ => unreachable!("the entry that comes back is the one that went in"),
+        })
+    }
+}
+
+/// A member becomes this only once it has applied all that earlier leaders committed.
+pub(crate) struct Leader {
+    pub(crate) term: Term,
+    admission: Admission,
+    room: Room,
+    pub(crate) turns: Turns,
+    pub(crate) anchoring: Anchoring,
+    pub(crate) inbox: Inbox,
+    pub(crate) channels: Channels,
+    pub(crate) deliveries: Deliveries,
+    /// The earliest time for the next seal, and where the last one was proposed.
+    next_seal: Moment,
+    last_seal: LogIndex,
+}
+
+impl Leader {
+    pub(crate) fn new(context: &mut Context, chain: &Chain) -> Self {
+        tracing::info!(term = %chain.applied().term, sealed = %chain.sealed(), "leading");
+        context.counters.count("terms_led");
+        let interval = millis(context.settings.block.interval_ms);
+        Self {
+            term: chain.applied().term,
+            admission: Admission::default(),
+            room: Room::new(chain),
+            turns: Turns::new(context, chain),
+            anchoring: Anchoring::new(context, chain),
+            inbox: Inbox::new(context, chain),
+            channels: Channels::new(context),
+            deliveries: Deliveries::default(),
+            next_seal: chain.unanchored().last().map_or(context.now, |it| it.sealed_at + interval),
+            last_seal: LogIndex::default(),
+        }
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        id: RequestId,
+        it: Checked,
+    ) {
+        self.admission.submit(context, chain, &self.room, id, it);
+    }
+
+    pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
+        self.turns.handle_pulse(context, seat, pulse);
+        self.room.note_disk(context, seat, pulse.disk_low);
+    }
+
+    /// Acknowledges what the entry that has just been applied holds. It is on three disks, or it
+    /// would not have been committed.
+    pub(crate) fn handle_applied(&mut self, context: &mut Context, chain: &Chain) {
+        self.admission.acknowledge(context, chain);
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        prover: &Prover,
+        log: &mut Log,
+    ) {
+        self.deliveries.advance(context, chain);
+        self.anchoring.advance(context, chain, prover, log);
+        self.channels.advance(log);
+        self.room.look_around(context, chain);
+        self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
+
+        let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
+        self.turns.advance(context, chain, prover, &followers);
+        let sealing = self.may_seal(context, chain, &followers);
+        if sealing || self.admission.is_due(context) {
+            let busy = self.channels.busy(context, chain);
+            self.admission.propose(context, &mut self.room, &busy, log);
+        }
+        self.admission.expire(context);
+        if sealing && let Some(index) = log.propose(Entry::Seal) {
+            self.room.seal();
+            self.last_seal = index;
+            self.next_seal = context.now + millis(context.settings.block.interval_ms);
+        }
+    }
+
+    /// The times that must be kept to the millisecond. Some may be past.
+    pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
+        self.admission.deadlines(context).chain([self.next_seal])
+    }
+
+    /// Answers everybody who is still waiting.
+    pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
+        tracing::info!(term = %self.term, "no longer leading");
+        self.admission.resign(context, refusal);
+        self.deliveries.resign(context, refusal);
+    }
+
+    /// When provers are busy the open block stays open, and grows, instead of joining a queue.
+    fn may_seal(&self, context: &Context, chain: &Chain, followers: &[Seat]) -> bool {
+        context.now >= self.next_seal
+            && !(self.room.is_empty() && self.admission.drafted().operations == 0)
+            && chain.applied().index >= self.last_seal
+            && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)
+            && self.turns.has_free_prover(context, followers)
+    }
+}

@@ -1,0 +1,124 @@
+//! Whether there is room for more: in the open block, among the unanchored ones, and on the disks.
+
+use std::time::Duration;
+
+use kedge_committee::Moment;
+use kedge_ledger::{SEATS, Seat, Size};
+use kedge_service::{Overload, Refusal};
+
+use crate::{Chain, context::Context, settings::millis};
+
+/// Orders and credits may each take three quarters of a block, so each is sure of one quarter.
+const SHARE_QUARTERS: u64 = 3;
+/// How long a colleague's word that its disk is nearly full is good for.
+const DISK_NEWS: Duration = millis(1000);
+/// The least time that a refused client is asked to wait.
+const MIN_RETRY: Duration = millis(50);
+
+/// What has been proposed for the open block, and what else stands in the way of new orders.
+pub(crate) struct Room {
+    orders: Size,
+    credits: Size,
+    obstacle: Option<Overload>,
+    disk_low_until: [Moment; SEATS],
+    /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
+    oldest_cost: Option<(kedge_ledger::Height, Duration)>,
+}
+
+impl Room {
+    pub(crate) fn new(chain: &Chain) -> Self {
+        Self {
+            orders: chain.open_size(),
+            credits: Size::default(),
+            obstacle: None,
+            disk_low_until: Default::default(),
+            oldest_cost: None,
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        (self.orders + self.credits).operations == 0
+    }
+
+    pub(crate) fn add_orders(&mut self, size: Size) {
+        self.orders = self.orders + size;
+    }
+
+    pub(crate) fn add_credits(&mut self, size: Size) {
+        self.credits = self.credits + size;
+    }
+
+    pub(crate) fn seal(&mut self) {
+        (self.orders, self.credits) = Default::default();
+    }
+
+    pub(crate) fn note_disk(&mut self, context: &Context, seat: Seat, low: bool) {
+        self.disk_low_until[seat.index()] = if low { context.now + DISK_NEWS } else { context.now };
+    }
+
+    /// Brings the obstacles outside the open block up to date.
+    pub(crate) fn look_around(&mut self, context: &Context, chain: &Chain) {
+        let limits = &context.settings.limits;
+        let overdue = chain.unanchored().next().is_some_and(|oldest| {
+            self.oldest_cost.take_if(|(height, _)| *height != oldest.height());
+            let cost = || (oldest.height(), context.settings.proof.of(&oldest.block));
+            let (_, cost) = *self.oldest_cost.get_or_insert_with(cost);
+            context.now.since(oldest.sealed_at) > cost + millis(limits.unanchored_ms)
+        });
+        // One follower may fill up and stop. A second would leave the committee no slack.
+        let low_disks = self.disk_low_until.iter().filter(|&&until| until > context.now).count();
+        self.obstacle = if context.disk_low || low_disks >= 2 {
+            Some(Overload::Disk)
+        } else if overdue || chain.recent_bytes() > limits.unanchored_bytes {
+            Some(Overload::Unanchored)
+        } else {
+            None
+        };
+    }
+
+    /// Whether orders of `size` can join those that are `drafted`.
+    pub(crate) fn admits(
+        &self,
+        context: &Context,
+        drafted: Size,
+        size: Size,
+    ) -> Result<(), Refusal> {
+        let overloaded = |cause, fraction: u32| {
+            let retry_after =
+                (millis(context.settings.block.interval_ms) / fraction).max(MIN_RETRY);
+            Err(Refusal::Overloaded { cause, retry_after })
+        };
+        if !size.fits(share(context)) {
+            return Err(Refusal::TooLarge);
+        }
+        if let Some(cause) = self.obstacle {
+            return overloaded(cause, 1);
+        }
+        let before = self.orders + drafted;
+        let provable = before.operations == 0 || (before + size).operations <= provable(context);
+        if !provable || !fits(context, before + size, self.credits) {
+            return overloaded(Overload::BlockFull, 4);
+        }
+        Ok(())
+    }
+
+    /// Whether credits of `size` fit. They are already owed, so nothing but the block limits them.
+    pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
+        fits(context, self.credits + size, self.orders + drafted)
+    }
+}
+
+fn share(context: &Context) -> Size {
+    let Size { operations, bytes } = context.genesis.limits.block();
+    Size { operations: operations * SHARE_QUARTERS / 4, bytes: bytes * SHARE_QUARTERS / 4 }
+}
+
+fn fits(context: &Context, own: Size, other: Size) -> bool {
+    own.fits(share(context)) && (own + other).fits(context.genesis.limits.block())
+}
+
+/// The most orders whose proof costs no more than is allowed.
+fn provable(context: &Context) -> u64 {
+    let budget_us = u64::from(context.settings.limits.transfer_proof_ms) * 1000;
+    budget_us.checked_div(context.settings.proof.cpu_us_per_transfer.into()).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,180 @@
+//! Who proves which block.
+//!
+//! Followers prove in turn, so that blocks are proved in a pipeline. A turn is only a hint: any
+//! member can prove any unanchored block, and two proving the same one waste nothing but time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_committee::Moment;
+use kedge_ledger::{Height, MAJORITY, SEATS, Seat};
+use kedge_wire::{ANCHORS_KEPT, Pulse, ToShard};
+
+use crate::{Chain, context::Context, prover::Prover, settings::millis};
+
+/// A prover that has said nothing of its block for this long is replaced.
+const SILENCE: Duration = millis(300);
+/// How long it is then passed over.
+const SHUNNED: Duration = millis(1000);
+/// How soon an unanswered turn is announced again.
+const REMINDER: Duration = millis(60);
+/// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
+const DAWDLING: Duration = millis(3000);
+
+/// A block that is not proved yet.
+struct Turn {
+    prover: Option<Seat>,
+    cost: Duration,
+    assigned_at: Moment,
+    /// When the prover last spoke of it. With no prover, it is not assigned until silence follows.
+    heard_at: Option<Moment>,
+    remind_at: Option<Moment>,
+    submitted: bool,
+    /// Those whose proofs were rejected, or who dawdled.
+    failed: [bool; SEATS],
+}
+
+pub(crate) struct Turns {
+    unproved: BTreeMap<Height, Turn>,
+    /// Blocks up to here have been given a turn, or needed none.
+    known: Height,
+    /// Blocks up to here were sealed by earlier leaders, and somebody may be proving them.
+    inherited: Height,
+    last_chosen: Seat,
+    shunned_until: [Moment; SEATS],
+}
+
+impl Turns {
+    pub(crate) fn new(context: &Context, chain: &Chain) -> Self {
+        Self {
+            unproved: BTreeMap::new(),
+            known: Height(0),
+            inherited: chain.sealed(),
+            last_chosen: context.seat,
+            shunned_until: Default::default(),
+        }
+    }
+
+    pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
+        let proving = pulse.proving.iter().map(|height| (height, false));
+        for (height, submitted) in proving.chain(pulse.submitted.iter().map(|it| (it, true))) {
+            if let Some(turn) = self.unproved.get_mut(height)
+                && turn.prover.map_or(!turn.failed[seat.index()], |prover| prover == seat)
+            {
+                turn.prover = Some(seat);
+                turn.heard_at = Some(context.now);
+                turn.remind_at = None;
+                turn.submitted = submitted;
+            }
+        }
+    }
+
+    pub(crate) fn handle_rejection(&mut self, height: Height, prover: Seat) {
+        if let Some(turn) = self.unproved.get_mut(&height) {
+            turn.failed[prover.index()] = true;
+            if turn.prover == Some(prover) {
+                turn.vacate();
+            }
+        }
+    }
+
+    /// Whether a block that was sealed now could be proved at once.
+    pub(crate) fn has_free_prover(&self, context: &Context, followers: &[Seat]) -> bool {
+        self.unproved.values().all(|turn| turn.prover.is_some())
+            && self.provers(context, followers).any(|seat| self.is_free(seat))
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        prover: &Prover,
+        followers: &[Seat],
+    ) {
+        let anchored = chain.finality().height;
+        let provable = chain.unanchored().take(ANCHORS_KEPT as usize);
+        for recent in provable.filter(|recent| recent.height() > self.known).collect::<Vec<_>>() {
+            self.known = recent.height();
+            let turn = Turn {
+                prover: None,
+                cost: context.settings.proof.of(&recent.block),
+                assigned_at: context.now,
+                heard_at: (self.known <= self.inherited).then_some(context.now),
+                remind_at: None,
+                submitted: false,
+                failed: [false; SEATS],
+            };
+            self.unproved.insert(self.known, turn);
+        }
+        self.unproved.retain(|&height, _| height > anchored && prover.candidate(height).is_none());
+
+        self.replace_failing(context);
+        let vacant = |(height, turn): (&Height, &Turn)| turn.heard_at.is_none().then_some(*height);
+        for height in self.unproved.iter().filter_map(vacant).collect::<Vec<_>>() {
+            self.assign(context, height, followers);
+        }
+        for (&height, turn) in &mut self.unproved {
+            if let (Some(seat), Some(at)) = (turn.prover, turn.remind_at)
+                && at <= context.now
+            {
+                turn.remind_at = Some(context.now + REMINDER);
+                context.tell(seat, ToShard::Prove(height));
+            }
+        }
+    }
+
+    fn replace_failing(&mut self, context: &mut Context) {
+        let now = context.now;
+        for (rank, turn) in self.unproved.values_mut().enumerate() {
+            if turn.heard_at.is_some_and(|heard_at| now.since(heard_at) >= SILENCE) {
+                if let Some(seat) = turn.prover {
+                    context.counters.count("provers_silent");
+                    self.shunned_until[seat.index()] = now + SHUNNED;
+                }
+                turn.vacate();
+            }
+            // Only the oldest block: if all are late, the cause is not one that provers can mend.
+            if let (0, Some(seat)) = (rank, turn.prover)
+                && now.since(turn.assigned_at) >= 3 * turn.cost + DAWDLING
+            {
+                context.counters.count("provers_slow");
+                turn.failed[seat.index()] = true;
+                turn.vacate();
+            }
+        }
+    }
+
+    fn assign(&mut self, context: &Context, height: Height, followers: &[Seat]) {
+        let failed = self.unproved[&height].failed;
+        let all_failed = self.provers(context, followers).all(|seat| failed[seat.index()]);
+        let may_try = |seat: &Seat| self.is_free(*seat) && (all_failed || !failed[seat.index()]);
+        let Some(seat) = self.provers(context, followers).find(may_try) else { return };
+        self.last_chosen = seat;
+        self.unproved.entry(height).and_modify(|turn| {
+            turn.prover = Some(seat);
+            turn.assigned_at = context.now;
+            turn.heard_at = Some(context.now);
+            turn.remind_at = Some(context.now);
+            turn.failed = if all_failed { [false; SEATS] } else { failed };
+        });
+    }
+
+    /// Those who may prove, next in turn first. The leader is spared while three followers can.
+    fn provers(&self, context: &Context, followers: &[Seat]) -> impl Iterator<Item = Seat> {
+        let is_fit = |seat: &Seat| {
+            followers.contains(seat) && self.shunned_until[seat.index()] <= context.now
+        };
+        let spared = Seat::ALL.into_iter().filter(is_fit).count() >= MAJORITY;
+        let rota = self.last_chosen.others().chain([self.last_chosen]);
+        rota.filter(move |seat| if *seat == context.seat { !spared } else { is_fit(seat) })
+    }
+
+    fn is_free(&self, seat: Seat) -> bool {
+        self.unproved.values().all(|turn| turn.prover != Some(seat) || turn.submitted)
+    }
+}
+
+impl Turn {
+    fn vacate(&mut self) {
+        (self.prover, self.heard_at, self.remind_at, self.submitted) = (None, None, None, false);
+    }
+}

@@ -1,0 +1,47 @@
+//! One member of a shard's committee, with no I/O: events go in, and [`Action`]s come out.
+//!
+//! Everything that the five members must agree on is an [`Entry`] in their log, and `chain` is what
+//! applying those entries builds. The rest is soft state, which a restart or an election may lose
+//! at the cost of some time:
+//!
+//! | in every member | |
+//! |---|---|
+//! | `backlog` | committed entries, on their way through the signature check |
+//! | `chain` | the state, the blocks that are not yet archived, and the `outbox` |
+//! | `endorsements` | the members' signatures over headers |
+//! | `prover` | the blocks that it is this member's turn to prove and have verified |
+//! | `pulls` | other shards' requests for receipts |
+//!
+//! | in the leader only | |
+//! |---|---|
+//! | `admission` | which orders go in, in nonce order, and who is waiting for them |
+//! | `room` | the limits on the open block and on unanchored work |
+//! | `turns` | who proves which block |
+//! | `anchoring` | getting proved blocks anchored, and their anchors into the log |
+//! | `inbox` | pulling receipts from other shards |
+//! | `channels` | which destinations are busy |
+
+mod action;
+mod backlog;
+mod chain;
+mod checkpoint;
+mod context;
+mod endorsements;
+mod entry;
+mod leader;
+mod member;
+mod outbox;
+mod prover;
+mod pulls;
+mod settings;
+mod view;
+
+pub use action::{Action, Recall};
+pub use backlog::{CheckJob, CheckedEntries};
+pub use chain::Chain;
+pub use checkpoint::{Checkpoint, CheckpointError};
+pub use entry::Entry;
+pub use member::Member;
+pub use prover::{ProveJob, Proved};
+pub use settings::{BlockSettings, LimitSettings, Settings};
+pub use view::{AnchoredBlock, SealedBlock, View};

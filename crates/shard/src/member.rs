@@ -1,0 +1,362 @@
+//! The thin loop over a member's small machines.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kedge_committee::{self as committee, Committee, Moment};
+use kedge_ledger::{
+    Checked, Genesis, Height, NodeId, OrderId, Seat, SecretKey, ShardId, Ticket, Timestamp, Verdict,
+};
+use kedge_proof::Cost;
+use kedge_service::{Counters, Refusal, Reply, RequestId};
+use kedge_wire::{Pulse, ToShard};
+
+use crate::{
+    Action, Chain, CheckedEntries, Proved, Recall, Settings,
+    backlog::Backlog,
+    chain::{Diverged, Lookup},
+    context::Context,
+    endorsements::Endorsements,
+    leader::{Leader, Log},
+    prover::Prover,
+    pulls::Pulls,
+    settings::millis,
+};
+
+/// How often a member with work in hand tells its leader so.
+const PULSE_INTERVAL: Duration = millis(100);
+/// How often time-outs are looked at while there is work in hand, and while there is none.
+const BUSY_TICK: Duration = millis(25);
+const IDLE_TICK: Duration = millis(250);
+
+/// One member of a shard's committee.
+///
+/// The `handle_` methods mostly take note. [`advance`](Self::advance) then does the work, and
+/// [`poll`](Self::poll) hands out what must be done about it.
+pub struct Member {
+    context: Context,
+    backlog: Backlog,
+    chain: Chain,
+    endorsements: Endorsements,
+    prover: Prover,
+    pulls: Pulls,
+    leader: Option<Leader>,
+    last_pulse: (Moment, Pulse),
+    last_rejection: Option<(Moment, String)>,
+}
+
+impl Member {
+    /// A member that starts from `chain`.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        (shard, seat): (ShardId, Seat),
+        key: SecretKey,
+        settings: Settings,
+        chain: Chain,
+    ) -> Self {
+        let context = Context {
+            genesis,
+            shard,
+            seat,
+            key,
+            settings,
+            now: Moment::default(),
+            disk_low: false,
+            counters: Counters::default(),
+            actions: VecDeque::from([Action::Final(chain.finality())]),
+        };
+        Self {
+            context,
+            backlog: Backlog::default(),
+            chain,
+            endorsements: Endorsements::default(),
+            prover: Prover::default(),
+            pulls: Pulls::default(),
+            leader: None,
+            last_pulse: Default::default(),
+            last_rejection: None,
+        }
+    }
+
+    /// Sets the time for all that is handled next.
+    pub fn set_time(&mut self, now: Moment) {
+        self.context.now = now;
+    }
+
+    /// Takes the next committed entry.
+    pub fn handle_committed(&mut self, entry: committee::Entry) {
+        self.backlog.push(entry);
+    }
+
+    /// Takes the result of an [`Action::Check`].
+    pub fn handle_checked(&mut self, entries: CheckedEntries) {
+        self.backlog.finish_job(entries);
+    }
+
+    /// Takes the result of an [`Action::Prove`].
+    pub fn handle_proved(&mut self, proved: Proved) {
+        self.prover.handle_proved(&mut self.context, proved);
+    }
+
+    /// The archive has the blocks up to `height`.
+    pub fn handle_archived(&mut self, height: Height) {
+        self.chain.release(height);
+    }
+
+    /// Takes a message from another node, or from this one.
+    pub fn handle_message(&mut self, from: NodeId, message: ToShard) {
+        match (from, message) {
+            (NodeId::Shard(shard, seat), message) if shard == self.context.shard => {
+                self.handle_colleague(seat, message);
+            }
+            (NodeId::Shard(shard, seat), ToShard::Pull(pull)) => {
+                self.pulls.hold(&self.context, (shard, seat), &pull);
+                if let Some(leader) = &mut self.leader {
+                    leader.channels.handle_pull(&self.context, &self.chain, shard, pull);
+                }
+            }
+            (NodeId::Shard(shard, seat), ToShard::Receipts(receipts)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.inbox.handle_receipts(&mut self.context, (shard, seat), receipts);
+                }
+            }
+            (NodeId::Main(_), ToShard::Anchors(anchors)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.anchoring.handle_anchors(&self.context, &self.chain, anchors);
+                }
+            }
+            (_, ToShard::Verdict { height, prover, verdict }) => {
+                self.handle_verdict(height, prover, verdict);
+            }
+            _ => self.context.counters.count("messages_out_of_role"),
+        }
+    }
+
+    /// The connection to `node` was closed or refused.
+    pub fn handle_link_down(&mut self, node: NodeId) {
+        if let Some(verifier) = node.verifier() {
+            self.prover.handle_link_down(&self.context, verifier);
+        }
+        if let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) {
+            leader.inbox.handle_link_down(&self.context, (shard, seat));
+        }
+    }
+
+    /// Takes orders or openings from a client.
+    pub fn submit(&mut self, committee: &Committee, id: RequestId, input: Checked) {
+        match &mut self.leader {
+            Some(leader) => leader.submit(&mut self.context, &self.chain, id, input),
+            None => self.context.fail(id, not_leading(committee, self.context.seat)),
+        }
+    }
+
+    /// Answers when the receipt has arrived, or after some seconds.
+    pub fn await_delivery(&mut self, committee: &Committee, id: RequestId, ticket: Ticket) {
+        let awaited = ticket.destination == self.context.shard
+            && matches!(self.chain.delivery(ticket), Lookup::NotYet);
+        match &mut self.leader {
+            _ if !awaited => self.read_delivery(id, ticket),
+            Some(leader) => leader.deliveries.wait(&mut self.context, id, ticket),
+            None => self.context.fail(id, not_leading(committee, self.context.seat)),
+        }
+    }
+
+    /// Answers with what took a nonce. The caller sees to it that the read is linearizable.
+    pub fn read_order(&mut self, id: RequestId, order: OrderId) {
+        let payer = self.chain.account(order.payer);
+        match payer.and_then(|payer| payer.ok_or(Refusal::NoSuchAccount(order.payer))) {
+            Ok(payer) => self.answer(id, self.chain.order(order, &payer), Recall::Order(order)),
+            Err(refusal) => self.context.fail(id, refusal),
+        }
+    }
+
+    /// Answers with what became of a receipt. The caller sees to it that the read is linearizable.
+    pub fn read_delivery(&mut self, id: RequestId, ticket: Ticket) {
+        if ticket.destination == self.context.shard {
+            self.answer(id, self.chain.delivery(ticket), Recall::Delivery(ticket));
+        } else {
+            self.context.fail(id, Refusal::Elsewhere(ticket.destination));
+        }
+    }
+
+    /// Replaces the state with a colleague's later one.
+    pub fn install(&mut self, committee: &Committee, chain: Chain) {
+        self.step_down(committee);
+        self.backlog.clear();
+        self.context.act(Action::Final(chain.finality()));
+        self.chain = chain;
+    }
+
+    /// Asks for an [`Action::Checkpoint`], which may have to wait for a seal and its anchor.
+    pub fn want_checkpoint(&mut self) {
+        self.chain.want_checkpoint(&mut self.context);
+    }
+
+    /// Changes what proofs cost from now on.
+    pub fn set_proof_cost(&mut self, cost: Cost) {
+        self.context.settings.proof = cost;
+    }
+
+    /// Says whether the disk is nearly full.
+    pub fn set_disk_low(&mut self, low: bool) {
+        self.context.disk_low = low;
+    }
+
+    /// Applies what is committed, and does whatever that, or the time, has made due.
+    pub fn advance(&mut self, committee: &mut Committee, wall: Timestamp) {
+        // This comes first: a leader must never take a successor's entries for its own.
+        if self.leader.as_ref().is_some_and(|leader| Some(leader.term) != committee.leading()) {
+            self.step_down(committee);
+        }
+        if let Err(Diverged(height)) = self.apply() {
+            return self.context.act(Action::Diverged(height));
+        }
+        let Self { context, backlog, chain, endorsements, prover, pulls, leader, .. } = self;
+        if leader.is_none() && committee.leading() == Some(chain.applied().term) {
+            *leader = Some(Leader::new(context, chain));
+        }
+        pulls.advance(context, chain.outbox(), committee.leader());
+        endorsements.advance(context, chain);
+        prover.advance(context, chain, endorsements);
+        if let Some(leader) = leader {
+            leader.advance(context, chain, prover, &mut Log { committee, backlog, wall });
+        }
+        self.pulse(committee.leader());
+    }
+
+    /// When [`advance`](Self::advance) is next needed, if nothing happens before.
+    pub fn deadline(&self) -> Moment {
+        let Context { now, .. } = self.context;
+        let busy = self.chain.unanchored().len() > 0
+            || self.last_pulse.1 != Pulse::default()
+            || (self.leader.is_none() && !self.pulls.is_empty());
+        let tick = now + if busy { BUSY_TICK } else { IDLE_TICK };
+        let leader = self.leader.iter().flat_map(|leader| leader.deadlines(&self.context));
+        leader.filter(|&deadline| deadline > now).fold(tick, Moment::min)
+    }
+
+    /// The next thing to be done.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// The replicated state.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Whether it takes submissions.
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Whether so much waits to be applied that it should be given no more for now.
+    pub fn is_swamped(&self) -> bool {
+        self.backlog.bytes() > self.context.settings.limits.backlog_bytes
+    }
+
+    /// The last proof of this shard that a verifier rejected, and when.
+    pub fn last_rejection(&self) -> Option<&(Moment, String)> {
+        self.last_rejection.as_ref()
+    }
+
+    /// How often things have happened.
+    pub fn counters(&self) -> &Counters {
+        &self.context.counters
+    }
+
+    fn handle_colleague(&mut self, seat: Seat, message: ToShard) {
+        let Self { context, chain, endorsements, prover, leader, .. } = self;
+        match message {
+            ToShard::Endorsement { height, header, signature } => {
+                if let Err(Diverged(height)) =
+                    endorsements.handle_endorsement(chain, seat, height, (header, signature))
+                {
+                    context.act(Action::Diverged(height));
+                }
+            }
+            ToShard::WantEndorsement(height) => {
+                Endorsements::handle_want(context, chain, seat, height);
+            }
+            ToShard::Prove(height) => prover.handle_turn(context, chain, height),
+            ToShard::Proved(candidate) => prover.handle_candidate(context, chain, *candidate),
+            ToShard::Pulse(pulse) => {
+                if let Some(leader) = leader {
+                    leader.handle_pulse(context, seat, &pulse);
+                }
+            }
+            _ => context.counters.count("messages_out_of_role"),
+        }
+    }
+
+    fn handle_verdict(&mut self, height: Height, prover: Seat, verdict: Verdict) {
+        let context = &mut self.context;
+        if !verdict.is_genuine(context.genesis.id(), &context.genesis.registry) {
+            return context.counters.count("messages_out_of_role");
+        }
+        if prover == context.seat {
+            self.prover.handle_verdict(context, height, verdict);
+        }
+        if !verdict.finding.accepted {
+            let verifier = NodeId::of_verifier(verdict.verifier);
+            let alarm = format!("{verifier} rejected seat {prover}'s proof of block {height}");
+            tracing::error!("{alarm}");
+            context.counters.count("proofs_rejected");
+            self.last_rejection = Some((context.now, alarm));
+            if let Some(leader) = &mut self.leader {
+                leader.turns.handle_rejection(height, prover);
+            }
+        }
+    }
+
+    fn apply(&mut self) -> Result<(), Diverged> {
+        let Self { context, backlog, chain, leader, .. } = self;
+        // A slow archive holds up applying, which in the end holds up the log: memory stays bounded.
+        let limit = context.settings.limits.unanchored_bytes;
+        while chain.unarchived_bytes() <= limit
+            && let Some((position, entry)) = backlog.pop()
+        {
+            chain.apply(context, position, entry)?;
+            if let Some(leader) = leader {
+                leader.handle_applied(context, chain);
+            }
+        }
+        backlog.start_job(context);
+        Ok(())
+    }
+
+    fn step_down(&mut self, committee: &Committee) {
+        if let Some(leader) = self.leader.take() {
+            let refusal = not_leading(committee, self.context.seat);
+            leader.resign(&mut self.context, refusal);
+        }
+    }
+
+    /// Tells the leader at once of any change, and now and then that there is still work in hand.
+    fn pulse(&mut self, leader: Option<Seat>) {
+        let (now, pulse) = (self.context.now, self.prover.pulse(self.context.disk_low));
+        let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
+        if let Some(leader) = leader
+            && (due || pulse != self.last_pulse.1)
+        {
+            self.context.tell(leader, ToShard::Pulse(pulse.clone()));
+            self.last_pulse = (now, pulse);
+        }
+    }
+
+    fn answer(&mut self, id: RequestId, lookup: Lookup, recall: Recall) {
+        match lookup {
+            Lookup::NotYet => self.context.reply(id, Reply::Record(None)),
+            Lookup::Found(recorded) => self.context.reply(id, Reply::Record(Some(recorded))),
+            Lookup::Archived => self.context.act(Action::Recall(id, recall)),
+        }
+    }
+}
+
+/// Why a member that is not leading turns a client away.
+fn not_leading(committee: &Committee, own: Seat) -> Refusal {
+    match committee.leader() {
+        _ if !committee.is_ready() => Refusal::CatchingUp,
+        Some(leader) if leader != own => Refusal::NotLeader(leader),
+        _ => Refusal::NoMajority,
+    }
+}

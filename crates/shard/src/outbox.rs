@@ -1,0 +1,94 @@
+//! Receipts that are anchored here, and not yet known to be final at their destination.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    Books, Bundle, Channel, Evidence, Genesis, Input, Sequence, ShardId, check_inputs,
+};
+
+/// Replicated state: it changes only as entries are applied.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Outbox(BTreeMap<ShardId, Queue>);
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Queue {
+    /// The reason why the receipts before the first bundle are gone.
+    settled: Option<Arc<Evidence<Channel>>>,
+    bundles: VecDeque<Arc<Evidence<Bundle>>>,
+}
+
+impl Queue {
+    fn start(&self) -> Sequence {
+        self.settled.as_ref().map_or(Sequence(0), |evidence| evidence.claim.received.count)
+    }
+
+    fn end(&self) -> Sequence {
+        self.bundles.back().map_or(self.start(), |bundle| bundle.claim.end())
+    }
+}
+
+impl Outbox {
+    pub(crate) fn push(&mut self, bundle: Evidence<Bundle>) {
+        self.0.entry(bundle.claim.destination).or_default().bundles.push_back(Arc::new(bundle));
+    }
+
+    /// Drops the receipts that checked `evidence` shows to be final at the other end.
+    pub(crate) fn settle(&mut self, own: ShardId, evidence: Evidence<Channel>) {
+        let count = evidence.claim.received.count;
+        let Some(queue) = self.0.get_mut(&evidence.anchor.header.shard()) else { return };
+        if evidence.claim.peer == own && queue.start() < count && count <= queue.end() {
+            while queue.bundles.pop_front_if(|bundle| bundle.claim.end() <= count).is_some() {}
+            queue.settled = Some(Arc::new(evidence));
+        }
+    }
+
+    /// How many receipts are final at `destination`.
+    pub(crate) fn settled(&self, destination: ShardId) -> Sequence {
+        self.0.get(&destination).map_or(Sequence(0), Queue::start)
+    }
+
+    /// Each destination, with how many receipts for it are anchored.
+    pub(crate) fn ends(&self) -> impl Iterator<Item = (ShardId, Sequence)> {
+        self.0.iter().map(|(&destination, queue)| (destination, queue.end()))
+    }
+
+    /// The bundles for `destination` from the one that starts at `from`, if one does.
+    pub(crate) fn bundles_from(
+        &self,
+        destination: ShardId,
+        from: Sequence,
+    ) -> impl Iterator<Item = &Arc<Evidence<Bundle>>> {
+        let bundles = self.0.get(&destination).and_then(|Queue { bundles, .. }| {
+            let index = bundles.binary_search_by_key(&from, |bundle| bundle.claim.first).ok()?;
+            Some(bundles.range(index..))
+        });
+        bundles.into_iter().flatten()
+    }
+
+    /// Whether every receipt that `books` has sent is either here or settled, with good evidence.
+    pub(crate) fn is_whole(&self, genesis: &Genesis, books: &Books) -> bool {
+        let sent = books.channels.iter().map(|channel| (channel.peer, channel.sent.count));
+        let bundles = self.0.values().flat_map(|queue| &queue.bundles).cloned().map(Input::Bundle);
+        self.ends().eq(sent.filter(|&(_, count)| count > Sequence(0)))
+            && self.0.iter().all(|(&peer, queue)| is_unbroken(genesis, books.shard, peer, queue))
+            && check_inputs(genesis, bundles).iter().all(|bundle| bundle.sound().is_ok())
+    }
+}
+
+fn is_unbroken(genesis: &Genesis, own: ShardId, peer: ShardId, queue: &Queue) -> bool {
+    let is_ours = |settled: &Arc<Evidence<Channel>>| {
+        (settled.anchor.header.shard(), settled.claim.peer) == (peer, own)
+            && settled.check(genesis).is_ok()
+    };
+    let follow = |next, bundle: &Arc<Evidence<Bundle>>| {
+        let claim = &bundle.claim;
+        ((bundle.anchor.header.shard(), claim.destination, claim.first) == (own, peer, next))
+            .then(|| claim.end())
+    };
+    queue.settled.as_ref().is_none_or(is_ours)
+        && queue.bundles.iter().try_fold(queue.start(), follow).is_some()
+}

@@ -1,0 +1,84 @@
+//! What an operator can tune. None of it is part of the rules, so members need not agree on it.
+
+use std::time::Duration;
+
+use kedge_proof::Cost;
+use serde::{Deserialize, Serialize};
+
+/// A member's settings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// The pace of the log and of blocks.
+    pub block: BlockSettings,
+    /// What a proof costs.
+    pub proof: Cost,
+    /// Where backpressure sets in.
+    pub limits: LimitSettings,
+}
+
+/// The pace of the log and of blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BlockSettings {
+    /// The least time between two seals.
+    pub interval_ms: u32,
+    /// The least time between two pieces of orders, so that many share one sync.
+    pub group_commit_us: u32,
+}
+
+impl Default for BlockSettings {
+    fn default() -> Self {
+        Self { interval_ms: 500, group_commit_us: 2000 }
+    }
+}
+
+/// Where backpressure sets in. All of it acts before an order is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitSettings {
+    /// Orders that are admitted and not yet acknowledged. More are refused.
+    pub pending_orders: u64,
+    /// Orders that wait for an earlier nonce, and how far ahead one may be. More are refused.
+    pub early_orders: u64,
+    /// How long they wait before they are refused.
+    pub early_ms: u32,
+    /// The part of a proof's cost that grows with its block. It caps the orders in a block.
+    pub transfer_proof_ms: u32,
+    /// Blocks that are sealed and not anchored. With this many, the open block stays open.
+    pub unanchored_blocks: u64,
+    /// Bytes of inputs in blocks that are not yet archived. Past this, orders are refused.
+    pub unanchored_bytes: u64,
+    /// How long past its proof's cost a block may stay unanchored before orders are refused.
+    pub unanchored_ms: u32,
+    /// Anchored receipts that one destination has not credited. Past this, payments to it are
+    /// declined as busy.
+    pub channel_receipts: u64,
+    /// Receipts from one source that are fetched and wait for room in a block.
+    pub window_receipts: u32,
+    /// Clients that wait for a receipt to arrive. More are refused.
+    pub awaited_deliveries: u64,
+    /// Bytes of committed entries that wait to be applied. Past this, a member takes no more.
+    pub backlog_bytes: u64,
+}
+
+impl Default for LimitSettings {
+    fn default() -> Self {
+        Self {
+            pending_orders: 65_536,
+            early_orders: 8192,
+            early_ms: 250,
+            transfer_proof_ms: 6000,
+            unanchored_blocks: 16,
+            unanchored_bytes: 96 << 20,
+            unanchored_ms: 10_000,
+            channel_receipts: 65_536,
+            window_receipts: 16_384,
+            awaited_deliveries: 1 << 19,
+            backlog_bytes: 128 << 20,
+        }
+    }
+}
+
+pub(crate) const fn millis(count: u32) -> Duration {
+    Duration::from_millis(count as u64)
+}

@@ -1,0 +1,54 @@
+//! What a member hands to other threads: blocks for the archive, and its state for queries.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{Anchor, Block, Height, MainHeight, Record, Snapshot, Stamp, formats};
+
+/// A final block: one record of the archive. It is the same, byte for byte, in every member.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AnchoredBlock {
+    /// Shows that it is final.
+    pub anchor: Arc<Anchor>,
+    /// The block.
+    pub block: Arc<Block>,
+}
+
+formats!(AnchoredBlock = "anchored-block");
+
+/// A block that may not be final yet.
+#[derive(Clone, Debug)]
+pub struct SealedBlock {
+    /// The block.
+    pub block: Arc<Block>,
+    /// Shows that it is final, if it is.
+    pub anchor: Option<Arc<Anchor>>,
+}
+
+impl SealedBlock {
+    /// The main block that anchored it, if one has.
+    pub fn anchored(&self) -> Option<MainHeight> {
+        self.anchor.as_ref().map(|anchor| anchor.main_height())
+    }
+}
+
+impl From<AnchoredBlock> for SealedBlock {
+    fn from(AnchoredBlock { anchor, block }: AnchoredBlock) -> Self {
+        Self { block, anchor: Some(anchor) }
+    }
+}
+
+/// All of a shard that is not in the archive, at one instant.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// Blocks up to here are the archive's business.
+    pub archived: Height,
+    /// The blocks after that, in order.
+    pub blocks: Vec<SealedBlock>,
+    /// The state after the last of them.
+    pub snapshot: Snapshot,
+    /// The open block's records.
+    pub open_records: Vec<Record>,
+    /// The open block's times.
+    pub open_stamps: Vec<Stamp>,
+}

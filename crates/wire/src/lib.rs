@@ -1,0 +1,211 @@
+//! Every message that one node sends to another.
+//!
+//! Any message may be lost, delayed or repeated: each exchange is driven by a side that asks again.
+//! The transport vouches for the sender's name, and the receiver ignores a message that a node of
+//! that name has no business sending.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use derive_more::{Debug, From};
+use kedge_committee::{LogIndex, Position};
+use kedge_ledger::{
+    Anchor, Bundle, Candidate, Channel, Evidence, Hash, Height, MainHeight, Seat, Sequence,
+    Signature, Verdict, at_most, formats,
+};
+
+/// The most items in any list of a message.
+pub const MAX_ITEMS: usize = 256;
+
+/// How many of each shard's anchors the main shard keeps at hand. No shard has a block proved that
+/// is further than this past the last anchor in its own log, so it can always get those it lacks.
+pub const ANCHORS_KEPT: u64 = 32;
+
+/// A message, by the part of the receiving node that it is for.
+#[derive(Clone, Debug, From, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Raft and rejoining, within a committee.
+    Committee(kedge_committee::Message),
+    /// Checkpoints and the archive, within a committee.
+    CatchUp(CatchUp),
+    /// For a shard's member.
+    Shard(ToShard),
+    /// For a main member.
+    Main(ToMain),
+    /// For a verifier, from a shard's member.
+    Verifier(ToVerifier),
+}
+
+/// Each kind of traffic has its own connection, so that a large message delays only its like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Traffic {
+    /// What acknowledgements wait for.
+    Consensus,
+    /// What finality and credits wait for, all of it modest in size.
+    Control,
+    /// Proofs, checkpoints and archives.
+    Bulk,
+}
+
+impl Traffic {
+    /// The longest encoding that is ever needed. For bulk, that is the proof of a block of the
+    /// largest size over the most scattered accounts.
+    pub const fn max_message_bytes(self) -> usize {
+        match self {
+            Self::Consensus | Self::Control => 32 << 20,
+            Self::Bulk => 640 << 20,
+        }
+    }
+}
+
+impl Message {
+    /// The connection that it travels on.
+    pub fn traffic(&self) -> Traffic {
+        match self {
+            Self::Committee(_) => Traffic::Consensus,
+            Self::Shard(_) | Self::Main(_) => Traffic::Control,
+            Self::CatchUp(_) | Self::Verifier(_) => Traffic::Bulk,
+        }
+    }
+}
+
+/// A message for a shard's member.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToShard {
+    /// From a colleague: it computed this header for a committed block.
+    Endorsement {
+        /// The block.
+        height: Height,
+        /// The header's hash.
+        header: Hash,
+        /// Its signature over the header.
+        signature: Signature,
+    },
+    /// From a colleague who is proving this block and lacks a quorum.
+    WantEndorsement(Height),
+    /// From the leader: it is your turn, with this block.
+    Prove(Height),
+    /// From a colleague to the leader.
+    Pulse(Pulse),
+    /// From a verifier. An acceptance goes to the prover, and a rejection to the whole committee.
+    Verdict {
+        /// The block.
+        height: Height,
+        /// Who sent the proof.
+        prover: Seat,
+        /// What the verifier found.
+        verdict: Verdict,
+    },
+    /// From a colleague: the block is proved and accepted.
+    Proved(Box<Candidate>),
+    /// From a main member: these consecutive blocks are anchored.
+    Anchors(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Anchor>),
+    /// From another shard's leader.
+    Pull(Pull),
+    /// From another shard's member, in answer to a pull.
+    Receipts(Receipts),
+}
+
+/// What a member is doing. It goes to the leader several times a second, unless it says nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pulse {
+    /// The blocks that it is proving, or is about to.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub proving: Vec<Height>,
+    /// The blocks whose proofs are with the verifiers.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub submitted: Vec<Height>,
+    /// Whether its disk is nearly full.
+    pub disk_low: bool,
+}
+
+/// Asks for anchored receipts. If there are none, the answer is held back for a while.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Pull {
+    /// The first receipt that is wanted.
+    pub from: Sequence,
+    /// How many are welcome. The last bundle may run past that.
+    pub window: u32,
+    /// How many have been credited, so that the source can tell the backlog.
+    pub credited: Sequence,
+    /// Now and then: proof of how many are final, which the source need keep no longer.
+    pub settled: Option<Box<Evidence<Channel>>>,
+}
+
+/// Answers a [`Pull`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Receipts {
+    /// Consecutive bundles, if any were ready.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub bundles: Vec<Arc<Evidence<Bundle>>>,
+    /// How many receipts the source knows to be final at the destination.
+    pub settled: Sequence,
+    /// The source's leader, which hears of anchors first.
+    pub leader: Option<Seat>,
+}
+
+/// A message for a main member.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToMain {
+    /// From a shard's member: anchor this.
+    Candidate(Box<Candidate>),
+    /// From a shard's leader: it lacks the anchors after this block.
+    WantAnchors(Height),
+    /// From a colleague to the leader: it has applied this main block.
+    Signature(MainHeight, Signature),
+}
+
+/// Asks for a verdict.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ToVerifier {
+    /// The block.
+    pub height: Height,
+    /// Its encoded proof. It stays bytes until a verifying thread takes it.
+    #[debug("{} bytes", proof.len())]
+    pub proof: Bytes,
+}
+
+/// How a member gets from its colleagues what their logs no longer hold.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CatchUp {
+    /// Asks for the first chunk of the newest checkpoint, if that reaches this far.
+    WantCheckpoint(LogIndex),
+    /// Asks for a further chunk.
+    WantChunk {
+        /// Of which checkpoint.
+        position: Position,
+        /// Counting from 0.
+        index: u64,
+    },
+    /// Part of a checkpoint.
+    Chunk {
+        /// Of which checkpoint.
+        position: Position,
+        /// Counting from 0.
+        index: u64,
+        /// The content.
+        #[debug("{} bytes", bytes.len())]
+        bytes: Bytes,
+        /// Whether that is all.
+        last: bool,
+    },
+    /// Asks for the archive's records at these heights, or as many of the first as is convenient.
+    WantArchive {
+        /// The first height.
+        first: u64,
+        /// The last.
+        last: u64,
+    },
+    /// Consecutive records of the archive. There are none if the sender lacks the first.
+    Archive {
+        /// The first one's height.
+        first: u64,
+        /// The records.
+        #[debug("{} records", records.len())]
+        #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+        records: Vec<Bytes>,
+    },
+}
+
+formats!(Message = "message");
