@@ -1,0 +1,134 @@
+//! A few blocks of an honest ledger, which leave behind a genuine value of each of its formats.
+
+use std::sync::LazyLock;
+
+use kedge_ledger::{
+    Accounts, Amount, Block, BucketSummary, Candidate, Charter, Decline, Delivery, Format, Header,
+    Input, Order, Piece, Receipt, Record, Reference, Sealed, Sequence, State, Ticket, Timestamp,
+    Transfer, VerifierId,
+    testing::{Fixture, Setup, account, shard, transfer},
+};
+use kedge_proof::{Proof, Trace};
+
+/// The story, which is the same every time.
+pub static STORY: LazyLock<Story> = LazyLock::new(Story::tell);
+
+/// What happened, and the encodings that came of it.
+pub struct Story {
+    /// The ledger that it happened on.
+    pub ledger: Fixture,
+    /// Shard 0 at the end.
+    pub(crate) state: State,
+    /// Every header that a committee signed.
+    pub(crate) headers: Vec<Header>,
+    samples: Vec<(&'static str, Vec<u8>)>,
+}
+
+impl Story {
+    /// The encodings of the format with this name.
+    pub fn samples(&self, name: &str) -> impl Iterator<Item = &[u8]> {
+        self.samples.iter().filter(move |sample| sample.0 == name).map(|sample| &sample.1[..])
+    }
+
+    /// Account 0 pays a neighbour, an account on shard 1, and one there that does not exist.
+    fn tell() -> Self {
+        let ledger = Setup::new(2, [900, 80, 7]).build();
+        let [mut near, mut far] = [0, 1].map(|number| ledger.origin(shard(number)));
+        let mut story = Self { ledger, state: near.clone(), headers: vec![], samples: vec![] };
+
+        let pay = |nonce, payee, amount| {
+            let reference = Reference(*b"invoice 00000042");
+            Order::Pay(Transfer { reference, ..transfer(0, nonce, payee, amount) })
+        };
+        let cancel = Order::Cancel(transfer(0, 5, 0, 0).id());
+        let orders =
+            [pay(0, 2, 11), pay(1, 1, 12), pay(2, 3, 13), pay(3, 4, 14), pay(4, 2, 999), cancel];
+        let inputs = vec![story.ledger.orders(orders), story.ledger.open([account(4096)])];
+        let sent = story.block(&mut near, inputs);
+        let returned = story.block(&mut far, sent);
+        story.block(&mut near, returned);
+
+        story.keep_the_rest(&near);
+        Self { state: near, ..story }
+    }
+
+    /// Makes and anchors a block, and gives the bundles that it sent.
+    fn block(&mut self, state: &mut State, inputs: Vec<Input>) -> Vec<Input> {
+        for input in &inputs {
+            self.keep(input);
+            match input {
+                Input::Orders(signed) => self.keep(&signed.body),
+                Input::Openings(signed) => self.keep(&signed.body),
+                Input::Bundle(evidence) => {
+                    self.keep(&**evidence);
+                    self.keep(&evidence.claim);
+                }
+            }
+        }
+        let piece = self.ledger.piece(inputs);
+        let piece = Piece { time: Timestamp(1 << 50), busy: vec![shard(9)], ..piece };
+        state.execute(&self.ledger.genesis, piece).expect("the piece fits");
+        let sealed = state.seal(&self.ledger.genesis).expect("the block has a piece");
+        let block = &sealed.block;
+        self.keep_sealed(&sealed);
+
+        let anchor = self.ledger.anchor_one(block.header);
+        let record = block.prove_record(0).expect("the block has records");
+        let balance = state.sealed().prove_balance(block.changes[0].id).expect("it exists");
+        let (_, channel) = state.sealed().books().prove_channels().next().expect("one was used");
+        self.keep(&channel.claim);
+        self.keep(&record.anchored(anchor.clone()));
+        self.keep(&balance.anchored(anchor.clone()));
+        self.keep(&channel.anchored(anchor.clone()));
+        self.keep(&anchor.listed);
+        self.keep(&anchor.main.block);
+        self.keep(&anchor);
+        self.ledger.bundles(block, &anchor).into_iter().map(Input::from).collect()
+    }
+
+    fn keep_sealed(&mut self, Sealed { block, witness }: &Sealed) {
+        let Block { header, pieces, records, .. } = block;
+        let endorsements = self.ledger.endorse(header);
+        let verdict = |verifier| self.ledger.verdict(header, verifier, true);
+        let verdicts: Vec<_> = VerifierId::first(2).map(verdict).collect();
+        self.keep(&verdicts[1].finding);
+        self.keep(&verdicts[1]);
+        self.keep(&Candidate { header: *header, endorsements: endorsements.clone(), verdicts });
+
+        let enrolment = (header.shard() == shard(1)).then(|| self.ledger.enrolment(shard(1)));
+        let trace = Trace { pieces: pieces.clone(), witness: witness.clone() };
+        self.keep(&Proof { header: *header, endorsements, enrolment, trace });
+        self.keep(block);
+        self.keep(header);
+        self.keep(&header.state);
+        self.keep(witness);
+        self.keep(&pieces[0]);
+        records.iter().for_each(|record| self.keep(record));
+        self.headers.push(*header);
+    }
+
+    fn keep_the_rest(&mut self, state: &State) {
+        let charter = Charter::clone(&self.ledger.genesis);
+        self.keep(&charter);
+        self.keep(&charter.registry);
+        self.keep(&charter.main);
+        self.keep(&charter.operator);
+        self.keep(&self.ledger.genesis.map());
+        self.keep(state.sealed().books());
+        self.keep(&state.account(account(0)).expect("it exists"));
+        self.keep(&BucketSummary { root: state.summary().buckets, total: Amount(5) });
+        self.samples.push(("snapshot", borsh::to_vec(state.sealed()).expect("it is in memory")));
+
+        // The kinds of record that take a backlog, or a bucket that moves.
+        let transfer = transfer(1, 2, 3, 4);
+        let ticket = Ticket { source: shard(5), destination: shard(6), sequence: Sequence(7) };
+        self.keep(&Record::Declined(transfer, Decline::DestinationBusy));
+        for delivery in [Delivery::Refunded, Delivery::Forwarded(ticket)] {
+            self.keep(&Record::Received(Receipt::Credit(transfer), ticket, delivery));
+        }
+    }
+
+    fn keep<T: Format>(&mut self, value: &T) {
+        self.samples.push((T::NAME, value.encode()));
+    }
+}

@@ -1,0 +1,70 @@
+//! What is first done with a value from outside. It may refuse the value, and must not panic.
+
+use kedge_ledger::{
+    Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Sealed,
+    check_pieces,
+};
+use kedge_proof::{Proof, Trace, verify};
+
+use crate::STORY;
+
+pub(crate) fn proof(bytes: &[u8]) {
+    let (ledger, proof) = (&STORY.ledger, decoded::<Proof>(bytes));
+    let prior_root = proof.header.prior_root;
+    if let Ok(header) = verify(&ledger.genesis, prior_root, proof.clone()) {
+        assert!(STORY.headers.contains(&header), "a header that nobody signed was accepted");
+    }
+    // With genuine signatures, a changed header gets as far as execution.
+    let endorsed = Proof { endorsements: ledger.endorse(&proof.header), ..proof };
+    _ = verify(&ledger.genesis, prior_root, endorsed);
+}
+
+pub(crate) fn piece(bytes: &[u8]) {
+    execute_and_verify(decoded(bytes));
+}
+
+/// Signed by their payer, so that they get past the signature check.
+pub(crate) fn orders(bytes: &[u8]) {
+    let inputs = vec![STORY.ledger.orders(decoded::<Orders>(bytes).0)];
+    execute_and_verify(Piece { time: Default::default(), busy: Vec::new(), inputs });
+}
+
+pub(crate) fn block(bytes: &[u8]) {
+    let block = decoded::<Block>(bytes);
+    _ = block.matches_header();
+    _ = block.prove_record(0);
+    _ = block.prove_bundles(&STORY.ledger.genesis.limits);
+    _ = STORY.state.sealed().clone().undo(&block);
+}
+
+pub(crate) fn evidence<T: Claim>(bytes: &[u8])
+where
+    Evidence<T>: Format,
+{
+    _ = decoded::<Evidence<T>>(bytes).check(&STORY.ledger.genesis);
+}
+
+pub(crate) fn candidate(bytes: &[u8]) {
+    let genesis = &STORY.ledger.genesis;
+    _ = decoded::<Candidate>(bytes).check(genesis.id(), &genesis.registry);
+}
+
+pub(crate) fn charter(bytes: &[u8]) {
+    _ = Genesis::new(decoded::<Charter>(bytes));
+}
+
+/// Whatever executes must verify, or its shard would stop for good.
+fn execute_and_verify(piece: Piece) {
+    let (ledger, mut state) = (&STORY.ledger, STORY.state.clone());
+    let piece = check_pieces(&ledger.genesis, vec![piece]).remove(0);
+    _ = state.execute(&ledger.genesis, piece);
+    let Some(Sealed { block, witness }) = state.seal(&ledger.genesis) else { return };
+
+    let (header, trace) = (block.header, Trace { pieces: block.pieces, witness });
+    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, trace };
+    verify(&ledger.genesis, header.prior_root, proof).expect("a block that executed verifies");
+}
+
+fn decoded<T: Format>(bytes: &[u8]) -> T {
+    T::decode(bytes).expect("these bytes have been decoded before")
+}
