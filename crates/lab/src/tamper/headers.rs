@@ -118,8 +118,10 @@ fn overfill(mut forger: Forger) -> Option<Forgery> {
     if forger.random.random() {
         filler.busy = vec![shard(0); forger.random.random_range(200..=1000)];
     }
-    let limit = forger.ledger.genesis.limits.block();
-    while forger.pieces.iter().map(|piece| piece.size()).sum::<Size>().fits(limit) {
+    let limits = forger.ledger.genesis.limits;
+    let fits =
+        |size: Size| size.operations <= limits.block_operations && size.bytes <= limits.block_bytes;
+    while fits(forger.pieces.iter().map(|piece| piece.size()).sum()) {
         forger.execute(filler.clone());
     }
     Some(forger.seal_at_any_size())

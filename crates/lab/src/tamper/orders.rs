@@ -21,6 +21,7 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::crooked("orders/nonces reordered", reorder_nonces),
     Kind::crooked("orders/nonce skipped", skip_nonce),
     Kind::crooked("orders/overdrawn", overdraw),
+    Kind::crooked("orders/of nothing", pay_nothing),
     Kind::crooked("orders/falsely declined", decline),
     Kind::crooked("orders/misapplied", misapply),
     Kind::crooked("orders/effect dropped", drop_effect),
@@ -31,6 +32,7 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("accounts/taken over", take_over, rejected!(Mismatch(Buckets))),
     Kind::crooked("accounts/opened by a stranger", open_as_stranger),
     Kind::crooked("accounts/opened with a weak key", open_with_weak_key),
+    Kind::crooked("accounts/opened on the wrong shard", open_elsewhere),
     Kind::crooked("accounts/opened again", reopen),
     Kind { name: "uncommitted/transfer dropped", attack: Attack::Uncommitted(censor) },
     Kind { name: "uncommitted/transfers reordered", attack: Attack::Uncommitted(reorder) },
@@ -136,6 +138,11 @@ fn overdraw(mut forger: Forger) -> Option<Forgery> {
     forger.pay_all(&[Transfer { amount, ..transfer }])
 }
 
+fn pay_nothing(mut forger: Forger) -> Option<Forgery> {
+    let transfer = forger.payment()?;
+    forger.pay_all(&[Transfer { amount: Amount::ZERO, ..transfer }])
+}
+
 fn decline(mut forger: Forger) -> Option<Forgery> {
     let transfer = forger.payment()?;
     let excuses = [Decline::InsufficientFunds, Decline::NoSuchPayee, Decline::DestinationBusy];
@@ -224,6 +231,14 @@ fn open_with_weak_key(mut forger: Forger) -> Option<Forgery> {
     let opening = Opening { account: forger.vacancy()?, owner: PublicKey([0; 32]) };
     let signed = forger.ledger.sign(Openings(vec![opening]), &forger.ledger.keys.operator());
     forger.seal_with(Input::Openings(signed))
+}
+
+fn open_elsewhere(mut forger: Forger) -> Option<Forgery> {
+    forger.finish();
+    let id = forger.history.any_account(forger.random);
+    forger.vault.elsewhere(id)?;
+    let input = forger.ledger.open([id]);
+    forger.seal_with(input)
 }
 
 fn reopen(mut forger: Forger) -> Option<Forgery> {

@@ -9,7 +9,7 @@ use kedge_ledger::{
     Account, AccountId, Accounts, Amount, BUCKETS, BucketId, Hash, Height, Input, Nonce, Order,
     Orders, PublicKey, Reference, Transfer, Witness, testing::account,
 };
-use kedge_merkle::Multiproof;
+use kedge_merkle::{MAX_DEPTH, Multiproof};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{Forger, Forgery, Kind, kind::rejected, vault::Vault};
@@ -27,6 +27,7 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("merkle/index duplicated", duplicate, rejected!(Multiproof(Unordered))),
     Kind::invalid("merkle/position unbound", relocate, rejected!(PriorRoot)),
     Kind::invalid("merkle/depth unbound", deepen, rejected!(PriorRoot)),
+    Kind::invalid("merkle/depth absurd", absurd_depth, rejected!(Multiproof(TooDeep))),
     Kind::invalid("merkle/node as a leaf", node_as_leaf, rejected!(PriorRoot)),
     Kind::invalid("merkle/leaves padded by copying", pad_leaves, rejected!(PriorRoot)),
     Kind::invalid("merkle/inputs padded by copying", pad_inputs, rejected!(Mismatch(Inputs))),
@@ -231,6 +232,12 @@ fn deepen(forger: Forger) -> Option<Forgery> {
     if !forger.scene.proof.trace.witness.accounts.is_empty() {
         proof.siblings.push(Hash::EMPTY);
     }
+    Some(forgery)
+}
+
+fn absurd_depth(forger: Forger) -> Option<Forgery> {
+    let mut forgery = forger.scene.honest();
+    forgery.proof.trace.witness.proof.depth = forger.random.random_range(MAX_DEPTH + 1..=u8::MAX);
     Some(forgery)
 }
 
