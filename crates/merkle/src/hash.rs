@@ -1,5 +1,6 @@
 //! Tagged BLAKE3 hashes.
 
+use blake3::{IncrementCounter, platform::Platform};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
@@ -46,6 +47,44 @@ impl Hash {
         let mut bytes = [depth; 33];
         bytes[1..].copy_from_slice(&top.0);
         ROOT.hash(&bytes)
+    }
+}
+
+/// The two children of a node, as they are hashed.
+pub(crate) struct Family([u8; 64]);
+
+impl Family {
+    /// The node at `index` and its sibling.
+    pub(crate) fn of(index: u32, node: Hash, sibling: Hash) -> Self {
+        let mut bytes = [0; 64];
+        let (halves, _) = bytes.as_chunks_mut();
+        halves[index as usize % 2] = node.0;
+        halves[1 - index as usize % 2] = sibling.0;
+        Self(bytes)
+    }
+
+    /// Gives [`Hash::node`] of each family, in order, hashing sixteen side by side.
+    ///
+    /// `blake3` leaves `hash_many` out of its documentation, so the tests hold every root against
+    /// one that is made with its ordinary functions.
+    pub(crate) fn parents(families: &[Self], mut parent: impl FnMut(Hash)) {
+        const LANES: usize = 16;
+        const KEY: [u32; 8] = [u32::from_le_bytes([NODE.0[0]; 4]); 8];
+        // BLAKE3's flags for a keyed hash whose one block both starts and ends the only chunk.
+        const KEYED: u8 = 16;
+        const START: u8 = 1;
+        const END_AND_ROOT: u8 = 2 | 8;
+
+        for families in families.chunks(LANES) {
+            let (mut inputs, mut hashes) = ([&[0; 64]; LANES], [[0; 32]; LANES]);
+            inputs.iter_mut().zip(families).for_each(|(input, family)| *input = &family.0);
+            let (inputs, out) = (&inputs[..families.len()], hashes.as_flattened_mut());
+            let no = IncrementCounter::No;
+            Platform::detect().hash_many(inputs, &KEY, 0, no, KEYED, START, END_AND_ROOT, out);
+            for (family, hash) in families.iter().zip(&hashes) {
+                parent(if family.0 == [0; 64] { Hash::EMPTY } else { Hash(*hash) });
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, Leaf, MAX_DEPTH, Position, at_most, depth_for};
+use crate::{Hash, Leaf, MAX_DEPTH, Position, at_most, depth_for, hash::Family};
 
 /// A gigabyte of hashes, which is more than any block can need.
 const MAX_SIBLINGS: usize = 1 << 25;
@@ -85,6 +85,7 @@ impl Multiproof {
         let mut nodes: Vec<_> = leaves.iter().filter(matters).map(|(at, it)| (*at, it.0)).collect();
         let depth = nodes.last().map_or(0, |last| depth_for(last.0)).max(self.depth);
 
+        let mut families = Vec::with_capacity(nodes.len() + 1);
         let mut siblings = self.siblings.iter().copied();
         let mut take = || siblings.next().ok_or(ProofError::MissingHash);
         for level in 0..=depth {
@@ -93,7 +94,7 @@ impl Multiproof {
             }
             if level < depth {
                 let sibling = |at| if self.holds(level, at) { take() } else { Ok(Hash::EMPTY) };
-                climb(&mut nodes, sibling)?;
+                climb(&mut nodes, &mut families, sibling)?;
             }
         }
         match siblings.next() {
@@ -108,24 +109,27 @@ impl Multiproof {
     }
 }
 
-/// Replaces `nodes` with their parents, asking for each sibling that is not among them.
+/// Replaces `nodes` with their parents, asking for each sibling that is not among them. `families`
+/// is only room to work in.
 fn climb(
     nodes: &mut Vec<(Position, Hash)>,
+    families: &mut Vec<Family>,
     mut sibling: impl FnMut(Position) -> Result<Hash, ProofError>,
 ) -> Result<(), ProofError> {
-    let (mut children, mut parents) = (0, 0);
-    while let Some(&(index, node)) = nodes.get(children) {
-        children += 1;
-        let other = match nodes.get(children) {
-            Some(&(next, right)) if next == index ^ 1 => {
-                children += 1;
-                right
-            }
-            _ => sibling(index ^ 1)?,
+    families.clear();
+    for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+        let (index, node) = family[0];
+        let other = match family.get(1) {
+            Some(&(_, right)) => right,
+            None => sibling(index ^ 1)?,
         };
-        nodes[parents] = (index / 2, Hash::parent(index, node, other));
-        parents += 1;
+        families.push(Family::of(index, node, other));
     }
-    nodes.truncate(parents);
+    nodes.dedup_by_key(|node| node.0 / 2);
+    let mut at = 0;
+    Family::parents(families, |parent| {
+        nodes[at] = (nodes[at].0 / 2, parent);
+        at += 1;
+    });
     Ok(())
 }

@@ -127,6 +127,17 @@ proptest! {
         prop_assert_eq!(tree.root(), naive.root());
     }
 
+    /// Nodes are hashed side by side, so this fills every number of lanes.
+    #[test]
+    fn a_wide_multiproof_gives_the_naive_root(
+        contents in collection::vec(content(), 0..200),
+        positions in collection::btree_set(0..200u32, 0..80),
+    ) {
+        let (tree, naive) = both(0, &Vec::from_iter((0..).zip(contents)));
+        let proof = tree.multiproof(positions.clone());
+        prop_assert_eq!(proof.root(&naive.leaves(positions)), Ok(naive.root()));
+    }
+
     #[test]
     fn no_leaf_or_hash_of_a_multiproof_can_be_changed(
         writes in writes(),

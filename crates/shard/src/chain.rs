@@ -316,7 +316,13 @@ impl Chain {
         Ok(())
     }
 
-    fn emit(&self, context: &mut Context, position: Position, snapshot: Snapshot, anchor: Arc<Anchor>) {
+    fn emit(
+        &self,
+        context: &mut Context,
+        position: Position,
+        snapshot: Snapshot,
+        anchor: Arc<Anchor>,
+    ) {
         let checkpoint = Checkpoint { position, anchor, outbox: self.outbox.clone(), snapshot };
         context.act(Action::Checkpoint(Box::new(checkpoint)));
     }
