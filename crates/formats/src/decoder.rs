@@ -13,7 +13,7 @@ use crate::STORY;
 /// bytes up to a megabyte before reading it.
 const FIXED_ALLOWANCE: u64 = (1 << 20) + (256 << 10);
 /// How many encodings are invented for each decoder, and in at most how many attempts.
-const INVENTIONS: usize = 16;
+const INVENTIONS: usize = 64;
 const ATTEMPTS: usize = 100_000;
 
 /// A way to read bytes, and what is promised of it.

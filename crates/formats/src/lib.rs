@@ -50,6 +50,9 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_proof::Proof>().then(uses::proof),
     Decoder::SNAPSHOT,
     Decoder::bare::<kedge_committee::Message>("committee-message"),
+    Decoder::of::<kedge_wire::Message>(),
+    Decoder::of::<kedge_shard::AnchoredBlock>(),
+    Decoder::of::<kedge_shard::Entry>(),
     Decoder::of::<kedge_api::Grant>(),
     Decoder::of::<kedge_api::Token>(),
 ];

@@ -21,6 +21,8 @@
 //! | `inbox` | pulling receipts from other shards |
 //! | `channels` | which destinations are busy |
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod action;
 mod backlog;
 mod chain;

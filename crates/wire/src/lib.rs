@@ -4,6 +4,8 @@
 //! The transport vouches for the sender's name, and the receiver ignores a message that a node of
 //! that name has no business sending.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
