@@ -1,5 +1,31 @@
 //! What crosses the network between a client and a node.
+//!
+//! The schema in `proto/` is the specification, and [`proto`] is generated from it. The ledger's
+//! own types turn into messages with `From`, and come back with `TryFrom`, which trusts nothing:
+//! every length and range is checked, and [`Malformed`] names what is wrong.
 
+mod convert;
+mod error;
+mod progress;
 mod token;
 
+pub use convert::{AccountChunk, Malformed, list, number, required};
+pub use error::Error;
+pub use progress::{Outcome, Progress, Stage};
 pub use token::{Grant, Scope, Token, TokenError};
+
+/// The messages, clients and servers that are generated from the schema.
+#[allow(missing_docs, unreachable_pub, clippy::too_many_lines, clippy::large_enum_variant)]
+pub mod proto {
+    tonic::include_proto!("kedge.v1");
+
+    /// The schema itself, as an encoded `FileDescriptorSet`.
+    pub const SCHEMA: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/schema.bin"));
+}
+
+/// The largest message that a node reads. The largest submission takes under half of it.
+pub const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// The largest message that the client reads.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
+/// How often a node that owes something on a stream shows that it is alive.
+pub const HEARTBEAT: std::time::Duration = std::time::Duration::from_millis(100);

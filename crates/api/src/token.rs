@@ -59,6 +59,9 @@ pub struct Token {
 /// Why a token opens nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
+    /// The call came without one.
+    #[error("a token is needed: send the metadata `authorization: Bearer TOKEN`")]
+    Missing,
     /// The text is not a token.
     #[error("the token is malformed: it should be `{PREFIX}` and then hexadecimal digits")]
     Malformed,

@@ -1,6 +1,37 @@
-//! The Rust client.
+//! The Rust client. It finds the shard and its leader, retries safely, and never hangs.
+//!
+//! ```no_run
+//! # use kedge_client::{Client, Cluster, Stage};
+//! # use kedge_ledger::{AccountId, Amount, Reference, SecretKey};
+//! # async fn pay(me: AccountId, key: SecretKey, shop: AccountId) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&Cluster::load("cluster.toml".as_ref())?)?;
+//! let wallet = client.wallet(me, key);
+//! let payment = wallet.pay(shop, Amount(250), Reference::default()).await?;
+//! payment.wait(Stage::Credited).await?;
+//! # Ok(()) }
+//! ```
+//!
+//! There are three ways to pay, each built on the one before: a [`Pipeline`] for signed orders in
+//! bulk, [`Client::submit`] for one signed batch, and a [`Wallet`], which also looks after nonces.
+//!
+//! An order is reported **refused** only if every attempt was certainly without effect. After one
+//! broken stream or lost leader it is sent again until its nonce is used, and if the deadline comes
+//! first it is reported **unknown**.
 
+mod access;
+mod anchored;
+mod client;
 mod cluster;
+mod member;
+mod network;
+mod pipeline;
+mod wallet;
 
+pub use anchored::{Attested, BadEvidence, Cut};
+pub use client::{Client, Fate};
 pub use cluster::*;
-pub use kedge_api::{Grant, Scope, Token, TokenError};
+pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError};
+pub use member::Member;
+pub use network::{ConnectError, Network};
+pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
+pub use wallet::{PayError, Payment, Wallet};

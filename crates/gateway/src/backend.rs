@@ -33,7 +33,7 @@ pub struct Responder {
     tag: u64,
     way_back: Option<mpsc::UnboundedSender<Answered>>,
     /// The request's share of the node's limit, given back with the answer.
-    _room: Option<OwnedSemaphorePermit>,
+    room: Option<OwnedSemaphorePermit>,
 }
 
 /// An answer, with the tag that its asker chose.
@@ -42,7 +42,12 @@ pub type Answered = (u64, Result<Reply, Failure>);
 impl Responder {
     /// A responder that sends its answer, with `tag`, down `way_back`.
     pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
-        Self { tag, way_back: Some(way_back), _room: None }
+        Self { tag, way_back: Some(way_back), room: None }
+    }
+
+    pub(crate) fn holding(mut self, room: OwnedSemaphorePermit) -> Self {
+        self.room = Some(room);
+        self
     }
 
     /// Gives the answer.
@@ -51,6 +56,7 @@ impl Responder {
     }
 
     fn send(&mut self, answer: Result<Reply, Failure>) {
+        self.room = None;
         if let Some(way_back) = self.way_back.take() {
             // An asker that has gone needs no answer.
             let _ = way_back.send((self.tag, answer));

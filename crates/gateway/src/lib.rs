@@ -1,5 +1,146 @@
-//! A node's front door.
+//! A node's front door: gRPC over TLS, with reflection and health.
+//!
+//! It serves two services. `Node` gives this node's own answers, by way of the [`Backend`].
+//! `Ledger` answers for the whole ledger, by being a client of `Node` with the caller's token.
+//!
+//! Nothing reaches the backend without a good token and, for a submission, a good signature. All
+//! that a caller can make the node hold is counted against a limit in [`Settings`], and past that
+//! limit it is refused with a time to retry.
 
 mod backend;
+mod checker;
+mod connections;
+mod exchange;
+mod ledger;
+mod limits;
+mod node;
+mod tokens;
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 pub use backend::{Answered, Backend, Call, Responder};
+use kedge_api::{
+    MAX_REQUEST_BYTES,
+    proto::{self, ledger_server, node_server},
+};
+use kedge_client::Network;
+use kedge_ledger::{Genesis, NodeId};
+pub use limits::Settings;
+use tokio::{net::TcpListener, sync::watch};
+use tonic::{
+    service::interceptor::InterceptedService,
+    transport::{Identity, Server, ServerTlsConfig},
+};
+use tonic_health::{ServingStatus, server::HealthReporter};
+
+use crate::{checker::Checker, limits::Limits, tokens::Tokens};
+
+/// How long a new connection may take over TLS.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may be quiet before it is pinged, and then how long it has to answer.
+const KEEP_ALIVE: Duration = Duration::from_secs(20);
+/// The most calls open at once on one connection. Further ones wait at the client.
+const CALLS_PER_CONNECTION: u32 = 1024;
+
+/// What a gateway needs to know.
+#[derive(Clone, derive_more::Debug)]
+pub struct Config {
+    /// What tokens and signatures are checked against.
+    pub genesis: Arc<Genesis>,
+    /// The certificate of the ledger's authority, in PEM.
+    pub authority: String,
+    /// This node's certificate, in PEM.
+    pub certificate: String,
+    /// That certificate's secret key, in PEM.
+    #[debug(skip)]
+    pub key: String,
+    /// The `host:port` at which each node serves clients.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// The limits.
+    pub settings: Settings,
+}
+
+/// Why a gateway cannot serve.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// The certificate or its key cannot be used.
+    #[error("cannot serve TLS with this node's certificate and key")]
+    Tls(#[from] tonic::transport::Error),
+    /// Another node's address cannot be used.
+    #[error(transparent)]
+    Network(#[from] kedge_client::ConnectError),
+    /// The system refused a thread.
+    #[error("cannot start the thread that checks signatures")]
+    Thread(#[from] io::Error),
+}
+
+/// What all calls share.
+struct Gateway {
+    genesis: Arc<Genesis>,
+    backend: Arc<dyn Backend>,
+    checker: Checker,
+    limits: Limits,
+}
+
+/// Accepts clients until `shutdown`. Connections that are open then end with the runtime.
+pub async fn serve(
+    listener: TcpListener,
+    config: Config,
+    backend: Arc<dyn Backend>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServeError> {
+    let Config { genesis, authority, certificate, key, nodes, settings } = config;
+    let tokens = Tokens::new(genesis.clone(), Network::new(genesis.clone(), &authority, &nodes)?);
+    let ready = backend.ready();
+    let checker = Checker::start(genesis.clone(), backend.clone())?;
+    let gateway = Arc::new(Gateway { genesis, backend, checker, limits: Limits::new(settings) });
+
+    let node = node_server::NodeServer::new(node::Service(gateway.clone()))
+        .max_decoding_message_size(MAX_REQUEST_BYTES);
+    let ledger = ledger_server::LedgerServer::new(ledger::Service(gateway))
+        .max_decoding_message_size(MAX_REQUEST_BYTES);
+    let (reporter, health) = tonic_health::server::health_reporter();
+    report_health(&reporter, false).await;
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(proto::SCHEMA)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+
+    let identity = Identity::from_pem(certificate, key);
+    let server = Server::builder()
+        .tls_config(ServerTlsConfig::new().identity(identity).timeout(HANDSHAKE_TIMEOUT))?
+        .http2_keepalive_interval(Some(KEEP_ALIVE))
+        .http2_keepalive_timeout(Some(KEEP_ALIVE))
+        .max_concurrent_streams(CALLS_PER_CONNECTION)
+        // A node that wakes from a pause finds many calls that their clients have since dropped.
+        .http2_max_pending_accept_reset_streams(Some(CALLS_PER_CONNECTION as usize))
+        .add_service(InterceptedService::new(node, tokens.clone()))
+        .add_service(InterceptedService::new(ledger, tokens))
+        .add_service(health)
+        .add_service(reflection().build_v1().expect("the schema was compiled"))
+        .add_service(reflection().build_v1alpha().expect("the schema was compiled"))
+        .serve_with_incoming(connections::accept(listener, settings.connections));
+    tokio::select! {
+        result = server => Ok(result?),
+        () = follow_health(reporter, ready) => Ok(()),
+        () = shutdown => Ok(()),
+    }
+}
+
+async fn follow_health(reporter: HealthReporter, mut ready: watch::Receiver<bool>) {
+    loop {
+        let is_ready = *ready.borrow_and_update();
+        report_health(&reporter, is_ready).await;
+        if ready.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}
+
+async fn report_health(reporter: &HealthReporter, is_ready: bool) {
+    let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+    for service in ["", node_server::SERVICE_NAME, ledger_server::SERVICE_NAME] {
+        reporter.set_service_status(service, status).await;
+    }
+}

@@ -1,0 +1,206 @@
+//! What has happened, and how accounts stand.
+
+use kedge_ledger::{
+    Account, Amount, Decline, Delivery, Height, MainHeight, Nonce, Place, PublicKey, Receipt,
+    Record, Sequence, Standing, Ticket, Timestamp,
+};
+use kedge_service::Recorded;
+
+use super::{Malformed, copy, exactly, missing, number, required};
+use crate::{
+    Outcome, Progress, Stage,
+    proto::{
+        self,
+        payment::State,
+        record::{Declined, Kind, Received, Sent},
+    },
+};
+
+impl From<Place> for proto::Place {
+    fn from(place: Place) -> Self {
+        Self { height: place.height.0, index: place.index }
+    }
+}
+
+impl From<proto::Place> for Place {
+    fn from(place: proto::Place) -> Self {
+        Self { height: Height(place.height), index: place.index }
+    }
+}
+
+impl From<Ticket> for proto::Ticket {
+    fn from(ticket: Ticket) -> Self {
+        Self {
+            source: ticket.source.get() as u32,
+            destination: ticket.destination.get() as u32,
+            sequence: ticket.sequence.0,
+        }
+    }
+}
+
+impl TryFrom<proto::Ticket> for Ticket {
+    type Error = Malformed;
+
+    fn try_from(ticket: proto::Ticket) -> Result<Self, Malformed> {
+        Ok(Self {
+            source: number(ticket.source)?,
+            destination: number(ticket.destination)?,
+            sequence: Sequence(ticket.sequence),
+        })
+    }
+}
+
+impl From<Recorded> for proto::Record {
+    fn from(recorded: Recorded) -> Self {
+        Self {
+            place: Some(recorded.place.into()),
+            time_us: recorded.time.0,
+            anchored_height: recorded.anchored.map(|height| height.0),
+            kind: Some(recorded.record.into()),
+        }
+    }
+}
+
+impl TryFrom<proto::Record> for Recorded {
+    type Error = Malformed;
+
+    fn try_from(record: proto::Record) -> Result<Self, Malformed> {
+        Ok(Self {
+            record: required(record.kind, "record")?,
+            place: record.place.ok_or_else(|| missing("place"))?.into(),
+            time: Timestamp(record.time_us),
+            anchored: record.anchored_height.map(MainHeight),
+        })
+    }
+}
+
+impl From<Record> for Kind {
+    fn from(record: Record) -> Self {
+        match record {
+            Record::Opened(opening) => Self::Opened(opening.into()),
+            Record::Cancelled(id) => Self::Cancelled(id.into()),
+            Record::Declined(transfer, decline) => {
+                let reason = match decline {
+                    Decline::InsufficientFunds => proto::Decline::InsufficientFunds,
+                    Decline::NoSuchPayee => proto::Decline::NoSuchPayee,
+                    Decline::DestinationBusy => proto::Decline::DestinationBusy,
+                };
+                Self::Declined(Declined { transfer: Some(transfer.into()), reason: reason.into() })
+            }
+            Record::Paid(transfer) => Self::Paid(transfer.into()),
+            Record::Sent(transfer, ticket) => {
+                Self::Sent(Sent { transfer: Some(transfer.into()), ticket: Some(ticket.into()) })
+            }
+            Record::Received(receipt, ticket, delivery) => {
+                let (delivery, onward) = match delivery {
+                    Delivery::Credited => (proto::Delivery::Credited, None),
+                    Delivery::Returned(onward) => (proto::Delivery::Returned, Some(onward)),
+                    Delivery::Refunded => (proto::Delivery::Refunded, None),
+                    Delivery::Forwarded(onward) => (proto::Delivery::Forwarded, Some(onward)),
+                };
+                Self::Received(Received {
+                    transfer: Some((*receipt.transfer()).into()),
+                    is_return: matches!(receipt, Receipt::Return(_)),
+                    ticket: Some(ticket.into()),
+                    delivery: delivery.into(),
+                    onward: onward.map(Into::into),
+                })
+            }
+        }
+    }
+}
+
+impl TryFrom<Kind> for Record {
+    type Error = Malformed;
+
+    fn try_from(kind: Kind) -> Result<Self, Malformed> {
+        Ok(match kind {
+            Kind::Opened(opening) => Self::Opened(opening.try_into()?),
+            Kind::Cancelled(id) => Self::Cancelled(id.try_into()?),
+            Kind::Declined(declined) => {
+                let decline = match declined.reason() {
+                    proto::Decline::Unspecified => return Err(missing("reason")),
+                    proto::Decline::InsufficientFunds => Decline::InsufficientFunds,
+                    proto::Decline::NoSuchPayee => Decline::NoSuchPayee,
+                    proto::Decline::DestinationBusy => Decline::DestinationBusy,
+                };
+                Self::Declined(required(declined.transfer, "transfer")?, decline)
+            }
+            Kind::Paid(transfer) => Self::Paid(transfer.try_into()?),
+            Kind::Sent(Sent { transfer, ticket }) => {
+                Self::Sent(required(transfer, "transfer")?, required(ticket, "ticket")?)
+            }
+            Kind::Received(received) => {
+                let onward = || required(received.onward, "onward");
+                let delivery = match received.delivery() {
+                    proto::Delivery::Unspecified => return Err(missing("delivery")),
+                    proto::Delivery::Credited => Delivery::Credited,
+                    proto::Delivery::Returned => Delivery::Returned(onward()?),
+                    proto::Delivery::Refunded => Delivery::Refunded,
+                    proto::Delivery::Forwarded => Delivery::Forwarded(onward()?),
+                };
+                let owed = if received.is_return { Receipt::Return } else { Receipt::Credit };
+                let receipt = owed(required(received.transfer, "transfer")?);
+                Self::Received(receipt, required(received.ticket, "ticket")?, delivery)
+            }
+        })
+    }
+}
+
+impl From<Account> for proto::Account {
+    fn from(account: Account) -> Self {
+        Self { owner: copy(&account.owner.0), balance: account.balance.0, nonce: account.nonce.0 }
+    }
+}
+
+impl TryFrom<proto::Account> for Account {
+    type Error = Malformed;
+
+    fn try_from(account: proto::Account) -> Result<Self, Malformed> {
+        let owner = PublicKey(exactly(&account.owner, "owner")?);
+        Ok(Self { owner, balance: Amount(account.balance), nonce: Nonce(account.nonce) })
+    }
+}
+
+impl From<Option<Standing>> for proto::Standing {
+    fn from(standing: Option<Standing>) -> Self {
+        let Standing { balance, nonce } = standing.unwrap_or_default();
+        Self { exists: standing.is_some(), balance: balance.0, nonce: nonce.0 }
+    }
+}
+
+impl From<proto::Standing> for Option<Standing> {
+    fn from(proto::Standing { exists, balance, nonce }: proto::Standing) -> Self {
+        exists.then_some(Standing { balance: Amount(balance), nonce: Nonce(nonce) })
+    }
+}
+
+impl From<Progress> for proto::Payment {
+    fn from(progress: Progress) -> Self {
+        let state = match progress.outcome() {
+            Outcome::InFlight => State::InFlight,
+            Outcome::Credited => State::Credited,
+            Outcome::Declined(_) => State::Declined,
+            Outcome::Returned => State::Returned,
+            Outcome::Cancelled => State::Cancelled,
+        };
+        Self {
+            state: state.into(),
+            is_final: progress.is_final,
+            record: Some(progress.recorded.into()),
+            delivery: progress.delivery.map(Into::into),
+        }
+    }
+}
+
+impl TryFrom<&proto::PayRequest> for Stage {
+    type Error = Malformed;
+
+    fn try_from(request: &proto::PayRequest) -> Result<Self, Malformed> {
+        Ok(match request.wait_for.try_into().map_err(|_| missing("wait_for"))? {
+            proto::Stage::Acknowledged => Self::Acknowledged,
+            proto::Stage::Final => Self::Final,
+            proto::Stage::Credited => Self::Credited,
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! Every reply but snapshots and bundles, which travel in parts.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    Amount, Anchor, Balance, Evidence, Format, Height, Inclusion, MAX_BATCH, MAX_SHARDS,
+    MainHeight, formats,
+};
+use kedge_service::{
+    Answer, Counters, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page, Readiness, Recorded, Reply,
+    Status,
+};
+
+use super::{Malformed, each, list, missing, number, optional, required};
+use crate::proto::{
+    self, node_status, order_answers,
+    reply::{Anchors, Kind, MaybeAccount, Standings},
+    statement_page,
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct MaybeBalance(Option<Box<Inclusion<Balance>>>);
+
+formats!(MaybeBalance = "balance-inclusion");
+
+impl TryFrom<Reply> for proto::Reply {
+    type Error = Malformed;
+
+    fn try_from(reply: Reply) -> Result<Self, Malformed> {
+        let kind = match reply {
+            Reply::Orders(answers) => Kind::Orders(answers.into()),
+            Reply::Openings { results, height } => Kind::Openings((results, height).into()),
+            Reply::Account(it) => Kind::Account(MaybeAccount { account: it.map(Into::into) }),
+            Reply::Record(it) => Kind::Record(proto::MaybeRecord { record: it.map(Into::into) }),
+            Reply::Statement(page) => Kind::Statement(page.into()),
+            Reply::Feed(page) => Kind::Feed(page.into()),
+            Reply::Standings(them) => Kind::Standings(Standings { standings: each(them) }),
+            Reply::Snapshot(_) | Reply::Bundles(_) => {
+                return Err(Malformed("that reply may be large; use Download".into()));
+            }
+            Reply::RecordEvidence(evidence) => Kind::RecordEvidence(evidence.encode().into()),
+            Reply::BalanceInclusion(it) => Kind::BalanceInclusion(MaybeBalance(it).encode().into()),
+            Reply::Cut(anchors) => {
+                let anchors = anchors.iter().map(|anchor| anchor.encode().into()).collect();
+                Kind::Cut(Anchors { anchors })
+            }
+            Reply::Status(status) => Kind::Status((*status).into()),
+            Reply::Done => Kind::Done(proto::Nothing {}),
+        };
+        Ok(Self { kind: Some(kind) })
+    }
+}
+
+impl TryFrom<proto::Reply> for Reply {
+    type Error = Malformed;
+
+    fn try_from(reply: proto::Reply) -> Result<Self, Malformed> {
+        Ok(match reply.kind.ok_or_else(|| missing("reply"))? {
+            Kind::Orders(answers) => Self::Orders(answers.try_into()?),
+            Kind::Openings(proto::OpeningResults { results, height }) => {
+                let results = list(results, ("results", MAX_BATCH), opened)?;
+                Self::Openings { results, height: Height(height) }
+            }
+            Kind::Account(maybe) => Self::Account(optional(maybe.account)?),
+            Kind::Record(maybe) => Self::Record(maybe.try_into()?),
+            Kind::Statement(page) => Self::Statement(page.try_into()?),
+            Kind::Feed(page) => Self::Feed(page.try_into()?),
+            Kind::Standings(Standings { standings }) => {
+                Self::Standings(list(standings, ("standings", MAX_ACCOUNTS), |it| Ok(it.into()))?)
+            }
+            Kind::RecordEvidence(bytes) => Self::RecordEvidence(Evidence::decode(&bytes)?.into()),
+            Kind::BalanceInclusion(bytes) => {
+                Self::BalanceInclusion(MaybeBalance::decode(&bytes)?.0)
+            }
+            Kind::Cut(Anchors { anchors }) => {
+                Self::Cut(list(anchors, ("anchors", MAX_SHARDS), |it| Ok(Anchor::decode(&it)?))?)
+            }
+            Kind::Status(status) => Self::Status(Box::new(status.try_into()?)),
+            Kind::Done(_) => Self::Done,
+        })
+    }
+}
+
+impl From<Vec<Answer>> for proto::OrderAnswers {
+    fn from(answers: Vec<Answer>) -> Self {
+        let convert = |answer| {
+            let (recorded, conflict) = match answer {
+                Answer::Recorded(recorded) => (Some(recorded), false),
+                Answer::Conflict(recorded) => (Some(recorded), true),
+                Answer::Used => (None, false),
+            };
+            order_answers::Answer { record: recorded.map(Into::into), conflict }
+        };
+        Self { answers: answers.into_iter().map(convert).collect() }
+    }
+}
+
+impl TryFrom<proto::OrderAnswers> for Vec<Answer> {
+    type Error = Malformed;
+
+    fn try_from(message: proto::OrderAnswers) -> Result<Self, Malformed> {
+        list(message.answers, ("answers", MAX_BATCH), |answer| {
+            let kind = if answer.conflict { Answer::Conflict } else { Answer::Recorded };
+            Ok(optional(answer.record)?.map_or(Answer::Used, kind))
+        })
+    }
+}
+
+impl TryFrom<proto::MaybeRecord> for Option<Recorded> {
+    type Error = Malformed;
+
+    fn try_from(maybe: proto::MaybeRecord) -> Result<Self, Malformed> {
+        optional(maybe.record)
+    }
+}
+
+impl From<(Vec<Opened>, Height)> for proto::OpeningResults {
+    fn from((results, height): (Vec<Opened>, Height)) -> Self {
+        let convert = |opened| match opened {
+            Opened::Open => proto::Opened::Open as i32,
+            Opened::Taken => proto::Opened::Taken as i32,
+        };
+        Self { results: results.into_iter().map(convert).collect(), height: height.0 }
+    }
+}
+
+fn opened(raw: i32) -> Result<Opened, Malformed> {
+    match raw.try_into() {
+        Ok(proto::Opened::Open) => Ok(Opened::Open),
+        Ok(proto::Opened::Taken) => Ok(Opened::Taken),
+        Ok(proto::Opened::Unspecified) | Err(_) => Err(missing("result")),
+    }
+}
+
+impl From<Page<Line>> for proto::StatementPage {
+    fn from(Page { items, next, more }: Page<Line>) -> Self {
+        let convert = |line: Line| statement_page::Line {
+            record: Some(line.recorded.into()),
+            balance: line.balance.0,
+        };
+        Self { lines: items.into_iter().map(convert).collect(), next: Some(next.into()), more }
+    }
+}
+
+impl TryFrom<proto::StatementPage> for Page<Line> {
+    type Error = Malformed;
+
+    fn try_from(page: proto::StatementPage) -> Result<Self, Malformed> {
+        let items = list(page.lines, ("lines", MAX_PAGE as usize), |line| {
+            Ok(Line { recorded: required(line.record, "record")?, balance: Amount(line.balance) })
+        })?;
+        Ok(Self { items, next: page.next.ok_or_else(|| missing("next"))?.into(), more: page.more })
+    }
+}
+
+impl From<Page<Recorded>> for proto::FeedPage {
+    fn from(Page { items, next, more }: Page<Recorded>) -> Self {
+        Self { records: each(items), next: Some(next.into()), more }
+    }
+}
+
+impl TryFrom<proto::FeedPage> for Page<Recorded> {
+    type Error = Malformed;
+
+    fn try_from(page: proto::FeedPage) -> Result<Self, Malformed> {
+        let items = list(page.records, ("records", MAX_PAGE as usize), Recorded::try_from)?;
+        Ok(Self { items, next: page.next.ok_or_else(|| missing("next"))?.into(), more: page.more })
+    }
+}
+
+impl From<Status> for proto::NodeStatus {
+    fn from(status: Status) -> Self {
+        let readiness = match status.readiness {
+            Readiness::Waiting => node_status::Readiness::Waiting,
+            Readiness::CatchingUp => node_status::Readiness::CatchingUp,
+            Readiness::FillingHistory => node_status::Readiness::FillingHistory,
+            Readiness::Healthy => node_status::Readiness::Healthy,
+        };
+        Self {
+            node: status.node.to_string(),
+            readiness: readiness.into(),
+            waiting_for: status.waiting_for,
+            alarms: status.alarms,
+            leader_seat: status.leader.map(|seat| seat.get() as u32),
+            leading: status.leading,
+            term: status.term,
+            sealed_height: status.sealed.0,
+            final_height: status.anchored.0,
+            anchored_height: status.main_height.0,
+            counters: status.counters.0,
+        }
+    }
+}
+
+impl TryFrom<proto::NodeStatus> for Status {
+    type Error = Malformed;
+
+    fn try_from(status: proto::NodeStatus) -> Result<Self, Malformed> {
+        Ok(Self {
+            node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
+            readiness: match status.readiness() {
+                node_status::Readiness::Waiting => Readiness::Waiting,
+                node_status::Readiness::CatchingUp => Readiness::CatchingUp,
+                node_status::Readiness::FillingHistory => Readiness::FillingHistory,
+                node_status::Readiness::Healthy => Readiness::Healthy,
+            },
+            waiting_for: status.waiting_for,
+            alarms: status.alarms,
+            leader: status.leader_seat.map(number).transpose()?,
+            leading: status.leading,
+            term: status.term,
+            sealed: Height(status.sealed_height),
+            anchored: Height(status.final_height),
+            main_height: MainHeight(status.anchored_height),
+            counters: Counters(status.counters),
+        })
+    }
+}

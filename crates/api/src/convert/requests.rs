@@ -1,0 +1,105 @@
+//! Every request but a submission, which has a message of its own.
+
+use kedge_ledger::{Height, MAX_SHARDS, MainHeight, Place, Sequence};
+use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Query, Request};
+
+use super::{Malformed, list, missing, number};
+use crate::proto::{
+    self, Nothing, StatementRequest,
+    question::{AccountsAt, BalanceInclusion, Cut, Feed, InFlightAt, Kind, ProofCost, Received},
+};
+
+impl TryFrom<&Request> for proto::Question {
+    type Error = Malformed;
+
+    fn try_from(request: &Request) -> Result<Self, Malformed> {
+        let kind = match *request {
+            Request::Submit(_) => return Err(Malformed("a submission is no question".into())),
+            Request::AwaitDelivery(ticket) => Kind::AwaitDelivery(ticket.into()),
+            Request::Account(account) => Kind::Account(account.get()),
+            Request::Order(id) => Kind::Order(id.into()),
+            Request::Delivery(ticket) => Kind::Delivery(ticket.into()),
+            Request::Query(ref query) => query.into(),
+            Request::Cut(at) => Kind::Cut(Cut { anchored_height: at.map(|height| height.0) }),
+            Request::Status => Kind::Status(Nothing {}),
+            Request::Vouch => Kind::Vouch(Nothing {}),
+            Request::HandOver => Kind::HandOver(Nothing {}),
+            Request::SetProofCost { cpu_ms, cpu_us_per_transfer } => {
+                Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer })
+            }
+        };
+        Ok(Self { kind: Some(kind) })
+    }
+}
+
+impl From<&Query> for Kind {
+    fn from(query: &Query) -> Self {
+        match *query {
+            Query::Statement { account, from, limit } => {
+                let (account, from) = (account.get(), Some(from.into()));
+                Self::Statement(StatementRequest { account, from, limit })
+            }
+            Query::Feed { from, limit } => Self::Feed(Feed { from: Some(from.into()), limit }),
+            Query::AccountsAt { height, ref accounts } => {
+                let accounts = accounts.iter().map(|account| account.get()).collect();
+                Self::AccountsAt(AccountsAt { height: height.0, accounts })
+            }
+            Query::SnapshotAt(height) => Self::SnapshotAt(height.0),
+            Query::InFlightAt { height, ref received } => {
+                let received = received.iter().map(|(destination, count)| Received {
+                    destination: destination.get() as u32,
+                    count: count.0,
+                });
+                Self::InFlightAt(InFlightAt { height: height.0, received: received.collect() })
+            }
+            Query::RecordEvidence(place) => Self::RecordEvidence(place.into()),
+            Query::BalanceInclusion { height, account } => {
+                let (height, account) = (height.0, account.get());
+                Self::BalanceInclusion(BalanceInclusion { height, account })
+            }
+        }
+    }
+}
+
+impl TryFrom<proto::Question> for Request {
+    type Error = Malformed;
+
+    fn try_from(question: proto::Question) -> Result<Self, Malformed> {
+        let cursor = |from: Option<proto::Place>| Place::from(from.unwrap_or_default());
+        Ok(match question.kind.ok_or_else(|| missing("question"))? {
+            Kind::AwaitDelivery(ticket) => Self::AwaitDelivery(ticket.try_into()?),
+            Kind::Account(account) => Self::Account(number(account)?),
+            Kind::Order(id) => Self::Order(id.try_into()?),
+            Kind::Delivery(ticket) => Self::Delivery(ticket.try_into()?),
+            Kind::Statement(StatementRequest { account, from, limit }) => {
+                let (account, limit) = (number(account)?, limit.min(MAX_PAGE));
+                Self::Query(Query::Statement { account, from: cursor(from), limit })
+            }
+            Kind::Feed(Feed { from, limit }) => {
+                Self::Query(Query::Feed { from: cursor(from), limit: limit.min(MAX_PAGE) })
+            }
+            Kind::AccountsAt(AccountsAt { height, accounts }) => {
+                let accounts = list(accounts, ("accounts", MAX_ACCOUNTS), number)?;
+                Self::Query(Query::AccountsAt { height: Height(height), accounts })
+            }
+            Kind::SnapshotAt(height) => Self::Query(Query::SnapshotAt(Height(height))),
+            Kind::InFlightAt(InFlightAt { height, received }) => {
+                let count = |it: Received| Ok((number(it.destination)?, Sequence(it.count)));
+                let received = list(received, ("received", MAX_SHARDS), count)?;
+                Self::Query(Query::InFlightAt { height: Height(height), received })
+            }
+            Kind::RecordEvidence(place) => Self::Query(Query::RecordEvidence(place.into())),
+            Kind::BalanceInclusion(BalanceInclusion { height, account }) => {
+                let (height, account) = (Height(height), number(account)?);
+                Self::Query(Query::BalanceInclusion { height, account })
+            }
+            Kind::Cut(cut) => Self::Cut(cut.anchored_height.map(MainHeight)),
+            Kind::Status(_) => Self::Status,
+            Kind::Vouch(_) => Self::Vouch,
+            Kind::HandOver(_) => Self::HandOver,
+            Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer }) => {
+                Self::SetProofCost { cpu_ms, cpu_us_per_transfer }
+            }
+        })
+    }
+}

@@ -1,0 +1,230 @@
+//! Why a call failed, in a form that survives the wire.
+
+use std::time::Duration;
+
+use kedge_ledger::{Flaw, Nonce, OrderId};
+use kedge_service::{Failure, Overload, Refusal};
+use prost::Message;
+use tonic::{Code, Status};
+
+use crate::{
+    Malformed, Scope, TokenError, number,
+    proto::{self, failure::Reason},
+};
+
+const FAILURE_TYPE: &str = "type.googleapis.com/kedge.v1.Failure";
+
+/// Why a call failed. Every error but [`Unknown`](Self::Unknown) means that it had no effect, and
+/// never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The submission may have been proposed. Only the use of its nonces settles that.
+    #[error("the outcome is unknown; send the same orders again, or cancel them")]
+    Unknown,
+    /// A node turned it away.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The token is no good.
+    #[error(transparent)]
+    Token(#[from] TokenError),
+    /// The token is good, but this needs a wider scope.
+    #[error("this needs a token of the scope `{0}`")]
+    Forbidden(Scope),
+    /// The request makes no sense.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// Nobody answered a read in time, or nobody could be handed a submission.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The reply to a read makes no sense, or does not agree with the anchored roots.
+    #[error("{0}")]
+    BadReply(String),
+}
+
+impl Error {
+    /// How long to wait before the same request could succeed, at this node or another.
+    /// `None` means that trying again will not help.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Refused(refusal) => refusal.retry_after(),
+            Self::Unknown | Self::Unreachable(_) | Self::BadReply(_) => {
+                Some(Duration::from_millis(25))
+            }
+            Self::Token(_) | Self::Forbidden(_) | Self::Malformed(_) => None,
+        }
+    }
+
+    /// The error that a node put in `status`. There is none if gRPC itself failed, and then nothing
+    /// is known of what the node did.
+    pub fn in_status(status: &Status) -> Option<Self> {
+        let details = RpcStatus::decode(status.details()).ok()?.details;
+        let detail = details.into_iter().find(|detail| detail.type_url == FAILURE_TYPE)?;
+        proto::Failure::decode(&detail.value[..]).ok().map(Self::from)
+    }
+
+    fn code(&self) -> Code {
+        match self {
+            Self::Unknown => Code::Unknown,
+            Self::Token(_) => Code::Unauthenticated,
+            Self::Forbidden(_) | Self::Refused(Refusal::NotOwner(_)) => Code::PermissionDenied,
+            Self::BadReply(_) => Code::Internal,
+            Self::Malformed(_)
+            | Self::Refused(Refusal::Flawed(_) | Refusal::ZeroAmount | Refusal::TooLarge) => {
+                Code::InvalidArgument
+            }
+            Self::Refused(Refusal::Overloaded { .. }) => Code::ResourceExhausted,
+            Self::Refused(Refusal::NoSuchAccount(_) | Refusal::NoSuchRecord) => Code::NotFound,
+            Self::Refused(Refusal::NotYet | Refusal::TooOld) => Code::OutOfRange,
+            Self::Refused(Refusal::NonceGap(_) | Refusal::Elsewhere(_) | Refusal::WrongRole) => {
+                Code::FailedPrecondition
+            }
+            Self::Unreachable(_)
+            | Self::Refused(
+                Refusal::NotLeader(_)
+                | Refusal::NoMajority
+                | Refusal::CatchingUp
+                | Refusal::HistoryIncomplete,
+            ) => Code::Unavailable,
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(refusal) => Self::Refused(refusal),
+            Failure::Unknown => Self::Unknown,
+        }
+    }
+}
+
+/// `google.rpc.Status`, which is where gRPC libraries look for details.
+#[derive(Message)]
+struct RpcStatus {
+    #[prost(int32, tag = 1)]
+    code: i32,
+    #[prost(string, tag = 2)]
+    message: String,
+    #[prost(message, repeated, tag = 3)]
+    details: Vec<prost_types::Any>,
+}
+
+impl From<Error> for Status {
+    fn from(error: Error) -> Self {
+        let (code, message) = (error.code(), error.to_string());
+        let value = proto::Failure::from(error).encode_to_vec();
+        let details = vec![prost_types::Any { type_url: FAILURE_TYPE.into(), value }];
+        let whole = RpcStatus { code: code.into(), message: message.clone(), details };
+        Self::with_details(code, message, whole.encode_to_vec().into())
+    }
+}
+
+impl From<Malformed> for Status {
+    fn from(malformed: Malformed) -> Self {
+        Error::from(malformed).into()
+    }
+}
+
+impl From<Error> for proto::Failure {
+    fn from(error: Error) -> Self {
+        let (reason, subject) = match &error {
+            Error::Unknown => (Reason::Unknown, 0),
+            Error::Refused(refusal) => reason_for(*refusal),
+            Error::Token(TokenError::Missing) => (Reason::TokenMissing, 0),
+            Error::Token(TokenError::Malformed) => (Reason::TokenMalformed, 0),
+            Error::Token(TokenError::NotIssued) => (Reason::TokenNotIssued, 0),
+            Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
+            Error::Malformed(_) => (Reason::Malformed, 0),
+            Error::Unreachable(_) => (Reason::Unreachable, 0),
+            Error::BadReply(_) => (Reason::BadReply, 0),
+        };
+        let microseconds = |wait: Duration| wait.as_micros().try_into().unwrap_or(u64::MAX);
+        Self {
+            reason: reason.into(),
+            message: error.to_string(),
+            retry_after_us: error.retry_after().map(microseconds),
+            subject,
+            nonce: if let Error::Refused(Refusal::NonceGap(id)) = error { id.nonce.0 } else { 0 },
+        }
+    }
+}
+
+fn reason_for(refusal: Refusal) -> (Reason, u64) {
+    match refusal {
+        Refusal::NotLeader(seat) => (Reason::NotLeader, seat.get()),
+        Refusal::NoMajority => (Reason::NoMajority, 0),
+        Refusal::CatchingUp => (Reason::CatchingUp, 0),
+        Refusal::HistoryIncomplete => (Reason::HistoryIncomplete, 0),
+        Refusal::Overloaded { cause: Overload::Queue, .. } => (Reason::QueueFull, 0),
+        Refusal::Overloaded { cause: Overload::BlockFull, .. } => (Reason::BlockFull, 0),
+        Refusal::Overloaded { cause: Overload::Unanchored, .. } => (Reason::ProvingBehind, 0),
+        Refusal::Overloaded { cause: Overload::Disk, .. } => (Reason::DiskFull, 0),
+        Refusal::NonceGap(id) => (Reason::NonceGap, id.payer.get()),
+        Refusal::NotYet => (Reason::NotYet, 0),
+        Refusal::Elsewhere(shard) => (Reason::Elsewhere, shard.get()),
+        Refusal::Flawed(Flaw::BatchSize) => (Reason::BatchSize, 0),
+        // The schema has no way to submit evidence, so it needs no reason of its own.
+        Refusal::Flawed(Flaw::Signature | Flaw::Evidence(_)) => (Reason::BadSignature, 0),
+        Refusal::Flawed(Flaw::NotOperator) => (Reason::NotOperator, 0),
+        Refusal::Flawed(Flaw::WeakKey) => (Reason::WeakKey, 0),
+        Refusal::NoSuchAccount(account) => (Reason::NoSuchAccount, account.get()),
+        Refusal::NotOwner(account) => (Reason::NotOwner, account.get()),
+        Refusal::ZeroAmount => (Reason::ZeroAmount, 0),
+        Refusal::TooLarge => (Reason::TooLarge, 0),
+        Refusal::NoSuchRecord => (Reason::NoSuchRecord, 0),
+        Refusal::TooOld => (Reason::TooOld, 0),
+        Refusal::WrongRole => (Reason::WrongRole, 0),
+    }
+}
+
+/// A failure that cannot be understood is [`Error::Unknown`], which promises nothing.
+impl From<proto::Failure> for Error {
+    fn from(failure: proto::Failure) -> Self {
+        understand(failure).unwrap_or(Self::Unknown)
+    }
+}
+
+fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
+    let subject = failure.subject;
+    let retry_after = Duration::from_micros(failure.retry_after_us());
+    let overloaded = |cause| Refusal::Overloaded { cause, retry_after }.into();
+    Ok(match failure.reason() {
+        Reason::Unknown => Error::Unknown,
+        Reason::Unreachable => Error::Unreachable(failure.message),
+        Reason::BadReply => Error::BadReply(failure.message),
+        Reason::Malformed => Malformed(failure.message).into(),
+        Reason::TokenMissing => TokenError::Missing.into(),
+        Reason::TokenMalformed => TokenError::Malformed.into(),
+        Reason::TokenNotIssued => TokenError::NotIssued.into(),
+        Reason::Forbidden => Error::Forbidden(match subject {
+            0 => Scope::Read,
+            1 => Scope::Pay,
+            _ => Scope::Operate,
+        }),
+        Reason::NotLeader => Refusal::NotLeader(number(subject)?).into(),
+        Reason::NoMajority => Refusal::NoMajority.into(),
+        Reason::CatchingUp => Refusal::CatchingUp.into(),
+        Reason::HistoryIncomplete => Refusal::HistoryIncomplete.into(),
+        Reason::QueueFull => overloaded(Overload::Queue),
+        Reason::BlockFull => overloaded(Overload::BlockFull),
+        Reason::ProvingBehind => overloaded(Overload::Unanchored),
+        Reason::DiskFull => overloaded(Overload::Disk),
+        Reason::NonceGap => {
+            let id = OrderId { payer: number(subject)?, nonce: Nonce(failure.nonce) };
+            Refusal::NonceGap(id).into()
+        }
+        Reason::NotYet => Refusal::NotYet.into(),
+        Reason::Elsewhere => Refusal::Elsewhere(number(subject)?).into(),
+        Reason::BatchSize => Refusal::Flawed(Flaw::BatchSize).into(),
+        Reason::BadSignature => Refusal::Flawed(Flaw::Signature).into(),
+        Reason::NotOperator => Refusal::Flawed(Flaw::NotOperator).into(),
+        Reason::WeakKey => Refusal::Flawed(Flaw::WeakKey).into(),
+        Reason::NoSuchAccount => Refusal::NoSuchAccount(number(subject)?).into(),
+        Reason::NotOwner => Refusal::NotOwner(number(subject)?).into(),
+        Reason::ZeroAmount => Refusal::ZeroAmount.into(),
+        Reason::TooLarge => Refusal::TooLarge.into(),
+        Reason::NoSuchRecord => Refusal::NoSuchRecord.into(),
+        Reason::TooOld => Refusal::TooOld.into(),
+        Reason::WrongRole => Refusal::WrongRole.into(),
+    })
+}

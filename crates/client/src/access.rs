@@ -1,0 +1,145 @@
+//! Asking a committee: any member that can answer, by the deadline.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use kedge_api::{Error, Token};
+use kedge_ledger::{NodeId, SEATS, Seat};
+use kedge_service::{Refusal, Reply, Request};
+use tokio::time::{Instant, sleep, sleep_until};
+use tonic::metadata::AsciiMetadataValue;
+
+use crate::{Member, Network, network::Committee};
+
+/// How long a member may keep a question to itself before the next is asked as well.
+const HEDGE: Duration = Duration::from_millis(300);
+/// The least rest after every member has been tried.
+const REST: Duration = Duration::from_millis(20);
+
+/// The network, a token to show, and how long a call may take.
+#[derive(Clone, Debug)]
+pub(crate) struct Access {
+    pub(crate) network: Arc<Network>,
+    pub(crate) authorization: AsciiMetadataValue,
+    pub(crate) timeout: Duration,
+}
+
+/// What is being attempted, which decides how it is retried.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Errand {
+    Read,
+    /// It is too dear to ask of two members at once, and notices silence by itself.
+    Download,
+    /// It is harmless to repeat, and its failure must tell refused from unknown.
+    Write,
+}
+
+impl Access {
+    pub(crate) fn new(network: Arc<Network>, token: &Token, timeout: Duration) -> Self {
+        let mut authorization: AsciiMetadataValue =
+            format!("Bearer {token}").parse().expect("a token's text is ASCII");
+        authorization.set_sensitive(true);
+        Self { network, authorization, timeout }
+    }
+
+    pub(crate) fn within(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub(crate) fn member(&self, node: NodeId) -> Member {
+        Member::new(self.clone(), node)
+    }
+
+    /// Asks until some member's reply passes `accept`.
+    pub(crate) async fn read<T>(
+        &self,
+        committee: Committee,
+        request: Request,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, Error> {
+        let attempt = |member: Member| {
+            let (request, accept) = (request.clone(), &accept);
+            async move { accept(member.ask(request).await?).ok_or_else(|| member.bad_reply()) }
+        };
+        self.persist(committee, Errand::Read, attempt).await
+    }
+
+    /// Makes `attempt` at one member after another, until it succeeds or is refused for good.
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        committee: Committee,
+        errand: Errand,
+        attempt: impl Fn(Member) -> F,
+    ) -> Result<T, Error> {
+        let mut deadline = pin!(sleep(self.timeout));
+        let mut attempts = FuturesUnordered::new();
+        let mut is_asked = [false; SEATS];
+        let (mut next, mut next_at) = (self.network.favourite(committee), Instant::now());
+        let (mut failures, mut uncertain, mut reason) = (0, false, committee.silent());
+        loop {
+            let idle = std::iter::once(next).chain(next.others()).find(|it| !is_asked[it.index()]);
+            let idle = idle.filter(|_| errand != Errand::Download || attempts.is_empty());
+            let (seat, result): (Seat, _) = tokio::select! {
+                biased;
+                () = &mut deadline => break,
+                Some(finished) = attempts.next() => finished,
+                () = until(next_at), if idle.is_some() => {
+                    let seat = idle.unwrap_or(next);
+                    let member = self.member(committee.member(seat));
+                    attempts.push(attempt(member).map(move |result| (seat, result)));
+                    is_asked[seat.index()] = true;
+                    (next, next_at) = (seat.next(), Instant::now() + HEDGE);
+                    continue;
+                }
+            };
+            is_asked[seat.index()] = false;
+            let error = match result {
+                Ok(value) => {
+                    self.network.favour(committee, seat);
+                    return Ok(value);
+                }
+                Err(error) => error,
+            };
+            uncertain |= error == Error::Unknown;
+            failures += 1;
+            let Some(retry_after) = error.retry_after() else {
+                reason = error;
+                break;
+            };
+            let is_about_all = match error {
+                Error::Refused(Refusal::NotLeader(leader)) => {
+                    next = leader;
+                    false
+                }
+                Error::Refused(Refusal::Overloaded { .. } | Refusal::NotYet) => true,
+                _ => false,
+            };
+            next_at = Instant::now();
+            if is_about_all || failures % SEATS == 0 {
+                next_at += jittered(retry_after.max(REST));
+            }
+            // What a member said tells more than that another could not be reached.
+            if matches!(reason, Error::Unreachable(_)) || !matches!(error, Error::Unreachable(_)) {
+                reason = error;
+            }
+        }
+        Err(match errand {
+            Errand::Write if uncertain || !attempts.is_empty() => Error::Unknown,
+            _ => reason,
+        })
+    }
+}
+
+/// Between `wait` and half as much again, so that refused clients do not all come back at once.
+pub(crate) fn jittered(wait: Duration) -> Duration {
+    /// No node's word makes a client wait longer.
+    const LONGEST: Duration = Duration::from_secs(10);
+    wait.min(LONGEST).mul_f64(rand::random_range(1.0..1.5))
+}
+
+/// A timer always takes until the next millisecond, even for a time that has come.
+async fn until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
+}

@@ -1,0 +1,196 @@
+//! Reads at an anchored height, and evidence.
+//!
+//! All that can be checked against the genesis is checked before it is returned. A member whose
+//! reply fails that is passed over for another.
+
+use futures_util::future::try_join_all;
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{
+    AccountId, Anchor, Balance, Bundle, DecodeError, Evidence, EvidenceError, Format, Genesis,
+    MainHeight, OrderId, Place, Record, Sequence, ShardId, Standing, State,
+};
+use kedge_service::{MAX_ACCOUNTS, Query, Refusal, Reply, Request};
+
+use crate::{Client, Member, access::Errand, network::Committee};
+
+/// One block of every shard, shown to be the newest that one main block names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    /// That main block.
+    pub height: MainHeight,
+    /// By shard.
+    pub anchors: Vec<Anchor>,
+}
+
+impl Cut {
+    /// The cut that `anchors` show, if they show one.
+    pub fn check(genesis: &Genesis, anchors: Vec<Anchor>) -> Option<Self> {
+        let main = &anchors.first()?.main;
+        let fits = |(shard, anchor): (ShardId, &Anchor)| {
+            (anchor.header.shard(), anchor.newest, &anchor.main) == (shard, true, main)
+                && anchor.path.root(anchor.listed.leaf()) == Ok(main.block.headers)
+        };
+        let is_cut = anchors.len() == genesis.registry.committees.len()
+            && genesis.registry.shards().zip(&anchors).all(fits)
+            && main.check(genesis).is_ok();
+        let height = main.block.height;
+        is_cut.then_some(Self { height, anchors })
+    }
+
+    fn anchor(&self, shard: ShardId) -> Result<&Anchor, Malformed> {
+        self.anchors
+            .get(shard.index())
+            .ok_or_else(|| Malformed(format!("there is no shard {shard}")))
+    }
+}
+
+/// Evidence of either kind that clients are given, which has been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Attested {
+    /// This happened, and is final.
+    Record(Evidence<Record>),
+    /// An account stood so.
+    Balance(Evidence<Balance>),
+}
+
+/// Why some bytes show nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadEvidence {
+    /// They are not evidence at all.
+    #[error("this is evidence neither of a record nor of a balance: {0}")]
+    Unreadable(#[from] DecodeError),
+    /// They do not lead to this ledger's genesis.
+    #[error("the evidence is not valid: {0}")]
+    Invalid(#[from] EvidenceError),
+}
+
+impl Attested {
+    /// Checks encoded evidence, with no need for the network.
+    pub fn check(genesis: &Genesis, bytes: &[u8]) -> Result<Self, BadEvidence> {
+        let record = Evidence::<Record>::decode(bytes).map_err(BadEvidence::from);
+        let record = record.and_then(|it| Ok(it.check(genesis).map(|()| Self::Record(it))?));
+        match (record, Evidence::<Balance>::decode(bytes)) {
+            (Err(_), Ok(it)) => Ok(it.check(genesis).map(|()| Self::Balance(it))?),
+            (record, _) => record,
+        }
+    }
+}
+
+impl Client {
+    /// The cut at an anchored height, waiting for it if need be, or at the newest.
+    pub async fn cut(&self, at: Option<MainHeight>) -> Result<Cut, Error> {
+        let accept = |reply| {
+            let Reply::Cut(anchors) = reply else { return None };
+            Cut::check(self.genesis(), anchors).filter(|cut| at.is_none_or(|at| at == cut.height))
+        };
+        self.access.read(Committee::Main, Request::Cut(at), accept).await
+    }
+
+    /// How `accounts`, of any shards, stood at `cut`. One that did not exist gives `None`.
+    pub async fn accounts_at(
+        &self,
+        cut: &Cut,
+        accounts: &[AccountId],
+    ) -> Result<Vec<Option<Standing>>, Error> {
+        let groups = self.by_shard(accounts.iter().copied());
+        let mut reads = Vec::new();
+        for (&shard, indices) in &groups {
+            let height = cut.anchor(shard)?.header.height();
+            for chunk in indices.chunks(MAX_ACCOUNTS) {
+                let accounts = chunk.iter().map(|&index| accounts[index]).collect();
+                let request = Request::Query(Query::AccountsAt { height, accounts });
+                let count = chunk.len();
+                let accept = move |reply| match reply {
+                    Reply::Standings(standings) if standings.len() == count => Some(standings),
+                    _ => None,
+                };
+                reads.push(self.access.read(Committee::Shard(shard), request, accept));
+            }
+        }
+        let answers = try_join_all(reads).await?.into_iter().flatten();
+        let mut standings = vec![None; accounts.len()];
+        groups.values().flatten().zip(answers).for_each(|(&index, it)| standings[index] = it);
+        Ok(standings)
+    }
+
+    /// A shard's whole state at `cut`, hashed afresh and checked against the anchored root.
+    /// A shard of millions of accounts needs a longer timeout than the default.
+    pub async fn snapshot(&self, cut: &Cut, shard: ShardId) -> Result<State, Error> {
+        let header = &cut.anchor(shard)?.header;
+        let attempt = |member: Member| async move {
+            let state = member.snapshot(header.height()).await?;
+            (*state.summary() == header.state).then_some(state).ok_or_else(|| member.bad_reply())
+        };
+        self.access.persist(Committee::Shard(shard), Errand::Download, attempt).await
+    }
+
+    /// The bundles that `shard` had sent by `cut`, past the counts that their destinations had
+    /// `received`. Each is checked; that none is missing can be told from the shard's books.
+    pub async fn in_flight(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+        received: Vec<(ShardId, Sequence)>,
+    ) -> Result<Vec<Evidence<Bundle>>, Error> {
+        let height = cut.anchor(shard)?.header.height();
+        let query = &Query::InFlightAt { height, received };
+        let is_sound = &|bundle: &Evidence<Bundle>| {
+            let header = &bundle.anchor.header;
+            header.shard() == shard
+                && header.height() <= height
+                && bundle.check(self.genesis()).is_ok()
+        };
+        let attempt = |member: Member| async move {
+            let bundles = member.bundles(query.clone()).await?;
+            bundles.iter().all(is_sound).then_some(bundles).ok_or_else(|| member.bad_reply())
+        };
+        self.access.persist(Committee::Shard(shard), Errand::Download, attempt).await
+    }
+
+    /// Evidence for the record at `place`, once it is final.
+    pub async fn record_evidence(
+        &self,
+        shard: ShardId,
+        place: Place,
+    ) -> Result<Evidence<Record>, Error> {
+        let accept = |reply| {
+            let Reply::RecordEvidence(evidence) = reply else { return None };
+            let header = &evidence.anchor.header;
+            let found = Place { height: header.height(), index: evidence.path.position };
+            let is_asked_for = (header.shard(), found) == (shard, place);
+            (is_asked_for && evidence.check(self.genesis()).is_ok()).then_some(*evidence)
+        };
+        let request = Request::Query(Query::RecordEvidence(place));
+        self.access.read(self.committee(shard)?, request, accept).await
+    }
+
+    /// Evidence of what took a nonce, once that is final. An unused nonce gives
+    /// [`Refusal::NoSuchRecord`].
+    pub async fn payment_evidence(&self, id: OrderId) -> Result<Evidence<Record>, Error> {
+        let remaining = self.countdown();
+        let recorded = self.order(id).await?.ok_or(Refusal::NoSuchRecord)?;
+        let evidence = remaining().record_evidence(self.shard_of(id.payer), recorded.place).await?;
+        if evidence.claim.order().is_none_or(|order| order.id() != id) {
+            return Err(Error::BadReply(format!("order {id} is not where it was said to be")));
+        }
+        Ok(evidence)
+    }
+
+    /// Evidence of an account's balance at the newest anchored height.
+    pub async fn balance_evidence(&self, account: AccountId) -> Result<Evidence<Balance>, Error> {
+        let remaining = self.countdown();
+        let cut = self.cut(None).await?;
+        let anchor = cut.anchor(self.shard_of(account))?;
+        let accept = |reply| {
+            let Reply::BalanceInclusion(inclusion) = reply else { return None };
+            let Some(inclusion) = inclusion else { return Some(None) };
+            let evidence = inclusion.anchored(anchor.clone());
+            let is_sound = evidence.claim.id == account && evidence.check(self.genesis()).is_ok();
+            is_sound.then_some(Some(evidence))
+        };
+        let query = Query::BalanceInclusion { height: anchor.header.height(), account };
+        let found =
+            remaining().access.read(self.home(account), Request::Query(query), accept).await;
+        found?.ok_or(Refusal::NoSuchAccount(account).into())
+    }
+}

@@ -1,0 +1,307 @@
+//! The handle, submissions, and reads of the present.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::{join_all, try_join_all};
+use kedge_api::{Error, Malformed, Progress, Stage, Token};
+use kedge_ledger::{
+    Account, AccountId, Genesis, Height, Input, MAX_BATCH, NodeId, Opening, Openings, OrderId,
+    Orders, Place, SecretKey, ShardId, Signed, Ticket,
+};
+use kedge_service::{Line, Opened, Page, Query, Recorded, Reply, Request, Status};
+
+use crate::{
+    Cluster, ConnectError, EventKind, Events, Member, Network, Pipeline, Submission, Wallet,
+    access::{Access, Errand},
+    network::Committee,
+    pipeline::Router,
+};
+
+/// How long [`Client::status`] waits for a node.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A handle on a ledger. Clones are cheap, and share their connections.
+///
+/// Every call ends within the [timeout](Self::with_timeout). Reads are linearizable unless they
+/// take a [`Cut`](crate::Cut), and go to whichever member can answer.
+#[derive(Clone, Debug)]
+pub struct Client {
+    pub(crate) access: Access,
+    router: Arc<Router>,
+    patience: Duration,
+}
+
+/// What became of a submitted order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
+pub enum Fate {
+    /// It took its nonce, and has come this far.
+    Acknowledged(Progress),
+    /// This different order took the nonce.
+    Conflict(Recorded),
+    /// It had no effect, and never will.
+    Refused(Error),
+    /// It may yet take its nonce.
+    Unknown,
+}
+
+impl Fate {
+    /// Takes in the order's next event.
+    pub fn update(&mut self, event: EventKind) {
+        match (event, &mut *self) {
+            (EventKind::Acknowledged(it), _) => *self = Self::Acknowledged(Progress::new(it)),
+            (EventKind::Conflict(recorded), _) => *self = Self::Conflict(recorded),
+            (EventKind::Refused(error), _) => *self = Self::Refused(error),
+            (EventKind::Final, Self::Acknowledged(progress)) => progress.is_final = true,
+            (EventKind::Credited(it) | EventKind::Returned(it), Self::Acknowledged(progress)) => {
+                progress.delivery = Some(it);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn reached(&self, stage: Stage) -> bool {
+        matches!(self, Self::Acknowledged(progress) if progress.reached(stage))
+    }
+}
+
+impl Client {
+    /// How long a call may take, unless [`with_timeout`](Self::with_timeout) says otherwise.
+    pub const TIMEOUT: Duration = Duration::from_secs(10);
+    /// The default for [`with_patience`](Self::with_patience).
+    pub const PATIENCE: Duration = Duration::from_secs(3);
+
+    /// Makes a client, which connects to each node when it first needs to.
+    /// Like [`new`](Self::new), it must be called within a Tokio runtime.
+    pub fn connect(cluster: &Cluster) -> Result<Self, ConnectError> {
+        let network = Network::new(cluster.genesis.clone(), &cluster.authority, &cluster.nodes)?;
+        Ok(Self::new(network, &cluster.token))
+    }
+
+    /// Makes a client that shows `token`. Its background work runs on the current Tokio runtime.
+    pub fn new(network: Arc<Network>, token: &Token) -> Self {
+        let access = Access::new(network, token, Self::TIMEOUT);
+        Self { router: Router::new(access.clone()), access, patience: Self::PATIENCE }
+    }
+
+    /// The same client, with this limit on how long each call may take.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { access: self.access.within(timeout), ..self.clone() }
+    }
+
+    /// The same client, giving up this soon on orders that have only ever been refused.
+    #[must_use]
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// What all evidence is checked against.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.access.network.genesis
+    }
+
+    /// Where `account` lives, or would.
+    pub fn shard_of(&self, account: AccountId) -> ShardId {
+        self.access.network.map.shard_of(account)
+    }
+
+    /// One node, to be asked with no retry.
+    pub fn node(&self, node: NodeId) -> Member {
+        self.access.member(node)
+    }
+
+    /// A way to submit without waiting, and the events that come of it.
+    pub fn pipeline(&self) -> (Pipeline, Events) {
+        self.router.pipeline()
+    }
+
+    /// Pays from `account`, looking after its nonces.
+    pub fn wallet(&self, account: AccountId, key: SecretKey) -> Wallet {
+        Wallet::new(self.clone(), account, key)
+    }
+
+    /// Submits `orders` at once, after those submitted before. The future gives each one's fate
+    /// when all have reached `stage`, or as it stands at the timeout. No orders have no fates.
+    pub fn submit(
+        &self,
+        orders: Signed<Orders>,
+        stage: Stage,
+    ) -> impl Future<Output = Vec<Fate>> + Send + use<> {
+        let mut fates = vec![Fate::Unknown; orders.body.0.len()];
+        let mut is_waiting = vec![true; fates.len()];
+        let (pipeline, mut events) = self.pipeline();
+        pipeline.submit(self.submission(orders, stage));
+        async move {
+            while is_waiting.contains(&true)
+                && let Some(batch) = events.recv().await
+            {
+                for event in batch {
+                    let index = event.index as usize;
+                    fates[index].update(event.kind);
+                    is_waiting[index] &= !event.last && !fates[index].reached(stage);
+                }
+            }
+            fates
+        }
+    }
+
+    /// Opens accounts on any shards, and gives what became of each once all are acknowledged.
+    /// After an error some may be open, and calling again is harmless.
+    pub async fn open_accounts(
+        &self,
+        operator: &SecretKey,
+        openings: &[Opening],
+    ) -> Result<Vec<Opened>, Error> {
+        let on_shard = |shard, indices: Vec<usize>| async move {
+            let mut results = Vec::new();
+            for chunk in indices.chunks(self.largest_batch()) {
+                let body = Openings(chunk.iter().map(|&index| openings[index]).collect());
+                let signed = Signed::new(self.genesis().id(), body, operator);
+                results.extend(self.open_on(shard, signed).await?.0);
+            }
+            Ok::<_, Error>(indices.into_iter().zip(results))
+        };
+        let groups = self.by_shard(openings.iter().map(|opening| opening.account));
+        let groups = groups.into_iter().map(|(shard, indices)| on_shard(shard, indices));
+        let results: BTreeMap<_, _> = try_join_all(groups).await?.into_iter().flatten().collect();
+        Ok(results.into_values().collect())
+    }
+
+    /// Submits openings of one shard that are already signed. Gives what became of each, and the
+    /// block that makes them final.
+    pub async fn submit_openings(
+        &self,
+        signed: Signed<Openings>,
+    ) -> Result<(Vec<Opened>, Height), Error> {
+        let first = signed.body.0.first().ok_or(Malformed("there are no openings".into()))?;
+        self.open_on(self.shard_of(first.account), signed).await
+    }
+
+    /// An account as it stands, if it exists.
+    pub async fn account(&self, account: AccountId) -> Result<Option<Account>, Error> {
+        let accept = |reply| if let Reply::Account(it) = reply { Some(it) } else { None };
+        self.access.read(self.home(account), Request::Account(account), accept).await
+    }
+
+    /// What took a nonce, if anything has so far. It asks the payer's shard alone.
+    pub async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
+        self.access.read(self.home(id.payer), Request::Order(id), record).await
+    }
+
+    /// What became of a receipt, if it has arrived.
+    pub async fn delivery(&self, ticket: Ticket) -> Result<Option<Recorded>, Error> {
+        let destination = Committee::Shard(ticket.destination);
+        self.access.read(destination, Request::Delivery(ticket), record).await
+    }
+
+    /// What took a nonce, and where its money is, following it from shard to shard.
+    pub async fn payment(&self, id: OrderId) -> Result<Option<Progress>, Error> {
+        let remaining = self.countdown();
+        let Some(mut last) = self.order(id).await? else { return Ok(None) };
+        let mut progress = Progress::new(last);
+        while let Some((ticket, _)) = last.record.departure() {
+            let Some(arrival) = remaining().delivery(ticket).await? else { break };
+            // Only a final debit is ever delivered.
+            progress.is_final = true;
+            progress.delivery = arrival.record.departure().is_none().then_some(arrival);
+            last = arrival;
+        }
+        Ok(Some(progress))
+    }
+
+    /// Up to `limit` lines of an account's statement, from the place `from` on.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        from: Place,
+        limit: u32,
+    ) -> Result<Page<Line>, Error> {
+        let request = Request::Query(Query::Statement { account, from, limit });
+        let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
+        self.access.read(self.home(account), request, accept).await
+    }
+
+    /// Up to `limit` of a shard's records, from the place `from` on.
+    pub async fn feed(
+        &self,
+        shard: ShardId,
+        from: Place,
+        limit: u32,
+    ) -> Result<Page<Recorded>, Error> {
+        let request = Request::Query(Query::Feed { from, limit });
+        let accept = |reply| if let Reply::Feed(it) = reply { Some(it) } else { None };
+        self.access.read(self.committee(shard)?, request, accept).await
+    }
+
+    /// What every node says of itself, or why it says nothing. It takes two seconds at most.
+    pub async fn status(&self) -> BTreeMap<NodeId, Result<Status, Error>> {
+        let access = &self.access.within(self.access.timeout.min(STATUS_TIMEOUT));
+        let ask = |node| async move { (node, access.member(node).status().await) };
+        join_all(access.network.nodes().map(ask)).await.into_iter().collect()
+    }
+
+    pub(crate) fn submission(&self, orders: Signed<Orders>, until: Stage) -> Submission {
+        let now = Instant::now();
+        let (give_up, deadline) = (now.checked_add(self.patience), now + self.access.timeout);
+        Submission { tag: 0, orders, until, give_up, deadline }
+    }
+
+    /// Gives clients whose calls all end when one that starts now would.
+    pub(crate) fn countdown(&self) -> impl Fn() -> Self {
+        let start = Instant::now();
+        move || self.with_timeout(self.access.timeout.saturating_sub(start.elapsed()))
+    }
+
+    pub(crate) fn home(&self, account: AccountId) -> Committee {
+        Committee::Shard(self.shard_of(account))
+    }
+
+    pub(crate) fn committee(&self, shard: ShardId) -> Result<Committee, Malformed> {
+        let exists = self.genesis().registry.committee(shard).is_some();
+        let missing = || Malformed(format!("there is no shard {shard}"));
+        exists.then_some(Committee::Shard(shard)).ok_or_else(missing)
+    }
+
+    /// The positions of `accounts`, for each shard.
+    pub(crate) fn by_shard(
+        &self,
+        accounts: impl Iterator<Item = AccountId>,
+    ) -> BTreeMap<ShardId, Vec<usize>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (index, account) in accounts.enumerate() {
+            groups.entry(self.shard_of(account)).or_default().push(index);
+        }
+        groups
+    }
+
+    /// Every block has room for a bundle's worth of operations, and maybe not for a full batch.
+    fn largest_batch(&self) -> usize {
+        MAX_BATCH.min(self.genesis().limits.bundle_receipts as usize)
+    }
+
+    async fn open_on(
+        &self,
+        shard: ShardId,
+        signed: Signed<Openings>,
+    ) -> Result<(Vec<Opened>, Height), Error> {
+        let (count, input) = (signed.body.0.len(), &Input::Openings(signed));
+        let attempt = |member: Member| async move {
+            match member.submit(input).await? {
+                Reply::Openings { results, height } if results.len() == count => {
+                    Ok((results, height))
+                }
+                _ => Err(Error::Unknown),
+            }
+        };
+        self.access.persist(Committee::Shard(shard), Errand::Write, attempt).await
+    }
+}
+
+fn record(reply: Reply) -> Option<Option<Recorded>> {
+    if let Reply::Record(recorded) = reply { Some(recorded) } else { None }
+}

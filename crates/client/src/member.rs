@@ -1,0 +1,186 @@
+//! Asking one named node, once.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use kedge_api::{
+    AccountChunk, Error, MAX_REPLY_BYTES,
+    proto::{self, node_client::NodeClient, part},
+};
+use kedge_ledger::{Books, Bundle, Evidence, Format, Height, Input, NodeId, State};
+use kedge_service::{Query, Reply, Request, Status};
+use tokio::{sync::mpsc, task::spawn_blocking, time::timeout};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::transport::Channel;
+
+use crate::access::Access;
+
+/// How long a download may go without even a heartbeat.
+const DOWNLOAD_SILENCE: Duration = Duration::from_secs(2);
+
+/// One node. Each call is one attempt, which ends within the client's timeout.
+#[derive(Clone, Debug)]
+pub struct Member {
+    access: Access,
+    node: NodeId,
+}
+
+impl Member {
+    pub(crate) fn new(access: Access, node: NodeId) -> Self {
+        Self { access, node }
+    }
+
+    /// Submits orders or openings. If it fails with anything but [`Error::Unknown`], this attempt
+    /// had no effect.
+    pub async fn submit(&self, input: &Input) -> Result<Reply, Error> {
+        let request = self.authorized(proto::Submission::try_from(input)?);
+        let mut stub = self.stub()?;
+        match self.in_time(stub.submit(request)).await.map_err(|_| Error::Unknown)? {
+            Ok(reply) => reply.into_inner().try_into().map_err(|_| Error::Unknown),
+            Err(status) if never_connected(&status) => Err(self.error(&status)),
+            Err(status) => Err(Error::in_status(&status).unwrap_or(Error::Unknown)),
+        }
+    }
+
+    /// Asks anything. The reply is as the node gave it: no evidence in it has been checked.
+    pub async fn ask(&self, request: Request) -> Result<Reply, Error> {
+        match request {
+            Request::Submit(checked) => self.submit(checked.as_ref()).await,
+            Request::Query(Query::SnapshotAt(height)) => {
+                Ok(Reply::Snapshot(self.snapshot(height).await?.sealed().clone()))
+            }
+            Request::Query(query @ Query::InFlightAt { .. }) => {
+                self.bundles(query).await.map(Reply::Bundles)
+            }
+            request => {
+                let question = self.authorized(proto::Question::try_from(&request)?);
+                let reply = self.in_time(self.stub()?.ask(question)).await?;
+                let reply = reply.map_err(|status| self.error(&status))?;
+                reply.into_inner().try_into().map_err(|_| self.bad_reply())
+            }
+        }
+    }
+
+    /// How it is doing.
+    pub async fn status(&self) -> Result<Status, Error> {
+        match self.ask(Request::Status).await? {
+            Reply::Status(status) => Ok(*status),
+            _ => Err(self.bad_reply()),
+        }
+    }
+
+    /// Gives the operator's word that its disk is current. A false word can lose money.
+    pub async fn vouch(&self) -> Result<(), Error> {
+        self.ask(Request::Vouch).await.map(drop)
+    }
+
+    /// Has it pass leadership on, if it leads.
+    pub async fn hand_over(&self) -> Result<(), Error> {
+        self.ask(Request::HandOver).await.map(drop)
+    }
+
+    /// Sets what its proofs cost from now on.
+    pub async fn set_proof_cost(&self, cpu_ms: u32, cpu_us_per_transfer: u32) -> Result<(), Error> {
+        self.ask(Request::SetProofCost { cpu_ms, cpu_us_per_transfer }).await.map(drop)
+    }
+
+    pub(crate) async fn snapshot(&self, height: Height) -> Result<State, Error> {
+        let (mut books, mut accounts) = (None, Vec::new());
+        let take = |part| {
+            match part {
+                part::Kind::Books(bytes) => books = Some(Books::decode(&bytes).ok()?),
+                part::Kind::Accounts(bytes) => accounts.push(AccountChunk::decode(&bytes).ok()?.0),
+                part::Kind::Bundle(_) | part::Kind::End(_) => return None,
+            }
+            Some(())
+        };
+        self.in_time(self.download(Query::SnapshotAt(height), take)).await??;
+        let restore = move || State::restore(books?, accounts.into_iter().flatten()).ok();
+        spawn_blocking(restore).await.ok().flatten().ok_or_else(|| self.bad_reply())
+    }
+
+    pub(crate) async fn bundles(&self, query: Query) -> Result<Vec<Evidence<Bundle>>, Error> {
+        let mut bundles = Vec::new();
+        let take = |part| {
+            let part::Kind::Bundle(bytes) = part else { return None };
+            Evidence::decode(&bytes).ok().map(|bundle| bundles.push(bundle))
+        };
+        self.in_time(self.download(query, take)).await??;
+        Ok(bundles)
+    }
+
+    /// Opens an exchange. It connects when the answers are first polled.
+    pub(crate) fn exchange(
+        self,
+        asks: mpsc::UnboundedReceiver<proto::Asks>,
+    ) -> BoxStream<'static, Result<proto::Answers, Error>> {
+        let open = async move {
+            let request = self.authorized(UnboundedReceiverStream::new(asks));
+            let answers = self.stub()?.exchange(request).await.map_err(|it| self.error(&it))?;
+            Ok::<_, Error>(answers.into_inner().map_err(move |status| self.error(&status)))
+        };
+        stream::once(open).try_flatten().boxed()
+    }
+
+    pub(crate) fn bad_reply(&self) -> Error {
+        Error::BadReply(format!("the reply of {} did not pass its checks", self.node))
+    }
+
+    async fn download(
+        &self,
+        query: Query,
+        mut take: impl FnMut(part::Kind) -> Option<()>,
+    ) -> Result<(), Error> {
+        let question = self.authorized(proto::Question::try_from(&Request::Query(query))?);
+        let brisk = self.access.within(DOWNLOAD_SILENCE).member(self.node);
+        let parts = brisk.in_time(self.stub()?.download(question)).await?;
+        let mut parts = parts.map_err(|status| self.error(&status))?.into_inner();
+        loop {
+            let part = brisk.in_time(parts.message()).await?.map_err(|it| self.error(&it))?;
+            match part.ok_or_else(|| self.bad_reply())?.kind {
+                None => {}
+                Some(part::Kind::End(_)) => return Ok(()),
+                Some(part) => take(part).ok_or_else(|| self.bad_reply())?,
+            }
+        }
+    }
+
+    fn stub(&self) -> Result<NodeClient<Channel>, Error> {
+        let channel = self.access.network.channel(self.node)?;
+        Ok(NodeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES))
+    }
+
+    fn authorized<M>(&self, message: M) -> tonic::Request<M> {
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", self.access.authorization.clone());
+        request
+    }
+
+    async fn in_time<T>(&self, call: impl Future<Output = T>) -> Result<T, Error> {
+        timeout(self.access.timeout, call).await.map_err(|_| {
+            self.access.network.forget(self.node);
+            Error::Unreachable(format!("{} did not answer in time", self.node))
+        })
+    }
+
+    /// The error of a call that changes nothing.
+    fn error(&self, status: &tonic::Status) -> Error {
+        match Error::in_status(status) {
+            Some(Error::Unknown) => Error::Unreachable(format!("{} gave no answer", self.node)),
+            Some(error) => error,
+            None => {
+                let cause = causes(status).last().map(ToString::to_string);
+                let cause = cause.as_deref().unwrap_or(status.message());
+                Error::Unreachable(format!("{} cannot be reached: {cause}", self.node))
+            }
+        }
+    }
+}
+
+fn never_connected(status: &tonic::Status) -> bool {
+    causes(status).any(|cause| cause.is::<tonic::ConnectError>())
+}
+
+fn causes(status: &tonic::Status) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(std::error::Error::source(status), |error| error.source())
+}

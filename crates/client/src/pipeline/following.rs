@@ -1,0 +1,194 @@
+//! Orders whose nonces are used, from then until their last events.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use kedge_api::{Outcome, Stage};
+use kedge_ledger::{Height, Order, ShardId};
+use kedge_service::{Answer, Recorded};
+use rustc_hash::FxHashMap;
+
+use super::{Event, EventKind, Job, Reports, Sink, watches::Watch};
+
+/// Looking for missed deadlines goes through every order, so it is done no more often than this.
+const SWEEP: Duration = Duration::from_millis(50);
+
+pub(super) struct Following {
+    shard: ShardId,
+    orders: FxHashMap<u64, Followed>,
+    next_id: u64,
+    final_height: Height,
+    unfinal: BTreeMap<Height, Vec<u64>>,
+    /// No deadline is earlier, by more than [`SWEEP`].
+    sweep_at: Option<Instant>,
+    /// Receipts to be waited for at their destinations.
+    pub(super) watches: Vec<Watch>,
+    /// Orders whose answers are to be looked up at other members, with their ids and deadlines.
+    pub(super) lookups: Vec<(u64, Order, Instant)>,
+}
+
+struct Followed {
+    sink: Sink,
+    tag: u64,
+    index: u32,
+    until: Stage,
+    deadline: Instant,
+    is_acknowledged: bool,
+    awaits_delivery: bool,
+    final_at: Option<Instant>,
+}
+
+impl Followed {
+    fn report(&self, kind: EventKind, at: Instant, last: bool, reports: &mut Reports) {
+        reports.push(&self.sink, Event { tag: self.tag, index: self.index, at, last, kind });
+    }
+
+    /// Reports it final, unless that has been done. Gives whether more is to come.
+    fn finalize(&mut self, at: Instant, reports: &mut Reports) -> bool {
+        if self.final_at.is_none() {
+            self.final_at = Some(at);
+            self.report(EventKind::Final, at, !self.awaits_delivery, reports);
+        }
+        self.awaits_delivery
+    }
+}
+
+impl Following {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            orders: FxHashMap::default(),
+            next_id: 0,
+            final_height: Height(0),
+            unfinal: BTreeMap::new(),
+            sweep_at: None,
+            watches: Vec::new(),
+            lookups: Vec::new(),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.orders.is_empty()
+    }
+
+    pub(super) fn final_height(&self) -> Height {
+        self.final_height
+    }
+
+    /// The last block whose finality is waited for.
+    pub(super) fn awaited(&self) -> Option<Height> {
+        self.unfinal.keys().next_back().copied()
+    }
+
+    /// Takes on a submission, given one answer for each of its orders.
+    pub(super) fn start(&mut self, job: Job, answers: Vec<Answer>, at: Instant, out: &mut Reports) {
+        let Job { submission, sink, .. } = job;
+        for ((index, order), answer) in (0..).zip(submission.orders.body.0).zip(answers) {
+            let followed = Followed {
+                sink: sink.clone(),
+                tag: submission.tag,
+                index,
+                until: submission.until,
+                deadline: submission.deadline,
+                is_acknowledged: false,
+                awaits_delivery: false,
+                final_at: None,
+            };
+            self.next_id += 1;
+            match answer {
+                Answer::Recorded(it) | Answer::Conflict(it) => {
+                    self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
+                }
+                Answer::Used => {
+                    self.lookups.push((self.next_id, order, followed.deadline));
+                    self.keep(self.next_id, followed);
+                }
+            }
+        }
+    }
+
+    /// Another member has said what took the nonce.
+    pub(super) fn looked_up(&mut self, id: u64, answer: Answer, at: Instant, out: &mut Reports) {
+        if let Some(followed) = self.orders.remove(&id) {
+            self.taken(id, followed, answer, at, out);
+        }
+    }
+
+    /// The shard is final up to `height`. Gives whether that is news.
+    pub(super) fn finalize(&mut self, height: Height, at: Instant, out: &mut Reports) -> bool {
+        if height <= self.final_height {
+            return false;
+        }
+        self.final_height = height;
+        while let Some(block) = self.unfinal.first_entry().filter(|it| *it.key() <= height) {
+            for id in block.remove() {
+                if self.orders.get_mut(&id).is_some_and(|it| !it.finalize(at, out)) {
+                    self.orders.remove(&id);
+                }
+            }
+        }
+        true
+    }
+
+    /// The order's receipt has arrived. That proves it final, however late this shard says so.
+    pub(super) fn delivered(&mut self, id: u64, arrival: Recorded, at: Instant, out: &mut Reports) {
+        let Some(followed) = self.orders.get_mut(&id) else { return };
+        followed.finalize(at, out);
+        if let Some((ticket, _)) = arrival.record.departure() {
+            let deadline = followed.deadline;
+            return self.watches.push(Watch { ticket, route: self.shard, id, deadline });
+        }
+        let kind = match Outcome::after(&arrival.record) {
+            Outcome::Credited => EventKind::Credited(arrival),
+            _ => EventKind::Returned(arrival),
+        };
+        followed.report(kind, followed.final_at.map_or(at, |it| it.max(at)), true, out);
+        self.orders.remove(&id);
+    }
+
+    pub(super) fn tick(&mut self, now: Instant, out: &mut Reports) {
+        if self.sweep_at.is_some_and(|sweep_at| sweep_at <= now) {
+            for (_, it) in self.orders.extract_if(|_, it| it.deadline <= now) {
+                let kind = if it.is_acknowledged { EventKind::Expired } else { EventKind::Unknown };
+                it.report(kind, now, true, out);
+            }
+            let earliest = self.orders.values().map(|it| it.deadline).min();
+            self.sweep_at = earliest.map(|deadline| deadline.max(now + SWEEP));
+        }
+        if self.orders.is_empty() {
+            self.unfinal.clear();
+        }
+    }
+
+    fn taken(&mut self, id: u64, mut it: Followed, answer: Answer, at: Instant, out: &mut Reports) {
+        let recorded = match answer {
+            Answer::Recorded(recorded) => recorded,
+            Answer::Conflict(other) => return it.report(EventKind::Conflict(other), at, true, out),
+            Answer::Used => return it.report(EventKind::Unknown, at, true, out),
+        };
+        let is_done = it.until == Stage::Acknowledged;
+        it.is_acknowledged = true;
+        it.report(EventKind::Acknowledged(recorded), at, is_done, out);
+        if is_done {
+            return;
+        }
+        if let (Stage::Credited, Some((ticket, _))) = (it.until, recorded.record.departure()) {
+            it.awaits_delivery = true;
+            self.watches.push(Watch { ticket, route: self.shard, id, deadline: it.deadline });
+        }
+        if recorded.anchored.is_none() && recorded.place.height > self.final_height {
+            self.unfinal.entry(recorded.place.height).or_default().push(id);
+        } else if !it.finalize(at, out) {
+            return;
+        }
+        self.keep(id, it);
+    }
+
+    fn keep(&mut self, id: u64, followed: Followed) {
+        let deadline = followed.deadline;
+        self.sweep_at = Some(self.sweep_at.map_or(deadline, |sweep_at| sweep_at.min(deadline)));
+        self.orders.insert(id, followed);
+    }
+}

@@ -1,0 +1,244 @@
+//! Keeps one stream pointed at a shard's leader.
+//!
+//! Whenever there is reason to doubt the stream, all five members are asked at once, again and
+//! again, whether they lead. So a dead or silent member delays nothing, and a new leader is found
+//! within a few milliseconds of its election. The stream is kept meanwhile: leaving it makes the
+//! outcome of all that is on it unknown, which a member that is merely slow should not cause.
+
+use std::{
+    future::pending,
+    time::{Duration, Instant},
+};
+
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use kedge_api::{Error, HEARTBEAT, proto};
+use kedge_ledger::{Height, Seat, ShardId};
+use kedge_service::{Refusal, Status};
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{access::Access, network::Committee};
+
+/// After this long with no heartbeat, or no answer to any submission, the search begins.
+const SUSPICIOUS: Duration = HEARTBEAT.saturating_mul(3);
+/// Or after this long with no finality and no delivery. A member that is cut off from its
+/// colleagues, and not from its clients, still sends heartbeats.
+const STAGNANT: Duration = Duration::from_secs(2);
+/// After this long with no heartbeat, the stream is left even with nowhere else to go.
+const DEAD: Duration = Duration::from_secs(4);
+/// How long a member may take to say whether it leads.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time between probes of one member for as long as an election may take, and after that.
+const BRISK: Duration = Duration::from_millis(15);
+const ELECTION: Duration = Duration::from_secs(2);
+const LEISURELY: Duration = Duration::from_millis(100);
+
+pub(super) struct Leader {
+    access: Access,
+    committee: Committee,
+    session: Option<Session>,
+    search: Option<BoxStream<'static, (Seat, Result<Status, Error>)>>,
+    /// Why the search has found nobody yet.
+    obstacle: Error,
+    /// A stream that broke is not opened again at once, in case it always will.
+    resting_until: Instant,
+}
+
+struct Session {
+    seat: Seat,
+    term: u64,
+    asks: mpsc::UnboundedSender<proto::Asks>,
+    answers: BoxStream<'static, Result<proto::Answers, Error>>,
+    /// Nothing is sent until the member has spoken, so failing to connect is never an attempt.
+    has_spoken: bool,
+    /// It has denied that it leads, and has not said otherwise since.
+    is_doubted: bool,
+    await_height: Height,
+    heard_at: Instant,
+    answered_at: Instant,
+    advanced_at: Instant,
+}
+
+/// What the route is waiting for.
+#[derive(Clone, Copy)]
+pub(super) struct Waits {
+    pub(super) for_anything: bool,
+    pub(super) for_answers: bool,
+    pub(super) for_deliveries: bool,
+    pub(super) final_height: Height,
+}
+
+pub(super) enum News {
+    Answers(proto::Answers),
+    /// Some member says that the shard is final up to here.
+    Final(Height),
+    /// The stream is gone, and maybe another has taken its place.
+    Lost,
+    /// The token opens nothing.
+    Barred(Error),
+    Nothing,
+}
+
+impl Leader {
+    pub(super) fn new(access: Access, shard: ShardId) -> Self {
+        let committee = Committee::Shard(shard);
+        let (obstacle, resting_until) = (committee.silent(), Instant::now());
+        Self { access, committee, session: None, search: None, obstacle, resting_until }
+    }
+
+    /// Waits for something to happen. Dropping the future loses nothing.
+    pub(super) async fn news(&mut self) -> News {
+        let answers = self.session.as_mut().map(|session| &mut session.answers);
+        tokio::select! {
+            biased;
+            message = next(answers) => self.heard(message),
+            Some((seat, status)) = next(self.search.as_mut()) => self.probed(seat, status),
+        }
+    }
+
+    /// Why nothing can be sent, if that is so.
+    pub(super) fn obstacle(&self, now: Instant) -> Option<&Error> {
+        let is_usable = |it: &Session| {
+            it.has_spoken && !it.is_doubted && now.duration_since(it.heard_at) < SUSPICIOUS
+        };
+        (!self.session.as_ref().is_some_and(is_usable)).then_some(&self.obstacle)
+    }
+
+    /// The last block whose finality the member has been asked to report.
+    pub(super) fn await_height(&self) -> Height {
+        self.session.as_ref().map_or(Height(0), |session| session.await_height)
+    }
+
+    pub(super) fn send(&mut self, asks: proto::Asks) {
+        if let Some(session) = &mut self.session {
+            session.await_height = session.await_height.max(Height(asks.await_height));
+            // If the stream has broken, its answers are about to say so.
+            let _ = session.asks.send(asks);
+        }
+    }
+
+    pub(super) fn doubt(&mut self) {
+        self.session.iter_mut().for_each(|session| session.is_doubted = true);
+    }
+
+    /// A submission has been answered.
+    pub(super) fn answered(&mut self, now: Instant) {
+        self.session.iter_mut().for_each(|session| session.answered_at = now);
+    }
+
+    /// Finality has risen, or a receipt has arrived.
+    pub(super) fn advanced(&mut self, now: Instant) {
+        self.session.iter_mut().for_each(|session| session.advanced_at = now);
+    }
+
+    pub(super) fn close(&mut self) {
+        (self.session, self.search) = (None, None);
+    }
+
+    /// Starts or stops the search. Call it before each send. Gives whether the stream was left.
+    pub(super) fn review(&mut self, now: Instant, waits: Waits) -> bool {
+        let is_sound = self.session.as_mut().is_some_and(|session| session.review(now, waits));
+        if is_sound || !waits.for_anything {
+            self.search = None;
+        } else if self.search.is_none() {
+            self.obstacle = self.committee.silent();
+            self.search = Some(stream::select_all(Seat::ALL.map(|seat| self.probes(seat))).boxed());
+        }
+        let dead = self.session.take_if(|session| now.duration_since(session.heard_at) >= DEAD);
+        dead.inspect(|it| self.access.network.forget(self.committee.member(it.seat))).is_some()
+    }
+
+    fn heard(&mut self, message: Option<Result<proto::Answers, Error>>) -> News {
+        let now = Instant::now();
+        if let (Some(Ok(answers)), Some(session)) = (message, &mut self.session) {
+            (session.has_spoken, session.heard_at) = (true, now);
+            return News::Answers(answers);
+        }
+        (self.session, self.resting_until) = (None, now + BRISK);
+        News::Lost
+    }
+
+    fn probed(&mut self, seat: Seat, status: Result<Status, Error>) -> News {
+        let status = match status {
+            Ok(status) => status,
+            Err(error @ Error::Token(_)) => return News::Barred(error),
+            Err(_) => return News::Nothing,
+        };
+        self.obstacle = Refusal::NoMajority.into();
+        let is_successor = match &mut self.session {
+            _ if !status.leading => false,
+            Some(session) if session.seat == seat => {
+                (session.is_doubted, session.term) = (false, status.term);
+                false
+            }
+            Some(session) => session.is_doubted || status.term > session.term,
+            None => self.resting_until <= Instant::now(),
+        };
+        if !is_successor {
+            return News::Final(status.anchored);
+        }
+        self.access.network.favour(self.committee, seat);
+        self.session = Some(self.open(seat, status.term));
+        News::Lost
+    }
+
+    fn open(&self, seat: Seat, term: u64) -> Session {
+        let (asks, outgoing) = mpsc::unbounded_channel();
+        let now = Instant::now();
+        Session {
+            seat,
+            term,
+            asks,
+            answers: self.access.member(self.committee.member(seat)).exchange(outgoing),
+            has_spoken: false,
+            is_doubted: false,
+            await_height: Height(0),
+            heard_at: now,
+            answered_at: now,
+            advanced_at: now,
+        }
+    }
+
+    fn probes(&self, seat: Seat) -> BoxStream<'static, (Seat, Result<Status, Error>)> {
+        let member = self.access.within(PROBE_TIMEOUT).member(self.committee.member(seat));
+        let start = Instant::now();
+        let probe = move |round: u64| {
+            let member = member.clone();
+            async move {
+                if round > 0 {
+                    sleep(if start.elapsed() < ELECTION { BRISK } else { LEISURELY }).await;
+                }
+                (seat, member.status().await)
+            }
+        };
+        stream::iter(0..).then(probe).boxed()
+    }
+}
+
+impl Session {
+    /// Whether all seems well. Each clock runs only while the member owes something of its kind.
+    fn review(&mut self, now: Instant, waits: Waits) -> bool {
+        let owes_progress = waits.for_deliveries || self.await_height > waits.final_height;
+        if !waits.for_answers {
+            self.answered_at = now;
+        }
+        if !owes_progress {
+            self.advanced_at = now;
+        }
+        if self.has_spoken && !waits.for_answers && !owes_progress {
+            self.heard_at = now;
+        }
+        !self.is_doubted
+            && now.duration_since(self.heard_at.min(self.answered_at)) < SUSPICIOUS
+            && now.duration_since(self.advanced_at) < STAGNANT
+    }
+}
+
+async fn next<T>(stream: Option<&mut BoxStream<'static, T>>) -> Option<T> {
+    match stream {
+        Some(stream) => stream.next().await,
+        None => pending().await,
+    }
+}

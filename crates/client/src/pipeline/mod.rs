@@ -1,0 +1,240 @@
+//! Submitting without waiting.
+//!
+//! Each shard has one task, its [`Route`], with one stream to the shard's leader. The route is a
+//! thin loop over four small machines:
+//!
+//! - `leader` keeps the stream pointed at whoever leads;
+//! - `queue` holds submissions until they are answered, and sends them again in order;
+//! - `following` takes acknowledged orders on to final and credited;
+//! - `watches` waits for the receipts that other shards' routes expect here.
+//!
+//! So one search for a leader serves any number of payments, and all of an order's events come
+//! from its payer's route, in order.
+
+mod following;
+mod leader;
+mod queue;
+mod route;
+mod watches;
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Instant,
+};
+
+use kedge_api::{Error, Stage};
+use kedge_ledger::{Flaw, MAX_BATCH, Orders, ShardId, Signed};
+use kedge_service::{Recorded, Refusal};
+use tokio::{runtime::Handle, sync::mpsc};
+
+use self::route::{Message, Route};
+use crate::access::Access;
+
+/// Signed orders, and how long to pursue them.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Comes back in every event.
+    pub tag: u64,
+    /// Their payers must share a shard.
+    pub orders: Signed<Orders>,
+    /// The last stage to report. Each includes those before it, so with [`Stage::Credited`] a
+    /// payment within one shard is still followed until it is final.
+    pub until: Stage,
+    /// When to report them refused, if every attempt so far has been.
+    pub give_up: Option<Instant>,
+    /// When to stop, whatever is known.
+    pub deadline: Instant,
+}
+
+/// News of one order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// Its submission's tag.
+    pub tag: u64,
+    /// Its position in that submission.
+    pub index: u32,
+    /// When the news reached this process.
+    pub at: Instant,
+    /// Whether this is the order's last event. Every order gets exactly one that is.
+    pub last: bool,
+    /// The news.
+    pub kind: EventKind,
+}
+
+/// An order is `Acknowledged`, then `Final`, and then, if its money left the shard, `Credited` or
+/// `Returned`. Or it gets just one of `Conflict`, `Refused` and `Unknown`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    /// It took its nonce. If the record is `Paid`, the payee is credited as of now.
+    Acknowledged(Recorded),
+    /// This different order took the nonce.
+    Conflict(Recorded),
+    /// Its block is anchored.
+    Final,
+    /// The payee, on another shard, can spend the money.
+    Credited(Recorded),
+    /// The payee does not exist, and the payer has the money again.
+    Returned(Recorded),
+    /// No attempt had any effect, and none will. The nonce can be used for another order.
+    Refused(Error),
+    /// The deadline came, and some attempt may have taken the nonce or may yet.
+    Unknown,
+    /// It is acknowledged and will go on, but the deadline came before its last stage.
+    Expired,
+}
+
+/// Takes submissions, from any thread. Those for one shard are sent in the order given.
+#[derive(Clone, Debug)]
+pub struct Pipeline {
+    router: Arc<Router>,
+    sink: Sink,
+}
+
+/// The events of one [`Pipeline`]. They pile up until they are received.
+#[derive(Debug)]
+pub struct Events {
+    batches: mpsc::UnboundedReceiver<Vec<Event>>,
+    /// The routes stop when the last handle on them goes.
+    _router: Arc<Router>,
+}
+
+type Sink = mpsc::UnboundedSender<Vec<Event>>;
+
+impl Pipeline {
+    /// Queues a submission, and never blocks.
+    pub fn submit(&self, submission: Submission) {
+        self.start(Job { submission, sink: self.sink.clone(), uncertain: false });
+    }
+
+    /// Queues a submission whose outcome is already unknown, so that it is never reported refused.
+    pub fn resubmit(&self, submission: Submission) {
+        self.start(Job { submission, sink: self.sink.clone(), uncertain: true });
+    }
+
+    /// How many answers have asked this client to try a submission again.
+    pub fn refusals(&self) -> u64 {
+        self.router.refusals.load(Ordering::Relaxed)
+    }
+
+    /// Ends this handle, and runs `work` beside the routes.
+    pub(crate) fn spawn(self, work: impl Future<Output = ()> + Send + 'static) {
+        self.router.runtime.spawn(work);
+    }
+
+    fn start(&self, job: Job) {
+        match self.router.shard_for(&job.submission.orders.body) {
+            Ok(shard) => self.router.send(shard, Message::Submit(job)),
+            Err(refusal) => {
+                let mut reports = Reports::default();
+                job.fail(&refusal.into(), Instant::now(), &mut reports);
+                reports.flush();
+            }
+        }
+    }
+}
+
+impl Events {
+    /// The next events. It gives `None` once every handle on the pipeline is gone and every order
+    /// has had its last event.
+    pub async fn recv(&mut self) -> Option<Vec<Event>> {
+        self.batches.recv().await
+    }
+
+    /// As [`recv`](Self::recv), for a thread outside the runtime.
+    pub fn blocking_recv(&mut self) -> Option<Vec<Event>> {
+        self.batches.blocking_recv()
+    }
+
+    /// The next events, if some are waiting.
+    pub fn try_recv(&mut self) -> Option<Vec<Event>> {
+        self.batches.try_recv().ok()
+    }
+}
+
+/// The way to each shard's route, which starts when it is first needed.
+#[derive(Debug)]
+pub(crate) struct Router {
+    access: Access,
+    runtime: Handle,
+    routes: Vec<OnceLock<mpsc::UnboundedSender<Message>>>,
+    refusals: AtomicU64,
+}
+
+impl Router {
+    pub(crate) fn new(access: Access) -> Arc<Self> {
+        let routes = access.network.genesis.registry.shards().map(|_| OnceLock::new()).collect();
+        Arc::new(Self { access, runtime: Handle::current(), routes, refusals: AtomicU64::new(0) })
+    }
+
+    pub(crate) fn pipeline(self: &Arc<Self>) -> (Pipeline, Events) {
+        let (sink, batches) = mpsc::unbounded_channel();
+        (Pipeline { router: self.clone(), sink }, Events { batches, _router: self.clone() })
+    }
+
+    fn shard_for(&self, Orders(orders): &Orders) -> Result<ShardId, Refusal> {
+        let mut shards = orders.iter().map(|it| self.access.network.map.shard_of(it.id().payer));
+        let first = shards.next().filter(|_| orders.len() <= MAX_BATCH).ok_or(Flaw::BatchSize)?;
+        shards.find(|&shard| shard != first).map_or(Ok(first), |it| Err(Refusal::Elsewhere(it)))
+    }
+
+    fn send(self: &Arc<Self>, shard: ShardId, message: Message) {
+        // A ticket for a shard that does not exist is left to its deadline.
+        let Some(route) = self.routes.get(shard.index()) else { return };
+        let route = route.get_or_init(|| {
+            let (sender, inbox) = mpsc::unbounded_channel();
+            let route = Route::new(shard, self.access.clone(), Arc::downgrade(self));
+            self.runtime.spawn(route.run(inbox));
+            sender
+        });
+        // A route ends early only with its runtime, and then nobody is listening.
+        let _ = route.send(message);
+    }
+}
+
+/// A submission, and where its events go.
+#[derive(Debug)]
+struct Job {
+    submission: Submission,
+    sink: Sink,
+    /// Whether some attempt may have been proposed. It never goes back to false.
+    uncertain: bool,
+}
+
+impl Job {
+    fn orders(&self) -> usize {
+        self.submission.orders.body.0.len()
+    }
+
+    /// Ends it without an answer. This is the one place that decides between refused and unknown.
+    fn fail(self, reason: &Error, at: Instant, reports: &mut Reports) {
+        let kind =
+            if self.uncertain { EventKind::Unknown } else { EventKind::Refused(reason.clone()) };
+        for index in 0..self.orders() as u32 {
+            let (tag, kind) = (self.submission.tag, kind.clone());
+            reports.push(&self.sink, Event { tag, index, at, last: true, kind });
+        }
+    }
+}
+
+/// Events on their way out, so that a listener is woken once for many.
+#[derive(Default)]
+struct Reports(Vec<(Sink, Vec<Event>)>);
+
+impl Reports {
+    fn push(&mut self, sink: &Sink, event: Event) {
+        match self.0.last_mut() {
+            Some((last, events)) if last.same_channel(sink) => events.push(event),
+            _ => self.0.push((sink.clone(), vec![event])),
+        }
+    }
+
+    fn flush(&mut self) {
+        for (sink, events) in self.0.drain(..) {
+            // A listener that has gone needs no events.
+            let _ = sink.send(events);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! One shard's submissions, from when they are made until they are answered or given up.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use kedge_api::{Error, proto::asks};
+use kedge_ledger::MAX_BATCH;
+use kedge_service::{Overload, Refusal};
+use rustc_hash::FxHashMap;
+
+use super::{Job, Reports};
+use crate::access::jittered;
+
+/// The most submissions that wait for one shard. More are refused.
+const MAX_WAITING: usize = 1 << 21;
+/// The most orders on the stream and unanswered, give or take one submission.
+const WINDOW: usize = 16_384;
+/// The window after a refusal. It grows fourfold at each tick that brings no other.
+const NARROW_WINDOW: usize = 32;
+/// The most submissions in one message.
+const MESSAGE_SUBMISSIONS: usize = 256;
+/// How long submissions that were refused for reasons of their own sit out.
+const SIT_OUT: Duration = Duration::from_millis(50);
+/// The least pause after a refusal that goes for every submission.
+const LEAST_PAUSE: Duration = Duration::from_millis(5);
+
+const FULL: Error = Error::Refused(Refusal::Overloaded {
+    cause: Overload::Queue,
+    retry_after: Duration::from_millis(100),
+});
+
+/// Ids count up, so their order is the order of submission.
+#[derive(Default)]
+pub(super) struct Queue {
+    entries: FxHashMap<u64, Entry>,
+    next_id: u64,
+    ready: BTreeSet<u64>,
+    /// Those that sit out, all until the same time, so that they come back in order.
+    benched: Option<(Instant, Vec<u64>)>,
+    alarms: BTreeSet<(Instant, u64)>,
+    orders_sent: usize,
+    throttle: Option<Throttle>,
+}
+
+struct Entry {
+    job: Job,
+    is_sent: bool,
+    alarm: Instant,
+    /// Its last refusal, unless that was about who leads.
+    refusal: Option<Error>,
+}
+
+/// The shard has turned work away.
+struct Throttle {
+    reason: Error,
+    paused_until: Instant,
+    window: usize,
+}
+
+impl Queue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn awaits_answers(&self) -> bool {
+        self.orders_sent > 0
+    }
+
+    pub(super) fn push(&mut self, job: Job, now: Instant, reports: &mut Reports) {
+        if self.entries.len() >= MAX_WAITING {
+            return job.fail(&FULL, now, reports);
+        }
+        let (id, deadline) = (self.next_id, job.submission.deadline);
+        let alarm = job.submission.give_up.map_or(deadline, |give_up| give_up.min(deadline));
+        self.next_id += 1;
+        self.entries.insert(id, Entry { job, is_sent: false, alarm, refusal: None });
+        self.ready.insert(id);
+        self.alarms.insert((alarm, id));
+    }
+
+    pub(super) fn can_send(&self, now: Instant) -> bool {
+        let window = match &self.throttle {
+            Some(throttle) if now < throttle.paused_until => 0,
+            Some(throttle) => throttle.window,
+            None => WINDOW,
+        };
+        !self.ready.is_empty() && self.orders_sent < window
+    }
+
+    /// One message's worth of the oldest submissions that may be sent.
+    pub(super) fn send(&mut self, now: Instant) -> Vec<asks::Submit> {
+        let (mut message, sent_before) = (Vec::new(), self.orders_sent);
+        while self.can_send(now)
+            && message.len() < MESSAGE_SUBMISSIONS
+            && self.orders_sent - sent_before < MAX_BATCH / 4
+            && let Some(id) = self.ready.pop_first()
+        {
+            let entry = self.entries.get_mut(&id).expect("what is ready has an entry");
+            entry.is_sent = true;
+            self.orders_sent += entry.job.orders();
+            message.push(asks::Submit { id, orders: Some((&entry.job.submission.orders).into()) });
+        }
+        message
+    }
+
+    /// How many orders the submission has, if an answer to it is expected.
+    pub(super) fn expected(&self, id: u64) -> Option<usize> {
+        self.entries.get(&id).filter(|entry| entry.is_sent).map(|entry| entry.job.orders())
+    }
+
+    pub(super) fn remove(&mut self, id: u64) -> Option<Job> {
+        let entry = self.entries.remove(&id)?;
+        self.alarms.remove(&(entry.alarm, id));
+        if entry.is_sent {
+            self.orders_sent -= entry.job.orders();
+        } else {
+            self.ready.remove(&id);
+        }
+        Some(entry.job)
+    }
+
+    /// The attempt that was on the stream has failed.
+    pub(super) fn failed(&mut self, id: u64, error: Error, now: Instant, reports: &mut Reports) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_sent) else { return };
+        entry.is_sent = false;
+        self.orders_sent -= entry.job.orders();
+        entry.job.uncertain |= error == Error::Unknown;
+        let is_about_leader = is_about_leader(&error);
+        if !is_about_leader {
+            entry.refusal = Some(error.clone());
+        }
+        let retry_after = error.retry_after();
+        let is_given_up = entry.job.submission.give_up.is_some_and(|give_up| give_up <= now);
+        let is_over = !entry.job.uncertain && (is_given_up || retry_after.is_none());
+
+        if is_about_leader || matches!(error, Error::Refused(Refusal::Overloaded { .. })) {
+            self.ready.insert(id);
+            if self.throttle.as_ref().is_none_or(|throttle| throttle.paused_until <= now) {
+                let paused_until = now + jittered(retry_after.unwrap_or_default().max(LEAST_PAUSE));
+                let window = if is_about_leader { WINDOW } else { NARROW_WINDOW };
+                self.throttle = Some(Throttle { reason: error.clone(), paused_until, window });
+            }
+        } else if !is_over {
+            self.benched.get_or_insert_with(|| (now + SIT_OUT, Vec::new())).1.push(id);
+        }
+        if is_over && let Some(job) = self.remove(id) {
+            job.fail(&error, now, reports);
+        }
+    }
+
+    /// The stream is gone, and nothing is known of what was on it.
+    pub(super) fn stream_lost(&mut self) {
+        if self.awaits_answers() {
+            for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.is_sent) {
+                (entry.is_sent, entry.job.uncertain) = (false, true);
+                self.ready.insert(id);
+            }
+        }
+        (self.orders_sent, self.throttle) = (0, None);
+    }
+
+    /// No attempt can succeed, so there is no point in waiting for those that have had none.
+    pub(super) fn refuse_all(&mut self, reason: &Error, now: Instant, reports: &mut Reports) {
+        let is_certain = |id: &u64| !self.entries[id].job.uncertain;
+        for id in self.ready.iter().copied().filter(is_certain).collect::<Vec<_>>() {
+            if let Some(job) = self.remove(id) {
+                job.fail(reason, now, reports);
+            }
+        }
+    }
+
+    /// Lets time pass. `obstacle` is why nothing can be sent, if that is so.
+    pub(super) fn tick(&mut self, now: Instant, obstacle: Option<&Error>, reports: &mut Reports) {
+        if let Some((_, ids)) = self.benched.take_if(|(until, _)| *until <= now) {
+            self.ready.extend(ids.into_iter().filter(|id| self.entries.contains_key(id)));
+        }
+        while let Some(&(_, id)) = self.alarms.first().filter(|(alarm, _)| *alarm <= now) {
+            self.alarms.pop_first();
+            let entry = self.entries.get_mut(&id).expect("an alarm has an entry");
+            let (deadline, is_open) = (entry.job.submission.deadline, entry.is_sent);
+            if now < deadline && (is_open || entry.job.uncertain) {
+                entry.alarm = deadline;
+                self.alarms.insert((deadline, id));
+                continue;
+            }
+            entry.job.uncertain |= is_open;
+            let throttled = self.throttle.as_ref().map(|throttle| &throttle.reason);
+            let reason = obstacle.or(entry.refusal.as_ref()).or(throttled).cloned().unwrap_or(FULL);
+            if let Some(job) = self.remove(id) {
+                job.fail(&reason, now, reports);
+            }
+        }
+        if let Some(throttle) = self.throttle.as_mut().filter(|it| it.paused_until <= now) {
+            throttle.window *= 4;
+            self.throttle.take_if(|throttle| throttle.window >= WINDOW);
+        }
+    }
+}
+
+/// Whether the member that said this may not be the one to talk to.
+pub(super) fn is_about_leader(error: &Error) -> bool {
+    use Refusal::{CatchingUp, NoMajority, NotLeader};
+    matches!(error, Error::Unknown | Error::Refused(NotLeader(_) | NoMajority | CatchingUp))
+}

@@ -1,0 +1,289 @@
+//! One shard's task: the loop over the pipeline's machines.
+
+use std::{
+    pin::pin,
+    sync::{Arc, Weak, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use kedge_api::{
+    Error,
+    proto::{self, answers::item::Kind},
+};
+use kedge_ledger::{Height, Order, ShardId};
+use kedge_service::{Answer, Recorded, Reply, Request};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::{sleep, timeout_at},
+};
+
+use super::{
+    Job, Reports, Router,
+    following::Following,
+    leader::{Leader, News, Waits},
+    queue::{Queue, is_about_leader},
+    watches::{self, Watch, Watches},
+};
+use crate::{
+    access::{Access, jittered},
+    network::Committee,
+};
+
+/// How often deadlines and pauses are looked at, while there is work.
+const TICK: Duration = Duration::from_millis(10);
+/// While answers are awaited, submissions gather for this long. A message costs thirty times what
+/// a submission in it does.
+const LINGER: Duration = Duration::from_millis(1);
+/// How long a stream that is not needed is kept.
+const IDLE: Duration = Duration::from_secs(10);
+/// The most messages taken from the inbox at a time.
+const INBOX_BATCH: usize = 1024;
+/// The most orders being looked up at other members at a time.
+const MAX_LOOKUPS: usize = 16;
+
+#[derive(Debug)]
+pub(super) enum Message {
+    Submit(Job),
+    /// From the route of a payer's shard.
+    Watch(Watch),
+    /// Back to it, with the id that it follows the order by.
+    Delivered(u64, Recorded, Instant),
+    LookedUp(u64, Answer),
+}
+
+pub(super) struct Route {
+    shard: ShardId,
+    access: Access,
+    router: Weak<Router>,
+    leader: Leader,
+    queue: Queue,
+    following: Following,
+    watches: Watches,
+    reports: Reports,
+    lookups: Arc<Semaphore>,
+    tick_at: Instant,
+    linger_until: Instant,
+    idle_since: Option<Instant>,
+}
+
+impl Route {
+    pub(super) fn new(shard: ShardId, access: Access, router: Weak<Router>) -> Self {
+        let now = Instant::now();
+        Self {
+            shard,
+            leader: Leader::new(access.clone(), shard),
+            access,
+            router,
+            queue: Queue::default(),
+            following: Following::new(shard),
+            watches: Watches::default(),
+            reports: Reports::default(),
+            lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
+            tick_at: now,
+            linger_until: now,
+            idle_since: None,
+        }
+    }
+
+    pub(super) async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Message>) {
+        let mut alarm = pin!(sleep(IDLE));
+        let mut messages = Vec::new();
+        loop {
+            tokio::select! {
+                news = self.leader.news() => self.take_news(news, Instant::now()),
+                count = inbox.recv_many(&mut messages, INBOX_BATCH) => {
+                    if count == 0 {
+                        return;
+                    }
+                    let now = Instant::now();
+                    messages.drain(..).for_each(|message| self.take_message(message, now));
+                }
+                () = &mut alarm => {}
+            }
+            let wake_at = self.advance(Instant::now()).into();
+            if wake_at != alarm.deadline() {
+                alarm.as_mut().reset(wake_at);
+            }
+        }
+    }
+
+    fn take_message(&mut self, message: Message, now: Instant) {
+        let reports = &mut self.reports;
+        match message {
+            Message::Submit(job) => self.queue.push(job, now, reports),
+            Message::Watch(watch) => self.watches.push(watch),
+            Message::Delivered(id, it, at) => self.following.delivered(id, it, at, reports),
+            Message::LookedUp(id, answer) => self.following.looked_up(id, answer, now, reports),
+        }
+    }
+
+    fn take_news(&mut self, news: News, now: Instant) {
+        match news {
+            News::Answers(answers) => {
+                for proto::answers::Item { id, kind } in answers.items {
+                    if id < watches::FIRST_ID {
+                        self.submission_answered(id, kind, now);
+                    } else {
+                        self.watch_answered(id, kind, now);
+                    }
+                }
+                if self.following.finalize(Height(answers.final_height), now, &mut self.reports) {
+                    self.leader.advanced(now);
+                }
+            }
+            News::Final(height) => drop(self.following.finalize(height, now, &mut self.reports)),
+            News::Lost => self.stream_lost(),
+            News::Barred(error) => self.queue.refuse_all(&error, now, &mut self.reports),
+            News::Nothing => {}
+        }
+    }
+
+    fn submission_answered(&mut self, id: u64, kind: Option<Kind>, now: Instant) {
+        self.leader.answered(now);
+        let Some(orders) = self.queue.expected(id) else { return };
+        let answers = match kind {
+            Some(Kind::Orders(it)) if it.answers.len() == orders => {
+                Vec::try_from(it).map_err(|_| Error::Unknown)
+            }
+            Some(Kind::Failure(failure)) => Err(failure.into()),
+            _ => Err(Error::Unknown),
+        };
+        match answers {
+            Ok(answers) => {
+                let job = self.queue.remove(id).expect("it was expected");
+                self.following.start(job, answers, now, &mut self.reports);
+            }
+            Err(error) => {
+                if is_about_leader(&error) {
+                    self.leader.doubt();
+                }
+                if let (Error::Refused(refusal), Some(router)) = (&error, self.router.upgrade()) {
+                    let asks_for_retry = refusal.retry_after().is_some();
+                    router.refusals.fetch_add(asks_for_retry.into(), Ordering::Relaxed);
+                }
+                self.queue.failed(id, error, now, &mut self.reports);
+            }
+        }
+    }
+
+    fn watch_answered(&mut self, id: u64, kind: Option<Kind>, now: Instant) {
+        let Some(watch) = self.watches.remove(id) else { return };
+        let arrival = match kind {
+            Some(Kind::Delivery(it)) => Option::<Recorded>::try_from(it).map_err(Error::from),
+            Some(Kind::Failure(failure)) => Err(failure.into()),
+            _ => Err(Error::Unknown),
+        };
+        match arrival {
+            Ok(Some(arrival)) if arrival.record.arrival() == Some(watch.ticket) => {
+                self.leader.advanced(now);
+                if let Some(router) = self.router.upgrade() {
+                    router.send(watch.route, Message::Delivered(watch.id, arrival, now));
+                }
+            }
+            Ok(_) => self.watches.retry(watch, now, Duration::ZERO),
+            Err(error) => {
+                if is_about_leader(&error) {
+                    self.leader.doubt();
+                }
+                self.watches.retry(watch, now, jittered(error.retry_after().unwrap_or(10 * TICK)));
+            }
+        }
+    }
+
+    fn stream_lost(&mut self) {
+        self.queue.stream_lost();
+        self.watches.stream_lost();
+    }
+
+    /// Does all that is due, and gives the time at which more may be.
+    fn advance(&mut self, now: Instant) -> Instant {
+        if self.leader.review(now, self.waits()) {
+            self.stream_lost();
+        }
+        let is_tick = self.tick_at <= now;
+        if is_tick {
+            self.tick_at = now + TICK;
+            self.queue.tick(now, self.leader.obstacle(now), &mut self.reports);
+            self.following.tick(now, &mut self.reports);
+            self.watches.tick(now);
+        }
+        let is_usable = self.leader.obstacle(now).is_none();
+        let is_lingering = self.queue.awaits_answers() && now < self.linger_until;
+        // Watches are sent long before they can be answered, so they wait for a lift or a tick.
+        if is_usable && (is_tick || (self.queue.can_send(now) && !is_lingering)) {
+            self.send(now);
+        }
+        self.reports.flush();
+        self.delegate();
+
+        if self.waits().for_anything {
+            self.idle_since = None;
+            let has_more = is_usable && self.queue.can_send(now);
+            return if has_more { self.linger_until } else { self.tick_at };
+        }
+        let close_at = *self.idle_since.get_or_insert(now) + IDLE;
+        if now < close_at {
+            return close_at;
+        }
+        self.leader.close();
+        now + IDLE
+    }
+
+    fn waits(&self) -> Waits {
+        Waits {
+            for_anything: !(self.queue.is_empty()
+                && self.following.is_empty()
+                && self.watches.is_empty()),
+            for_answers: self.queue.awaits_answers(),
+            for_deliveries: self.watches.awaits_answers(),
+            final_height: self.following.final_height(),
+        }
+    }
+
+    fn send(&mut self, now: Instant) {
+        let awaited = self.following.awaited().unwrap_or_default();
+        loop {
+            let (submissions, deliveries) = (self.queue.send(now), self.watches.send(now));
+            let is_empty = submissions.is_empty() && deliveries.is_empty();
+            if is_empty && awaited <= self.leader.await_height() {
+                return;
+            }
+            self.linger_until = now + LINGER;
+            self.leader.send(proto::Asks { submissions, deliveries, await_height: awaited.0 });
+        }
+    }
+
+    /// Hands out the work that is done elsewhere.
+    fn delegate(&mut self) {
+        if self.following.watches.is_empty() && self.following.lookups.is_empty() {
+            return;
+        }
+        let Some(router) = self.router.upgrade() else { return };
+        for watch in self.following.watches.drain(..) {
+            router.send(watch.ticket.destination, Message::Watch(watch));
+        }
+        for (id, order, deadline) in self.following.lookups.drain(..) {
+            let (shard, router) = (self.shard, self.router.clone());
+            let lookup = look_up(self.access.clone(), shard, order, self.lookups.clone());
+            tokio::spawn(async move {
+                let answer = timeout_at(deadline.into(), lookup).await;
+                if let (Ok(answer), Some(router)) = (answer, router.upgrade()) {
+                    router.send(shard, Message::LookedUp(id, answer));
+                }
+            });
+        }
+    }
+}
+
+/// Asks the whole committee what took the nonce of `order`, for as long as asking may help.
+async fn look_up(access: Access, shard: ShardId, order: Order, turns: Arc<Semaphore>) -> Answer {
+    let _turn = turns.acquire().await;
+    let accept = |reply| if let Reply::Record(recorded) = reply { recorded } else { None };
+    loop {
+        match access.read(Committee::Shard(shard), Request::Order(order.id()), accept).await {
+            Ok(recorded) => return Answer::to(&order, recorded),
+            Err(error) if error.retry_after().is_none() => return Answer::Used,
+            Err(_) => {}
+        }
+    }
+}

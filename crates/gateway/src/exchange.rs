@@ -1,0 +1,239 @@
+//! One stream of the hot path: submissions and waits for receipts in, answers and finality out.
+//!
+//! One task both reads and writes, so a client that stops reading is no longer read. The stream
+//! has one parcel at the checker at a time, so streams take turns there however much each sends.
+
+use std::{collections::VecDeque, mem, pin::pin, time::Duration};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Fuse, FusedFuture},
+};
+use kedge_api::{
+    Error, HEARTBEAT, Scope,
+    proto::{
+        self,
+        answers::{Item, item::Kind},
+    },
+    required,
+};
+use kedge_ledger::{Height, Input, Orders, Signed};
+use kedge_service::{Reply, Request};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, sleep_until},
+};
+use tonic::Streaming;
+
+use crate::{
+    Answered, Call, Gateway, Responder,
+    limits::{Cut, FULL, Outlet},
+    tokens::Caller,
+};
+
+/// The most submissions in one parcel for the checker, and so the most that one turn takes.
+const PARCEL: usize = 256;
+/// The same, for a stream whose last parcels held flaws.
+const SUSPECT_PARCEL: usize = 16;
+/// How many sound submissions in a row clear a stream of suspicion.
+const PROBATION: usize = 1024;
+/// How long a stream sits out for each flawed submission: ten times what it cost to find.
+const PENALTY: Duration = Duration::from_micros(600);
+/// The most answers in one message.
+const MESSAGE_ANSWERS: usize = 2048;
+
+pub(crate) struct Exchange<'a> {
+    gateway: &'a Gateway,
+    caller: &'a Caller,
+    way_back: mpsc::UnboundedSender<Answered>,
+    /// The requests that are with the checker or the backend, by tag. Tags are used again.
+    open: Vec<Open>,
+    free_tags: Vec<usize>,
+    orders: usize,
+    deliveries: usize,
+    unchecked: VecDeque<(Input, Responder)>,
+    /// How many more sound submissions it takes to be trusted again.
+    probation: usize,
+    await_height: Height,
+    items: Vec<Item>,
+}
+
+#[derive(Clone, Copy)]
+struct Open {
+    id: u64,
+    orders: usize,
+    deliveries: usize,
+}
+
+impl<'a> Exchange<'a> {
+    /// Serves until the client has stopped sending and is owed nothing.
+    pub(crate) async fn run(
+        gateway: &'a Gateway,
+        caller: &'a Caller,
+        mut asks: Streaming<proto::Asks>,
+        outlet: &Outlet<proto::Answers>,
+    ) -> Result<(), Cut> {
+        let (way_back, mut answers) = mpsc::unbounded_channel();
+        let mut this = Self::new(gateway, caller, way_back);
+        let mut finality = gateway.backend.finality();
+        let mut checking: Fuse<BoxFuture<'static, (usize, usize)>> = Fuse::terminated();
+        let mut heartbeat = pin!(sleep_until(Instant::now()));
+        let (mut told, mut is_due, mut is_reading) = (Height(0), true, true);
+        let mut answered = Vec::new();
+        loop {
+            let current = *finality.borrow_and_update();
+            let is_awaited = told < this.await_height && told < current.height;
+            if mem::take(&mut is_due) || is_awaited || !this.items.is_empty() {
+                told = current.height;
+                let (items, anchored_height) = (mem::take(&mut this.items), current.main_height.0);
+                outlet
+                    .send(proto::Answers { items, final_height: told.0, anchored_height })
+                    .await?;
+                heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
+            }
+            if checking.is_terminated() && !this.unchecked.is_empty() {
+                checking = this.check().fuse();
+            }
+            let awaits_finality = told < this.await_height;
+            let owes = this.orders + this.deliveries > 0 || awaits_finality;
+            if !is_reading && !owes {
+                return Ok(());
+            }
+            tokio::select! {
+                message = asks.message(), if is_reading && this.unchecked.len() < PARCEL => {
+                    if !owes {
+                        heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
+                    }
+                    match message? {
+                        Some(message) => this.admit(message),
+                        None => is_reading = false,
+                    }
+                }
+                _ = answers.recv_many(&mut answered, MESSAGE_ANSWERS) => {
+                    answered.drain(..).for_each(|answer| this.answer(answer));
+                }
+                (count, flawed) = &mut checking => {
+                    let served = this.probation.saturating_sub(count);
+                    this.probation = if flawed > 0 { PROBATION } else { served };
+                }
+                Ok(()) = finality.changed(), if awaits_finality => {}
+                () = &mut heartbeat, if owes => is_due = true,
+            }
+        }
+    }
+
+    fn new(
+        gateway: &'a Gateway,
+        caller: &'a Caller,
+        way_back: mpsc::UnboundedSender<Answered>,
+    ) -> Self {
+        Self {
+            gateway,
+            caller,
+            way_back,
+            open: Vec::new(),
+            free_tags: Vec::new(),
+            orders: 0,
+            deliveries: 0,
+            unchecked: VecDeque::new(),
+            probation: 0,
+            await_height: Height(0),
+            items: Vec::new(),
+        }
+    }
+
+    fn admit(&mut self, asks: proto::Asks) {
+        self.await_height = self.await_height.max(Height(asks.await_height));
+        for proto::asks::Submit { id, orders } in asks.submissions {
+            match self.admit_orders(id, orders) {
+                Ok(submission) => self.unchecked.push_back(submission),
+                Err(error) => self.reply(id, Kind::Failure(error.into())),
+            }
+        }
+        let mut calls = Vec::new();
+        for proto::asks::Await { id, ticket } in asks.deliveries {
+            match self.admit_delivery(id, ticket) {
+                Ok(call) => calls.push(call),
+                Err(error) => self.reply(id, Kind::Failure(error.into())),
+            }
+        }
+        if !calls.is_empty() {
+            self.gateway.backend.ask(calls);
+        }
+    }
+
+    fn admit_orders(
+        &mut self,
+        id: u64,
+        orders: Option<proto::SignedOrders>,
+    ) -> Result<(Input, Responder), Error> {
+        self.caller.may(Scope::Pay)?;
+        let signed: Signed<Orders> = required(orders, "orders")?;
+        let (limits, orders) = (&self.gateway.limits, signed.body.0.len().max(1));
+        if self.orders + orders > limits.settings.orders_per_stream as usize {
+            return Err(FULL);
+        }
+        let room = limits.orders.take(orders)?;
+        Ok((
+            Input::Orders(signed),
+            self.responder(Open { id, orders, deliveries: 0 }).holding(room),
+        ))
+    }
+
+    fn admit_delivery(&mut self, id: u64, ticket: Option<proto::Ticket>) -> Result<Call, Error> {
+        let request = Request::AwaitDelivery(required(ticket, "ticket")?);
+        let limits = &self.gateway.limits;
+        if self.deliveries >= limits.settings.deliveries_per_stream as usize {
+            return Err(FULL);
+        }
+        let room = limits.deliveries.take(1)?;
+        let responder = self.responder(Open { id, orders: 0, deliveries: 1 }).holding(room);
+        Ok(Call { request, responder })
+    }
+
+    fn responder(&mut self, open: Open) -> Responder {
+        self.orders += open.orders;
+        self.deliveries += open.deliveries;
+        let tag = self.free_tags.pop().unwrap_or_else(|| {
+            self.open.push(open);
+            self.open.len() - 1
+        });
+        self.open[tag] = open;
+        Responder::new(tag as u64, self.way_back.clone())
+    }
+
+    /// Sends the checker the next parcel. The future gives its size and how much of it was flawed,
+    /// when the stream may send another.
+    fn check(&mut self) -> BoxFuture<'static, (usize, usize)> {
+        let is_suspect = self.probation > 0;
+        let count = self.unchecked.len().min(if is_suspect { SUSPECT_PARCEL } else { PARCEL });
+        let done = self.gateway.checker.check(self.unchecked.drain(..count).collect(), is_suspect);
+        Box::pin(async move {
+            let flawed = done.await.unwrap_or(0);
+            if flawed > 0 {
+                sleep(PENALTY * flawed as u32).await;
+            }
+            (count, flawed)
+        })
+    }
+
+    fn answer(&mut self, (tag, answer): Answered) {
+        let open = self.open[tag as usize];
+        self.free_tags.push(tag as usize);
+        self.orders -= open.orders;
+        self.deliveries -= open.deliveries;
+        let kind = match answer {
+            Ok(Reply::Orders(answers)) => Kind::Orders(answers.into()),
+            Ok(Reply::Record(it)) => {
+                Kind::Delivery(proto::MaybeRecord { record: it.map(Into::into) })
+            }
+            Ok(_) => Kind::Failure(Error::Unknown.into()),
+            Err(failure) => Kind::Failure(Error::from(failure).into()),
+        };
+        self.reply(open.id, kind);
+    }
+
+    fn reply(&mut self, id: u64, kind: Kind) {
+        self.items.push(Item { id, kind: Some(kind) });
+    }
+}

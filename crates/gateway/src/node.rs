@@ -1,0 +1,138 @@
+//! The `Node` service: this node's own answers.
+
+use std::{pin::pin, sync::Arc};
+
+use kedge_api::{
+    AccountChunk, Error, HEARTBEAT, Malformed, Scope,
+    proto::{self, node_server::Node, part},
+};
+use kedge_ledger::{Format, Input};
+use kedge_service::{Query, Reply, Request};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc},
+    time::timeout,
+};
+use tonic::{Response, Status, Streaming};
+
+use crate::{
+    Call, Gateway, Responder,
+    exchange::Exchange,
+    limits::{Cut, Outlet, Replies},
+    tokens::Caller,
+};
+
+pub(crate) struct Service(pub(crate) Arc<Gateway>);
+
+#[tonic::async_trait]
+impl Node for Service {
+    type ExchangeStream = Replies<proto::Answers>;
+    type DownloadStream = Replies<proto::Part>;
+
+    async fn exchange(
+        &self,
+        request: tonic::Request<Streaming<proto::Asks>>,
+    ) -> Result<Response<Self::ExchangeStream>, Status> {
+        let (caller, asks) = Caller::of(request)?;
+        let gateway = self.0.clone();
+        let (outlet, replies) = gateway.limits.open(&gateway.limits.streams)?;
+        tokio::spawn(async move {
+            outlet.serve(Exchange::run(&gateway, &caller, asks, &outlet)).await;
+        });
+        Ok(Response::new(replies))
+    }
+
+    async fn submit(
+        &self,
+        request: tonic::Request<proto::Submission>,
+    ) -> Result<Response<proto::Reply>, Status> {
+        let (caller, submission) = Caller::of(request)?;
+        let input = Input::try_from(submission)?;
+        caller.may(if matches!(input, Input::Orders(_)) { Scope::Pay } else { Scope::Operate })?;
+        let (responder, answer) =
+            once(self.0.limits.orders.take(input.size().operations as usize)?);
+        // A lone call has no record that would earn it a place in the streams' batch.
+        drop(self.0.checker.check(vec![(input, responder)], true));
+        Ok(Response::new(answer.await?.try_into().map_err(|_| Error::Unknown)?))
+    }
+
+    async fn ask(
+        &self,
+        request: tonic::Request<proto::Question>,
+    ) -> Result<Response<proto::Reply>, Status> {
+        let (caller, question) = Caller::of(request)?;
+        let (request, limits) = (Request::try_from(question)?, &self.0.limits);
+        let room = match request {
+            _ if is_large(&request) => return Err(Malformed("use Download for that".into()).into()),
+            Request::Vouch | Request::HandOver | Request::SetProofCost { .. } => {
+                caller.may(Scope::Operate)?;
+                &limits.control
+            }
+            Request::Status => &limits.control,
+            Request::AwaitDelivery(_) => &limits.deliveries,
+            _ => &limits.reads,
+        };
+        let (responder, answer) = once(room.take(1)?);
+        self.0.backend.ask(vec![Call { request, responder }]);
+        Ok(Response::new(answer.await?.try_into()?))
+    }
+
+    async fn download(
+        &self,
+        request: tonic::Request<proto::Question>,
+    ) -> Result<Response<Self::DownloadStream>, Status> {
+        let (request, limits) = (Request::try_from(request.into_inner())?, &self.0.limits);
+        if !is_large(&request) {
+            return Err(Malformed("use Ask for that".into()).into());
+        }
+        let (outlet, replies) = limits.open(&limits.downloads)?;
+        let (responder, answer) = once(limits.reads.take(1)?);
+        self.0.backend.ask(vec![Call { request, responder }]);
+        tokio::spawn(async move { outlet.serve(send_parts(answer, &outlet)).await });
+        Ok(Response::new(replies))
+    }
+}
+
+fn is_large(request: &Request) -> bool {
+    matches!(request, Request::Query(Query::SnapshotAt(_) | Query::InFlightAt { .. }))
+}
+
+/// A responder, and the answer that it will be given.
+fn once(room: OwnedSemaphorePermit) -> (Responder, impl Future<Output = Result<Reply, Error>>) {
+    let (way_back, mut answers) = mpsc::unbounded_channel();
+    let responder = Responder::new(0, way_back).holding(room);
+    (responder, async move { Ok(answers.recv().await.ok_or(Error::Unknown)?.1?) })
+}
+
+async fn send_parts(
+    answer: impl Future<Output = Result<Reply, Error>>,
+    outlet: &Outlet<proto::Part>,
+) -> Result<(), Cut> {
+    let send = |kind| outlet.send(proto::Part { kind: Some(kind) });
+    let mut answer = pin!(answer);
+    let reply = loop {
+        match timeout(HEARTBEAT, &mut answer).await {
+            Ok(reply) => break reply?,
+            Err(_) => outlet.send(proto::Part::default()).await?,
+        }
+    };
+    match reply {
+        Reply::Snapshot(snapshot) => {
+            send(part::Kind::Books(snapshot.books().encode().into())).await?;
+            let mut accounts: Box<dyn Iterator<Item = _> + Send> = Box::new(snapshot.accounts());
+            loop {
+                let chunk = AccountChunk(accounts.by_ref().take(AccountChunk::MAX).collect());
+                if chunk.0.is_empty() {
+                    break;
+                }
+                send(part::Kind::Accounts(chunk.encode().into())).await?;
+            }
+        }
+        Reply::Bundles(bundles) => {
+            for bundle in bundles {
+                send(part::Kind::Bundle(bundle.encode().into())).await?;
+            }
+        }
+        _ => return Err(Error::Unknown.into()),
+    }
+    send(part::Kind::End(proto::Nothing {})).await
+}
