@@ -1,0 +1,135 @@
+//! The replicated state of the main shard.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_committee::Position;
+use kedge_ledger::{
+    Anchor, Candidate, Genesis, Height, MainHeight, Quorum, ShardId, at_most, formats,
+};
+use kedge_wire::ANCHORS_KEPT;
+
+use crate::{
+    ArchivedRound,
+    pool::Pool,
+    round::{MAX_HEADERS, Round},
+};
+
+/// One step of the main shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// Makes a main block of those candidates that pass every check, if any do.
+    Anchor(#[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")] Vec<Candidate>),
+    /// Three members' signatures over the oldest main block that lacks them.
+    Certify(MainHeight, Quorum),
+}
+
+formats!(Entry = "main-entry");
+
+/// The main blocks that are still needed, and each shard's last anchors.
+#[derive(Clone, Debug)]
+pub struct Chain {
+    pub(crate) applied: Position,
+    /// Consecutive, and never empty. The certified ones come first.
+    pub(crate) rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
+    pub(crate) kept: BTreeMap<ShardId, VecDeque<Arc<Anchor>>>,
+}
+
+/// What is known of an anchored height.
+pub(crate) enum CutLookup {
+    NotYet,
+    Uncertified,
+    Found(Vec<Anchor>),
+    Archived,
+}
+
+impl Chain {
+    /// The chain of a new ledger. Main block 0 is made, and has yet to be signed.
+    pub fn origin(genesis: &Genesis) -> Self {
+        let rounds = VecDeque::from([(Arc::new(Round::origin(genesis)), None)]);
+        Self { applied: Position::default(), rounds, kept: BTreeMap::new() }
+    }
+
+    /// The last entry that has been applied.
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    /// The newest main block whose signatures are in the log.
+    pub fn certified(&self) -> Option<MainHeight> {
+        let (round, _) = self.rounds.iter().rfind(|(_, signatures)| signatures.is_some())?;
+        Some(round.height())
+    }
+
+    pub(crate) fn newest(&self) -> &Round {
+        &self.rounds.back().expect("the newest round is always kept").0
+    }
+
+    pub(crate) fn uncertified(&self) -> impl Iterator<Item = &Round> {
+        let first = self.rounds.partition_point(|(_, signatures)| signatures.is_some());
+        self.rounds.range(first..).map(|(round, _)| &**round)
+    }
+
+    /// Makes the next main block. No member trusts the leader's choice: each checks it all again.
+    pub(crate) fn anchor(&mut self, genesis: &Genesis, pool: &Pool, candidates: Vec<Candidate>) {
+        let newest = self.newest();
+        let (height, mut tips) = (newest.height().next(), newest.tips.clone());
+        let is_signed = |candidate: &Candidate| {
+            pool.vouches_for(candidate) || candidate.check(genesis.id(), &genesis.registry).is_ok()
+        };
+        let anchored: Vec<_> = candidates
+            .into_iter()
+            .filter(is_signed)
+            .map(|candidate| candidate.header)
+            .filter(|&header| tips.extend(genesis.supply, header, height).is_ok())
+            .collect();
+        if !anchored.is_empty() {
+            self.rounds.push_back((Arc::new(newest.next(anchored, tips)), None));
+        }
+    }
+
+    /// Keeps the signatures if they are good and next, and gives the record for the archive.
+    pub(crate) fn certify(
+        &mut self,
+        genesis: &Genesis,
+        height: MainHeight,
+        signatures: Quorum,
+    ) -> Option<ArchivedRound> {
+        let (round, slot) = self.rounds.iter_mut().find(|(_, slot)| slot.is_none())?;
+        if round.height() != height || round.certified(&signatures).check(genesis).is_err() {
+            return None;
+        }
+        for anchor in round.anchors(&signatures) {
+            let kept = self.kept.entry(anchor.header.shard()).or_default();
+            kept.push_back(Arc::new(anchor));
+            kept.drain(..kept.len().saturating_sub(ANCHORS_KEPT as usize));
+        }
+        Some(round.archived(slot.insert(signatures)))
+    }
+
+    /// Lets go of the rounds that the archive has, but for the newest that is certified.
+    pub(crate) fn release(&mut self, through: MainHeight) {
+        let Some(certified) = self.certified() else { return };
+        let is_spare = |round: &Round| round.height() <= through && round.height() < certified;
+        while self.rounds.pop_front_if(|(round, _)| is_spare(round)).is_some() {}
+    }
+
+    pub(crate) fn anchors_after(&self, shard: ShardId, height: Height) -> Vec<Anchor> {
+        let kept = self.kept.get(&shard).into_iter().flatten();
+        kept.filter(|anchor| anchor.header.height() > height).map(|it| Anchor::clone(it)).collect()
+    }
+
+    pub(crate) fn cut(&self, height: MainHeight) -> CutLookup {
+        let Some(offset) = height.0.checked_sub(self.rounds[0].0.height().0) else {
+            return CutLookup::Archived;
+        };
+        match usize::try_from(offset).ok().and_then(|offset| self.rounds.get(offset)) {
+            None => CutLookup::NotYet,
+            Some((_, None)) => CutLookup::Uncertified,
+            Some((round, Some(signatures))) => CutLookup::Found(round.cut(signatures)),
+        }
+    }
+}

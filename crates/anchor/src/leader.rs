@@ -1,0 +1,89 @@
+//! What only the main shard's leader does: choose the next main block, and gather its signatures.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_committee::{Committee, LogIndex, Moment, Term};
+use kedge_ledger::{
+    Anchor, Candidate, Format, Genesis, MainHeight, Quorum, SEATS, Seat, Signature,
+};
+
+use crate::{Chain, Entry};
+
+/// The least time between two main blocks. A lone header does not wait, and a crowd shares a block.
+const INTERVAL: Duration = Duration::from_millis(10);
+/// The most main blocks that may wait for signatures. No more are made until some have them.
+const MAX_UNCERTIFIED: u64 = 32;
+
+pub(crate) struct Leader {
+    pub(crate) term: Term,
+    signatures: BTreeMap<MainHeight, [Option<Signature>; SEATS]>,
+    /// The first main block for which no signatures have been proposed.
+    unsigned: MainHeight,
+    /// The earliest time for the next main block, and where the last was proposed.
+    pub(crate) next_block: Moment,
+    last_block: LogIndex,
+}
+
+impl Leader {
+    pub(crate) fn new(chain: &Chain) -> Self {
+        Self {
+            term: chain.applied().term,
+            signatures: BTreeMap::new(),
+            unsigned: chain.certified().map_or(MainHeight(0), MainHeight::next),
+            next_block: Moment::default(),
+            last_block: LogIndex::default(),
+        }
+    }
+
+    pub(crate) fn handle_signature(
+        &mut self,
+        seat: Seat,
+        height: MainHeight,
+        signature: Signature,
+    ) {
+        if (self.unsigned.0..=self.unsigned.0 + MAX_UNCERTIFIED).contains(&height.0) {
+            self.signatures.entry(height).or_default()[seat.index()] = Some(signature);
+        }
+    }
+
+    /// Proposes the signatures of every main block that has enough, and gives their anchors. These
+    /// need not wait for that proposal: the blocks themselves are committed.
+    pub(crate) fn certify(
+        &mut self,
+        genesis: &Genesis,
+        chain: &Chain,
+        committee: &mut Committee,
+    ) -> Vec<Anchor> {
+        let mut anchors = Vec::new();
+        for round in chain.uncertified() {
+            if round.height() == self.unsigned
+                && let Some(heard) = self.signatures.get_mut(&self.unsigned)
+                && let Some(quorum) =
+                    Quorum::gather_valid(genesis.id(), &genesis.main, &round.block, heard)
+                && propose(committee, &Entry::Certify(self.unsigned, quorum.clone())).is_some()
+            {
+                anchors.extend(round.anchors(&quorum));
+                self.signatures.remove(&self.unsigned);
+                self.unsigned = self.unsigned.next();
+            }
+        }
+        anchors
+    }
+
+    /// One main block is in the making at a time, so the slower the log, the larger the batches.
+    pub(crate) fn may_anchor(&self, now: Moment, chain: &Chain) -> bool {
+        now >= self.next_block
+            && chain.applied().index >= self.last_block
+            && (chain.uncertified().count() as u64) < MAX_UNCERTIFIED
+    }
+
+    pub(crate) fn anchor(&mut self, now: Moment, committee: &mut Committee, ready: Vec<Candidate>) {
+        if let Some(index) = propose(committee, &Entry::Anchor(ready)) {
+            (self.last_block, self.next_block) = (index, now + INTERVAL);
+        }
+    }
+}
+
+fn propose(committee: &mut Committee, entry: &Entry) -> Option<LogIndex> {
+    Some(committee.propose(entry.encode().into()).ok()?.index)
+}

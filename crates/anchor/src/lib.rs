@@ -1,0 +1,26 @@
+//! The main shard, and the verifiers whose verdicts it gathers. There is no I/O here.
+//!
+//! Checking proofs is spread out, and only its results are ordered. A [`Verifier`] holds no state,
+//! and there can be any number of them. A main [`Member`] never sees a witness or a receipt: it
+//! takes headers that a committee has endorsed and two verifiers have accepted, checks that each
+//! extends its shard and keeps the supply, and anchors all that are ready in one main block.
+//!
+//! A main block takes two entries of the log. [`Entry::Anchor`] makes it. Members sign it once that
+//! is committed, the leader hands out anchors as soon as it has three signatures, and
+//! [`Entry::Certify`] then keeps those signatures for good.
+
+mod chain;
+mod checkpoint;
+mod leader;
+mod member;
+mod pool;
+mod round;
+mod tips;
+mod verifier;
+
+pub use chain::{Chain, Entry};
+pub use checkpoint::{Checkpoint, CheckpointError};
+pub use member::{Action, Member};
+pub use round::{ArchivedRound, cut_from_archive};
+pub use tips::Misfit;
+pub use verifier::{Judged, Verifier};

@@ -1,0 +1,265 @@
+//! One member of the main shard.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kedge_committee::{self as committee, Committee, Moment};
+use kedge_ledger::{Anchor, Format, Genesis, MainHeight, NodeId, Seat, SecretKey};
+use kedge_service::{Counters, Failure, Overload, Refusal, Reply, RequestId};
+use kedge_wire::{Message, ToMain, ToShard};
+
+use crate::{
+    ArchivedRound, Chain, Checkpoint, Entry, chain::CutLookup, leader::Leader, pool::Pool,
+};
+
+/// How often signatures are sent again while their main blocks are not certified.
+const RESEND: Duration = Duration::from_millis(100);
+/// How long a client waits for a main block that is made to be certified.
+const CUT_PATIENCE: Duration = Duration::from_secs(1);
+/// How many clients may. More are refused.
+const MAX_WAITING_CUTS: usize = 4096;
+/// With nothing in hand, there is nothing to wake for.
+const IDLE: Duration = Duration::from_secs(1);
+
+/// Something to be done for a [`Member`].
+#[derive(Debug)]
+pub enum Action {
+    /// Send a message, which may be to this very member.
+    Send(NodeId, Message),
+    /// Answer a client.
+    Answer(RequestId, Result<Reply, Failure>),
+    /// Answer a client with the cut at this height, from the archive.
+    Recall(RequestId, MainHeight),
+    /// Put this in the archive. Rounds come in order, and stay in memory until released.
+    Archive(ArchivedRound),
+}
+
+/// One member of the main shard. It is driven like a shard's member.
+pub struct Member {
+    genesis: Arc<Genesis>,
+    seat: Seat,
+    key: SecretKey,
+    now: Moment,
+    chain: Chain,
+    pool: Pool,
+    leader: Option<Leader>,
+    signing: Signing,
+    waiting_cuts: Vec<(RequestId, MainHeight, Moment)>,
+    last_alarm: Option<(Moment, String)>,
+    counters: Counters,
+    actions: VecDeque<Action>,
+}
+
+/// Which signatures have gone to whom.
+#[derive(Default)]
+struct Signing {
+    to: Option<Seat>,
+    next: MainHeight,
+    again_at: Moment,
+}
+
+impl Member {
+    /// A member that starts from `chain`.
+    pub fn new(genesis: Arc<Genesis>, seat: Seat, key: SecretKey, chain: Chain) -> Self {
+        Self {
+            genesis,
+            seat,
+            key,
+            now: Moment::default(),
+            chain,
+            pool: Pool::default(),
+            leader: None,
+            signing: Signing::default(),
+            waiting_cuts: Vec::new(),
+            last_alarm: None,
+            counters: Counters::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Sets the time for all that is handled next.
+    pub fn set_time(&mut self, now: Moment) {
+        self.now = now;
+    }
+
+    /// Applies the next committed entry. One that does not decode has no effect.
+    pub fn handle_committed(&mut self, entry: &committee::Entry) {
+        match Entry::decode(&entry.payload) {
+            Ok(Entry::Anchor(candidates)) => {
+                self.chain.anchor(&self.genesis, &self.pool, candidates);
+                self.pool.prune(&self.chain.newest().tips);
+            }
+            Ok(Entry::Certify(height, signatures)) => {
+                if let Some(round) = self.chain.certify(&self.genesis, height, signatures) {
+                    self.counters.count("main_blocks");
+                    self.counters.add("headers_anchored", round.anchored.len() as u64);
+                    self.actions.push_back(Action::Archive(round));
+                }
+            }
+            Err(_) => {}
+        }
+        self.chain.applied = entry.position;
+    }
+
+    /// The archive has the main blocks up to `height`.
+    pub fn handle_archived(&mut self, height: MainHeight) {
+        self.chain.release(height);
+    }
+
+    /// Takes a message from another node, or from this one.
+    pub fn handle_message(&mut self, from: NodeId, message: ToMain) {
+        match (from, message) {
+            (NodeId::Shard(shard, _), ToMain::Candidate(it)) if it.header.shard() == shard => {
+                if let Err(error) = self.pool.offer(&self.genesis, &self.chain.newest().tips, *it) {
+                    self.raise(format!("{from} sent a bad candidate: {error}"));
+                }
+            }
+            (NodeId::Shard(shard, _), ToMain::WantAnchors(after)) => {
+                let anchors = self.chain.anchors_after(shard, after);
+                if !anchors.is_empty() {
+                    self.actions.push_back(Action::Send(from, ToShard::Anchors(anchors).into()));
+                }
+            }
+            (NodeId::Main(seat), ToMain::Signature(height, signature)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_signature(seat, height, signature);
+                }
+            }
+            _ => self.counters.count("messages_out_of_role"),
+        }
+    }
+
+    /// Answers with a cut. The caller sees to it that the read is linearizable.
+    ///
+    /// The newest is the newest that is *made*, even if its signatures are not in the log yet,
+    /// because a shard may already have told a client that it is final.
+    pub fn read_cut(&mut self, id: RequestId, height: Option<MainHeight>) {
+        if self.waiting_cuts.len() >= MAX_WAITING_CUTS {
+            let refusal = Refusal::Overloaded { cause: Overload::Queue, retry_after: RESEND };
+            return self.actions.push_back(Action::Answer(id, Err(refusal.into())));
+        }
+        let height = height.unwrap_or(self.chain.newest().height());
+        self.waiting_cuts.push((id, height, self.now + CUT_PATIENCE));
+    }
+
+    /// Replaces the state with a colleague's later one.
+    pub fn install(&mut self, chain: Chain) {
+        self.leader = None;
+        self.pool.prune(&chain.newest().tips);
+        self.chain = chain;
+    }
+
+    /// The state as it is now, unless nothing is certified yet.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        Checkpoint::of(&self.chain)
+    }
+
+    /// Does whatever has become due.
+    pub fn advance(&mut self, committee: &mut Committee) {
+        self.leader.take_if(|leader| Some(leader.term) != committee.leading());
+        if self.leader.is_none() && committee.leading() == Some(self.chain.applied().term) {
+            tracing::info!(term = %self.chain.applied().term, "leading");
+            self.counters.count("terms_led");
+            self.leader = Some(Leader::new(&self.chain));
+            self.signing = Signing::default();
+        }
+        self.sign(committee.leader());
+        self.lead(committee);
+        self.answer_cuts();
+    }
+
+    /// When [`advance`](Self::advance) is next needed, if nothing happens before.
+    pub fn deadline(&self) -> Moment {
+        let is_busy = self.chain.uncertified().next().is_some() || !self.pool.is_empty();
+        let tick = self.now + if is_busy { RESEND / 2 } else { IDLE };
+        let next_block = self.leader.as_ref().filter(|_| is_busy).map(|leader| leader.next_block);
+        next_block.filter(|&at| at > self.now).map_or(tick, |at| at.min(tick))
+    }
+
+    /// The next thing to be done.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The replicated state.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Whether it makes main blocks.
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// The last candidate that had to be turned down, and when.
+    pub fn last_alarm(&self) -> Option<&(Moment, String)> {
+        self.last_alarm.as_ref()
+    }
+
+    /// How often things have happened.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// Signs only what this member has applied, and so knows to be committed.
+    fn sign(&mut self, leader: Option<Seat>) {
+        let Some(leader) = leader else { return };
+        if self.signing.to != Some(leader) || self.now >= self.signing.again_at {
+            let again_at = self.now + RESEND;
+            self.signing = Signing { to: Some(leader), next: MainHeight(0), again_at };
+        }
+        for round in self.chain.uncertified().filter(|round| round.height() >= self.signing.next) {
+            let signature = self.key.sign(self.genesis.id(), &round.block);
+            let message = ToMain::Signature(round.height(), signature);
+            self.actions.push_back(Action::Send(NodeId::Main(leader), message.into()));
+        }
+        self.signing.next = self.chain.newest().height().next();
+    }
+
+    fn lead(&mut self, committee: &mut Committee) {
+        let Some(leader) = &mut self.leader else { return };
+        let mut misfits = Vec::new();
+        if !self.pool.is_empty() && leader.may_anchor(self.now, &self.chain) {
+            let tips = &self.chain.newest().tips;
+            let ready =
+                self.pool.ready(self.genesis.supply, tips, |it, why| misfits.push((*it, why)));
+            if !ready.is_empty() {
+                leader.anchor(self.now, committee, ready);
+            }
+        }
+        let anchors = leader.certify(&self.genesis, &self.chain, committee);
+        self.announce(&anchors);
+        for (header, why) in misfits {
+            let (shard, height) = (header.shard(), header.height());
+            self.raise(format!("block {height} of shard {shard} cannot be anchored: {why}"));
+        }
+    }
+
+    /// Tells every member of each shard, so that it does not matter which of them leads.
+    fn announce(&mut self, anchors: &[Anchor]) {
+        for own in anchors.chunk_by(|left, right| left.header.shard() == right.header.shard()) {
+            for seat in Seat::ALL {
+                let to = NodeId::Shard(own[0].header.shard(), seat);
+                self.actions.push_back(Action::Send(to, ToShard::Anchors(own.to_vec()).into()));
+            }
+        }
+    }
+
+    fn answer_cuts(&mut self) {
+        self.waiting_cuts.retain(|&(id, height, until)| {
+            self.actions.push_back(match self.chain.cut(height) {
+                CutLookup::Uncertified if self.now < until => return true,
+                CutLookup::Uncertified => Action::Answer(id, Err(Refusal::NoMajority.into())),
+                CutLookup::NotYet => Action::Answer(id, Err(Refusal::NotYet.into())),
+                CutLookup::Found(anchors) => Action::Answer(id, Ok(Reply::Cut(anchors))),
+                CutLookup::Archived => Action::Recall(id, height),
+            });
+            false
+        });
+    }
+
+    fn raise(&mut self, alarm: String) {
+        tracing::error!(seat = %self.seat, "{alarm}");
+        self.counters.count("candidates_refused");
+        self.last_alarm = Some((self.now, alarm));
+    }
+}
