@@ -9,6 +9,8 @@
 //! is committed, the leader hands out anchors as soon as it has three signatures, and
 //! [`Entry::Certify`] then keeps those signatures for good.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod chain;
 mod checkpoint;
 mod leader;

@@ -7,6 +7,8 @@
 //! heights, so a read *at an anchored height* takes two steps: the main shard's [`Request::Cut`]
 //! names a block of every shard, and each shard is asked about its block.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod failure;
 mod reply;
 mod request;

@@ -1,0 +1,130 @@
+//! What goes into a host, and what comes out.
+
+use std::collections::VecDeque;
+
+use kedge_committee::Moment;
+use kedge_ledger::{Height, NodeId, Timestamp};
+use kedge_proof::Cpu;
+use kedge_service::{Counters, Failure, Finality, Reply, Request, RequestId};
+use kedge_store::StoreError;
+use kedge_wire::Message;
+
+use crate::{Done, Job, Lane, job::Outcome};
+
+/// The time, by both of a node's clocks. No promise depends on either.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// For time-outs.
+    pub moment: Moment,
+    /// For statements.
+    pub wall: Timestamp,
+}
+
+/// Something that has happened to a node.
+#[derive(Debug)]
+pub enum Event {
+    /// A message has come.
+    Message {
+        /// From whom, by their certificate.
+        from: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// The connection to this node was closed, reset or refused. It is only a hint.
+    LinkDown(NodeId),
+    /// A client asks something. It gets exactly one [`Effect::Answer`], unless the host halts.
+    Request(RequestId, Request),
+    /// A job has finished.
+    Done(Done),
+}
+
+/// Something that a node must do.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send a message, or drop it.
+    Send {
+        /// Never this node.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// Run a job, after the earlier ones of its lane.
+    Job(Job),
+    /// Answer a client.
+    Answer(RequestId, Result<Reply, Failure>),
+    /// More of this shard is final.
+    Final(Finality),
+    /// The host has stopped, and will do nothing more.
+    Halt(Halt),
+}
+
+/// Why a host has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    /// A write failed, so nothing more may be acknowledged from this disk.
+    #[error("{0}")]
+    Disk(#[from] StoreError),
+    /// Its state is not its committee's. Opening it again rebuilds that from an anchored checkpoint.
+    #[error("this member's block {height} differs from its committee's")]
+    Diverged {
+        /// The first block that is known to differ.
+        height: Height,
+    },
+}
+
+/// The way out, which every part of a host shares.
+pub(crate) struct Outlet {
+    pub(crate) node: NodeId,
+    pub(crate) now: Now,
+    pub(crate) counters: Counters,
+    pub(crate) effects: VecDeque<Effect>,
+    /// Messages from this node to itself.
+    pub(crate) loopback: VecDeque<Message>,
+    pub(crate) halted: bool,
+}
+
+impl Outlet {
+    pub(crate) fn new(node: NodeId, now: Now) -> Self {
+        let (counters, effects, loopback) = Default::default();
+        Self { node, now, counters, effects, loopback, halted: false }
+    }
+
+    pub(crate) fn emit(&mut self, effect: Effect) {
+        if !self.halted {
+            self.halted = matches!(effect, Effect::Halt(_));
+            self.effects.push_back(effect);
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        if to == self.node {
+            self.loopback.push_back(message.into());
+        } else {
+            self.emit(Effect::Send { to, message: message.into() });
+        }
+    }
+
+    pub(crate) fn run(
+        &mut self,
+        lane: Lane,
+        work: impl FnOnce(&mut dyn Cpu) -> Outcome + Send + 'static,
+    ) {
+        self.emit(Effect::Job(Job { lane, work: Box::new(work) }));
+    }
+
+    pub(crate) fn answer(&mut self, id: RequestId, answer: Result<Reply, impl Into<Failure>>) {
+        self.emit(Effect::Answer(id, answer.map_err(Into::into)));
+    }
+
+    pub(crate) fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.emit(Effect::Answer(id, Ok(reply)));
+    }
+
+    pub(crate) fn refuse(&mut self, id: RequestId, failure: impl Into<Failure>) {
+        self.answer(id, Err(failure));
+    }
+
+    pub(crate) fn halt(&mut self, why: impl Into<Halt>) {
+        self.emit(Effect::Halt(why.into()));
+    }
+}

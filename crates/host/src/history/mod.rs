@@ -1,0 +1,167 @@
+//! The past: the archive, and for a shard an index into it.
+//!
+//! The archive may have holes, but the index never has: it covers blocks 1 to some height, all of
+//! them. A question that needs more than that is referred to another member, never answered in part.
+
+mod query;
+mod rows;
+
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use kedge_ledger::{Block, Format, Genesis, Height};
+use kedge_service::Refusal;
+use kedge_shard::AnchoredBlock;
+use kedge_store::{Archive, Index, Result, StoreError};
+use parking_lot::RwLock;
+pub(crate) use query::{answer, recall};
+
+use self::rows::Lookups;
+use crate::replica::{Kind, Record};
+
+/// How many blocks are indexed in one go when the index is behind.
+const INDEX_STEP: u64 = 16;
+
+/// Written from the archive's lane, and read from any.
+pub(crate) struct History {
+    genesis: Arc<Genesis>,
+    archive: Archive,
+    /// `None` for the main shard, which needs none.
+    index: Option<Arc<dyn Index>>,
+    indexed: AtomicU64,
+    index_is_damaged: AtomicBool,
+    /// Readers hold this, so that the index is not cleared between their looking at how far it
+    /// reaches and their reading it.
+    clearing: RwLock<()>,
+}
+
+impl History {
+    pub(crate) fn open(kind: &Kind, archive: Archive, index: Arc<dyn Index>) -> Result<Self> {
+        let index = kind.shard.map(|_| index);
+        let indexed = index.as_deref().map_or(Ok(0), rows::indexed);
+        Ok(Self {
+            genesis: kind.genesis.clone(),
+            archive,
+            index,
+            index_is_damaged: AtomicBool::new(matches!(indexed, Err(StoreError::Damaged { .. }))),
+            indexed: AtomicU64::new(match indexed {
+                Err(StoreError::Damaged { .. }) => 0,
+                indexed => indexed?,
+            }),
+            clearing: RwLock::new(()),
+        })
+    }
+
+    /// The record in `slot`. One that cannot be read is as good as missing: a colleague has it.
+    pub(crate) fn record(&self, slot: u64) -> Option<Vec<u8>> {
+        self.archive.get(slot).inspect_err(|error| tracing::error!(%error, slot)).ok()?
+    }
+
+    pub(crate) fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
+        self.archive.first_gap(through)
+    }
+
+    pub(crate) fn damage_found(&self) -> u64 {
+        self.archive.damage_found()
+    }
+
+    pub(crate) fn put(&self, record: &Record) -> Result<()> {
+        if !self.archive.contains(record.slot()) {
+            self.archive.put(record.slot(), &record.encode())?;
+        }
+        match record {
+            Record::Shard(anchored) => self.index_block(&anchored.block),
+            Record::Main(_) => Ok(()),
+        }
+    }
+
+    pub(crate) fn put_encoded(&self, slot: u64, bytes: &[u8]) -> Result<()> {
+        self.archive.put(slot, bytes)
+    }
+
+    /// Whether the index is behind, and the archive has the block that it needs next.
+    pub(crate) fn can_index_more(&self, top: u64) -> bool {
+        let next = self.indexed.load(Ordering::Acquire) + 1;
+        self.index_is_damaged.load(Ordering::Acquire)
+            || (self.index.is_some() && next <= top && self.archive.contains(next))
+    }
+
+    /// Brings the index some way further, and tells by how many blocks.
+    pub(crate) fn index_more(&self, top: u64) -> Result<u64> {
+        let Some(index) = &self.index else { return Ok(0) };
+        if self.index_is_damaged.load(Ordering::Acquire) {
+            tracing::error!("the index is damaged, and is being built again");
+            let _clearing = self.clearing.write();
+            self.indexed.store(0, Ordering::Release);
+            index.clear()?;
+            self.index_is_damaged.store(false, Ordering::Release);
+        }
+        let before = self.indexed.load(Ordering::Acquire);
+        for height in before + 1..=top.min(before + INDEX_STEP) {
+            let Ok(anchored) = self.block(Height(height)) else { break };
+            self.index_block(&anchored.block)?;
+        }
+        Ok(self.indexed.load(Ordering::Acquire) - before)
+    }
+
+    /// Checks one record, so that damage is found while colleagues can still mend it.
+    pub(crate) fn scrub(&self, cursor: u64) -> Result<u64> {
+        Ok(self.archive.scrub_step(cursor)?.next)
+    }
+
+    pub(crate) fn sync_archive(&self) -> Result<()> {
+        self.archive.sync()
+    }
+
+    /// Syncing the index as well bounds how much of it a loss of power can undo.
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.sync_archive()?;
+        self.index.as_ref().map_or(Ok(()), |index| self.unless_damaged(index.sync()))
+    }
+
+    fn block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
+        let block = self.record(height.0).and_then(|bytes| AnchoredBlock::decode(&bytes).ok());
+        block.ok_or(Refusal::HistoryIncomplete)
+    }
+
+    /// Looks something up in an index that reaches at least to `through`.
+    fn look_up<T>(
+        &self,
+        through: Height,
+        look: impl FnOnce(Lookups) -> Result<T>,
+    ) -> Result<T, Refusal> {
+        let _clearing = self.clearing.read();
+        let indexed = Height(self.indexed.load(Ordering::Acquire));
+        let usable = indexed >= through && !self.index_is_damaged.load(Ordering::Acquire);
+        let index = self.index.as_deref().filter(|_| usable).ok_or(Refusal::HistoryIncomplete)?;
+        look(Lookups { index, indexed }).map_err(|error| {
+            tracing::error!(%error, "cannot read the index");
+            drop(self.unless_damaged(Err(error)));
+            Refusal::HistoryIncomplete
+        })
+    }
+
+    /// Indexes `block` if it is the next. Any other is left for [`index_more`](Self::index_more).
+    fn index_block(&self, block: &Block) -> Result<()> {
+        let height = block.header.height().0;
+        let is_next = height == self.indexed.load(Ordering::Acquire) + 1
+            && !self.index_is_damaged.load(Ordering::Acquire);
+        let Some(index) = self.index.as_ref().filter(|_| is_next) else { return Ok(()) };
+        let inserted = index.insert(rows::of(block));
+        self.unless_damaged(inserted.map(|()| self.indexed.store(height, Ordering::Release)))
+    }
+
+    /// The index can be built again, so damage to it is noted and is no failure.
+    fn unless_damaged(&self, result: Result<()>) -> Result<()> {
+        if let Err(StoreError::Damaged { .. }) = result {
+            self.index_is_damaged.store(true, Ordering::Release);
+            return Ok(());
+        }
+        result
+    }
+}

@@ -1,0 +1,315 @@
+//! Answering questions about a shard's past, from a view of its memory and from its history.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{
+    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Place,
+    Record, Sequence, ShardId, Snapshot, Stamp, Standing, Ticket,
+};
+use kedge_service::{Answer, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_shard::{Recall, SealedBlock, View};
+
+use super::History;
+
+/// The most blocks that are read for one page.
+const PAGE_BLOCKS: usize = 64;
+/// How many blocks back the evidence of a balance can be made. Each must be undone.
+const RECENT_BLOCKS: u64 = 256;
+
+type Result<T> = std::result::Result<T, Refusal>;
+
+pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Reply> {
+    let past = Past { history, view };
+    Ok(match *query {
+        Query::Statement { account, from, limit } => {
+            Reply::Statement(past.statement(past.own(account)?, from, limit)?)
+        }
+        Query::Feed { from, limit } => Reply::Feed(past.feed(from, limit)?),
+        Query::AccountsAt { ref accounts, .. } if accounts.len() > MAX_ACCOUNTS => {
+            return Err(Refusal::TooLarge);
+        }
+        Query::AccountsAt { height, ref accounts } => {
+            let standing = |&account| past.standing(past.own(account)?, past.sealed(height)?);
+            Reply::Standings(accounts.iter().map(standing).collect::<Result<_>>()?)
+        }
+        Query::SnapshotAt(height) => Reply::Snapshot(past.snapshot(height)?),
+        Query::InFlightAt { height, ref received } => {
+            Reply::Bundles(past.in_flight(height, &received.iter().copied().collect())?)
+        }
+        Query::RecordEvidence(Place { height: Height(0), .. }) => {
+            return Err(Refusal::NoSuchRecord);
+        }
+        Query::RecordEvidence(Place { height, index }) => {
+            let sealed = past.block(height)?;
+            let record = sealed.block.prove_record(index).ok_or(Refusal::NoSuchRecord)?;
+            Reply::RecordEvidence(Box::new(record.anchored(anchor(&sealed)?)))
+        }
+        Query::BalanceInclusion { height, .. }
+            if past.top().0.saturating_sub(height.0) > RECENT_BLOCKS =>
+        {
+            return Err(Refusal::TooOld);
+        }
+        Query::BalanceInclusion { height, account } => {
+            let account = past.own(account)?;
+            Reply::BalanceInclusion(past.snapshot(height)?.prove_balance(account).map(Box::new))
+        }
+    })
+}
+
+/// Finds records that are known to exist. Without `history`, nothing is looked up.
+pub(crate) fn recall(history: Option<&History>, recall: Recall) -> Result<Reply> {
+    let mut finder = Finder { history, last: None };
+    let record =
+        |found: Option<Recorded>| Ok(Reply::Record(Some(found.ok_or(Refusal::HistoryIncomplete)?)));
+    match recall {
+        Recall::Order(id) => record(finder.order(id)),
+        Recall::Delivery(ticket) => record(finder.arrival(ticket)),
+        // Some of these orders may have just been applied, so this must never be a refusal.
+        Recall::Orders(orders) => {
+            let answer = |(order, known): (kedge_ledger::Order, Option<Recorded>)| {
+                let found = known.or_else(|| finder.order(order.id()));
+                found.map_or(Answer::Used, |recorded| Answer::to(&order, recorded))
+            };
+            Ok(Reply::Orders(orders.into_iter().map(answer).collect()))
+        }
+    }
+}
+
+/// The orders of a batch mostly share a block, so the last one is kept.
+struct Finder<'a> {
+    history: Option<&'a History>,
+    last: Option<(SealedBlock, BTreeMap<OrderId, u32>)>,
+}
+
+impl Finder<'_> {
+    fn order(&mut self, id: OrderId) -> Option<Recorded> {
+        if self.last.as_ref().is_none_or(|(_, orders)| !orders.contains_key(&id)) {
+            let history = self.history?;
+            let height = history.look_up(Height(0), |index| index.block_of_order(id)).ok()??;
+            let sealed = SealedBlock::from(history.block(height).ok()?);
+            let orders = (0..).zip(&sealed.block.records);
+            let orders = orders.filter_map(|(index, it)| Some((it.order()?.id(), index))).collect();
+            self.last = Some((sealed, orders));
+        }
+        let (sealed, orders) = self.last.as_ref()?;
+        Records::of(sealed).at(*orders.get(&id)?)
+    }
+
+    fn arrival(&self, ticket: Ticket) -> Option<Recorded> {
+        let history = self.history?;
+        let height = history.look_up(Height(0), |index| index.block_of_arrival(ticket)).ok()??;
+        let sealed = history.block(height).ok()?.into();
+        Records::of(&sealed).all().find(|it| it.record.arrival() == Some(ticket))
+    }
+}
+
+/// The records of one block, sealed or open.
+#[derive(Clone, Copy)]
+struct Records<'a> {
+    height: Height,
+    records: &'a [Record],
+    stamps: &'a [Stamp],
+    anchored: Option<MainHeight>,
+}
+
+impl<'a> Records<'a> {
+    fn of(sealed: &'a SealedBlock) -> Self {
+        let block = &sealed.block;
+        let (height, anchored) = (block.header.height(), sealed.anchored());
+        Self { height, records: &block.records, stamps: &block.stamps, anchored }
+    }
+
+    fn at(self, index: u32) -> Option<Recorded> {
+        Some(Recorded {
+            record: *self.records.get(index as usize)?,
+            place: Place { height: self.height, index },
+            time: Stamp::time_of(self.stamps, index),
+            anchored: self.anchored,
+        })
+    }
+
+    fn from(self, place: Place) -> impl Iterator<Item = Recorded> {
+        let first = if place.height == self.height { place.index } else { 0 };
+        (first..=u32::MAX).map_while(move |index| self.at(index))
+    }
+
+    fn all(self) -> impl Iterator<Item = Recorded> {
+        self.from(Place::default())
+    }
+
+    /// The lines of `account`'s statement, given its balance before the block.
+    fn lines(self, account: AccountId, before: Amount) -> impl Iterator<Item = Line> {
+        let own = move |it: Option<(AccountId, Amount)>| {
+            it.filter(|it| it.0 == account).map_or(0, |it| it.1.0)
+        };
+        let indexes = (0..).zip(self.records).filter(move |(_, record)| record.concerns(account));
+        indexes.scan(before.0, move |balance, (index, record)| {
+            *balance = balance.wrapping_sub(own(record.debit())).wrapping_add(own(record.credit()));
+            Some(Line { recorded: self.at(index)?, balance: Amount(*balance) })
+        })
+    }
+}
+
+/// All that a shard has ever done, up to the instant of the view.
+struct Past<'a> {
+    history: &'a History,
+    view: &'a View,
+}
+
+impl Past<'_> {
+    fn statement(&self, account: AccountId, from: Place, limit: u32) -> Result<Page<Line>> {
+        let in_open_block = self.view.open_records.iter().any(|record| record.concerns(account));
+        let standing = self.view.snapshot.account(account);
+        if standing.is_none() && !in_open_block {
+            return Err(Refusal::NoSuchAccount(account));
+        }
+        let mut heights = self.archived_blocks_of(account, from.height, PAGE_BLOCKS + 1)?;
+        let recent = self.view.blocks.iter().filter(|it| it.block.change(account).is_some());
+        heights.extend(recent.map(|it| it.block.header.height()).filter(|&it| it >= from.height));
+
+        let lines = |records: Records, before: Option<Standing>| -> Vec<Line> {
+            let lines = records.lines(account, before.unwrap_or_default().balance);
+            lines.filter(|line| line.recorded.place >= from).collect()
+        };
+        let in_block = |sealed: &SealedBlock| {
+            lines(Records::of(sealed), sealed.block.change(account).and_then(|it| it.before))
+        };
+        let in_open = || lines(self.open(), standing.map(|it| it.standing()));
+        self.page((from, limit), heights, in_block, in_open, |line| line.recorded.place)
+    }
+
+    fn feed(&self, from: Place, limit: u32) -> Result<Page<Recorded>> {
+        let heights = (from.height.0.max(1)..=self.top().0).map(Height);
+        let most = MAX_PAGE as usize + 1;
+        let in_block = |sealed: &SealedBlock| Records::of(sealed).from(from).take(most).collect();
+        let in_open = || self.open().from(from).take(most).collect();
+        self.page((from, limit), heights, in_block, in_open, |recorded| recorded.place)
+    }
+
+    /// Gathers items from the sealed blocks at `heights` and then the open one, until there are
+    /// enough or enough blocks have been read.
+    fn page<T>(
+        &self,
+        (from, limit): (Place, u32),
+        heights: impl IntoIterator<Item = Height>,
+        in_block: impl Fn(&SealedBlock) -> Vec<T>,
+        in_open: impl Fn() -> Vec<T>,
+        place: impl Fn(&T) -> Place,
+    ) -> Result<Page<T>> {
+        let (limit, open) = (limit.clamp(1, MAX_PAGE) as usize, self.open());
+        let mut items = Vec::new();
+        let mut next = from.max(Place { height: open.height, index: open.records.len() as u32 });
+        let mut more = false;
+        for (read, height) in heights.into_iter().enumerate() {
+            if read == PAGE_BLOCKS || items.len() >= limit {
+                (next, more) = (Place { height, index: 0 }, true);
+                break;
+            }
+            items.extend(in_block(&self.block(height)?));
+        }
+        if !more && from.height <= open.height {
+            items.extend(in_open());
+        }
+        if let Some(first_left_out) = items.get(limit) {
+            (next, more) = (place(first_left_out), true);
+            items.truncate(limit);
+        }
+        Ok(Page { items, next, more })
+    }
+
+    /// How `account` stood after block `height`: as the next block to look at it found it.
+    fn standing(&self, account: AccountId, height: Height) -> Result<Option<Standing>> {
+        let archived = self.view.archived;
+        if height < archived {
+            if let Some((_, after)) =
+                self.history.look_up(archived, |it| it.last_of(account, height))?
+            {
+                return Ok(Some(after));
+            }
+            if let Some(&next) = self.archived_blocks_of(account, height.next(), 1)?.first() {
+                let change = self.block(next)?.block.change(account).copied();
+                return Ok(change.ok_or(Refusal::HistoryIncomplete)?.before);
+            }
+        }
+        let later = self.view.blocks.iter().filter(|it| it.block.header.height() > height);
+        Ok(match later.filter_map(|it| it.block.change(account)).next() {
+            Some(change) => change.before,
+            None => self.view.snapshot.account(account).map(|account| account.standing()),
+        })
+    }
+
+    fn snapshot(&self, height: Height) -> Result<Snapshot> {
+        let mut snapshot = self.view.snapshot.clone();
+        for undone in (self.sealed(height)?.0 + 1..=self.top().0).rev() {
+            snapshot
+                .undo(&self.block(Height(undone))?.block)
+                .or(Err(Refusal::HistoryIncomplete))?;
+        }
+        Ok(snapshot)
+    }
+
+    /// Walks back from block `height` until every receipt before it is one that was received.
+    fn in_flight(
+        &self,
+        height: Height,
+        received: &BTreeMap<ShardId, Sequence>,
+    ) -> Result<Vec<Evidence<Bundle>>> {
+        let received = |peer| received.get(&peer).copied().unwrap_or_default();
+        let mut bundles = Vec::new();
+        for height in (1..=height.0).rev() {
+            let sealed = self.block(Height(height))?;
+            let anchor = anchor(&sealed)?;
+            let sent = sealed.block.prove_bundles(&self.history.genesis.limits).into_iter();
+            let in_flight = sent.filter(|it| it.claim.end() > received(it.claim.destination));
+            bundles.extend(in_flight.map(|bundle| bundle.anchored(anchor.clone())));
+            if sealed.block.prior_channels.iter().all(|it| it.sent.count <= received(it.peer)) {
+                break;
+            }
+        }
+        bundles.sort_by_key(|bundle| (bundle.claim.destination, bundle.claim.first));
+        Ok(bundles)
+    }
+
+    fn archived_blocks_of(
+        &self,
+        account: AccountId,
+        from: Height,
+        limit: usize,
+    ) -> Result<Vec<Height>> {
+        let archived = self.view.archived;
+        if from.max(Height(1)) > archived {
+            return Ok(Vec::new());
+        }
+        self.history.look_up(archived, |index| index.blocks_of(account, (from, archived), limit))
+    }
+
+    fn block(&self, height: Height) -> Result<SealedBlock> {
+        match self.sealed(height)?.0.checked_sub(self.view.archived.0 + 1) {
+            Some(offset) => Ok(self.view.blocks[offset as usize].clone()),
+            None => self.history.block(height).map(SealedBlock::from),
+        }
+    }
+
+    fn open(&self) -> Records<'_> {
+        let (records, stamps) = (&self.view.open_records, &self.view.open_stamps);
+        Records { height: self.top().next(), records, stamps, anchored: None }
+    }
+
+    fn top(&self) -> Height {
+        self.view.snapshot.books().height
+    }
+
+    fn sealed(&self, height: Height) -> Result<Height> {
+        if height <= self.top() { Ok(height) } else { Err(Refusal::NotYet) }
+    }
+
+    fn own(&self, account: AccountId) -> Result<AccountId> {
+        let books = self.view.snapshot.books();
+        let home = books.map.shard_of(account);
+        if home == books.shard { Ok(account) } else { Err(Refusal::Elsewhere(home)) }
+    }
+}
+
+fn anchor(sealed: &SealedBlock) -> Result<Anchor> {
+    sealed.anchor.as_deref().cloned().ok_or(Refusal::NotYet)
+}

@@ -1,0 +1,65 @@
+//! Work that is too slow for the thread that keeps the committee alive.
+
+use derive_more::Debug;
+use kedge_anchor::Judged;
+use kedge_proof::Cpu;
+use kedge_service::{Refusal, Reply, RequestId};
+use kedge_shard::{CheckedEntries, Proved};
+
+use crate::replica::DiskOutcome;
+
+/// The jobs of one lane run one at a time, in order. The host bounds how many it hands out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Writing and syncing the log.
+    Log,
+    /// Checking the signatures in committed entries.
+    Check,
+    /// Proving, which should get the lowest priority.
+    Prove,
+    /// Verifying proofs. There are several of these.
+    Verify(u8),
+    /// Writing the archive and its index.
+    Archive,
+    /// Writing checkpoints.
+    Checkpoint,
+    /// Reading for colleagues who are catching up.
+    Serve,
+    /// Reading for clients.
+    Query,
+}
+
+/// Some work, with all that it needs.
+#[derive(Debug)]
+pub struct Job {
+    pub(crate) lane: Lane,
+    #[debug(skip)]
+    pub(crate) work: Box<Work>,
+}
+
+type Work = dyn FnOnce(&mut dyn Cpu) -> Outcome + Send;
+
+impl Job {
+    /// Where it must run.
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    /// Does it. Only proving uses `cpu`.
+    pub fn run(self, cpu: &mut dyn Cpu) -> Done {
+        Done((self.work)(cpu))
+    }
+}
+
+/// A job's result, for the host that made the job.
+#[derive(Debug)]
+#[debug("Done")]
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Outcome {
+    Disk(DiskOutcome),
+    Checked(CheckedEntries),
+    Proved(Proved),
+    Judged(u8, Judged),
+    Queried(RequestId, Result<Reply, Refusal>),
+}

@@ -1,0 +1,32 @@
+//! One whole node, as a synchronous and deterministic machine.
+//!
+//! A [`Host`] joins a role (a shard's member, a main member or a verifier) to its committee and its
+//! disk. [`Event`]s go in and [`Effect`]s come out. Whatever is slow, a sync or a proof or a batch
+//! of signatures, comes out as a [`Job`] and goes back in as [`Done`]. So a real node and the
+//! simulator differ only in who carries the messages, runs the jobs and tells the time.
+//!
+//! The loop that drives it:
+//!
+//! ```text
+//! wait for events, or until host.deadline()
+//! host.handle(now, event) for each
+//! host.advance(now)
+//! while let Some(effect) = host.poll() { carry it out }
+//! ```
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod effect;
+mod history;
+mod host;
+mod job;
+mod main_role;
+mod replica;
+mod settings;
+mod shard_role;
+mod verifying;
+
+pub use effect::{Effect, Event, Halt, Now};
+pub use host::{Host, Identity, OpenError, Origin, Storage};
+pub use job::{Done, Job, Lane};
+pub use settings::{DiskSettings, Settings, VerifierSettings};

@@ -1,0 +1,147 @@
+//! Joins a main member to its replica.
+
+use std::sync::Arc;
+
+use kedge_anchor::{Action, ArchivedRound, Chain, Member, cut_from_archive};
+use kedge_committee::{BootId, Moment};
+use kedge_ledger::{Format, MainHeight, NodeId};
+use kedge_service::{Refusal, Reply, Request, RequestId, Status};
+use kedge_wire::Message;
+
+use crate::{
+    Identity, Now, OpenError, Settings, Storage,
+    effect::Outlet,
+    history::History,
+    host::Role,
+    job::Outcome,
+    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Record, Replica, slot_of},
+};
+
+pub(crate) struct MainRole {
+    replica: Replica,
+    member: Member,
+    cuts: Reads<Option<MainHeight>>,
+    queries: Queries,
+    history: Arc<History>,
+}
+
+impl MainRole {
+    pub(crate) fn open(
+        Identity { genesis, node, key }: Identity,
+        settings: &Settings,
+        storage: Storage,
+        boot: BootId,
+        now: Now,
+    ) -> Result<Self, OpenError> {
+        let NodeId::Main(seat) = node else { return Err(OpenError::Identity(node)) };
+        let kind = Kind { genesis: genesis.clone(), shard: None };
+        let (replica, loaded) = Replica::open(kind, seat, settings, storage, boot, now)?;
+        let chain = match loaded {
+            Some(Loaded::Main(chain)) => *chain,
+            _ => Chain::origin(&genesis),
+        };
+        Ok(Self {
+            history: replica.history(),
+            replica,
+            member: Member::new(genesis, seat, key, chain),
+            cuts: Reads::default(),
+            queries: Queries::default(),
+        })
+    }
+
+    fn handle_notice(&mut self, outlet: &mut Outlet, notice: Notice) {
+        match notice {
+            Notice::Committed(entry) => self.member.handle_committed(&entry),
+            Notice::Read(id, index) => self.cuts.confirm(outlet, id, index),
+            Notice::Archived(slot) => self.member.handle_archived(MainHeight(slot - 1)),
+            Notice::WantCheckpoint => {
+                if let Some(checkpoint) = self.member.checkpoint() {
+                    self.replica.checkpoint(Checkpoint::Main(Box::new(checkpoint)));
+                }
+            }
+            // It admits nothing new of its own: all that it writes finishes acknowledged work.
+            Notice::DiskLow(_) => {}
+            Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
+            Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
+        }
+    }
+
+    fn perform(&mut self, outlet: &mut Outlet, action: Action) {
+        match action {
+            Action::Send(to, message) => outlet.send(to, message),
+            Action::Answer(id, answer) => outlet.answer(id, answer),
+            Action::Archive(round) => self.replica.archive(Record::Main(Box::new(round))),
+            Action::Recall(id, _) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
+            Action::Recall(id, height) => {
+                let history = self.history.clone();
+                let read = move |at| ArchivedRound::decode(&history.record(slot_of(at))?).ok();
+                self.queries.run(outlet, id, move || {
+                    cut_from_archive(height, read).map(Reply::Cut).ok_or(Refusal::HistoryIncomplete)
+                });
+            }
+        }
+    }
+}
+
+impl Role for MainRole {
+    fn replica(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+
+    fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
+        self.member.set_time(outlet.now.moment);
+        match message {
+            Message::Main(message) => self.member.handle_message(from, message),
+            message => self.replica.handle_message(outlet, from, message),
+        }
+    }
+
+    fn handle_link_down(&mut self, outlet: &mut Outlet, node: NodeId) {
+        self.replica.handle_link_down(outlet, node);
+    }
+
+    fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
+        match request {
+            Request::Cut(height) => {
+                self.cuts.start(outlet, &mut self.replica.committee, id, height)
+            }
+            request => self.replica.handle_request(outlet, id, &request),
+        }
+    }
+
+    fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome) {
+        match outcome {
+            Outcome::Disk(outcome) => self.replica.handle_outcome(outlet, outcome),
+            Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
+            _ => unreachable!("a main member hands out no such job"),
+        }
+    }
+
+    fn advance(&mut self, outlet: &mut Outlet) -> bool {
+        self.member.set_time(outlet.now.moment);
+        while let Some(notice) = self.replica.poll(outlet) {
+            self.handle_notice(outlet, notice);
+        }
+        while let Some((id, height)) =
+            self.cuts.next_due(outlet, self.member.chain().applied().index)
+        {
+            self.member.read_cut(id, height);
+        }
+        self.member.advance(&mut self.replica.committee);
+        while let Some(action) = self.member.poll() {
+            self.perform(outlet, action);
+        }
+        self.replica.advance(outlet)
+    }
+
+    fn deadline(&self) -> Moment {
+        self.member.deadline().min(self.replica.deadline())
+    }
+
+    fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
+        status.leading = self.member.is_leading();
+        status.main_height = self.member.chain().certified().unwrap_or_default();
+        status.counters.merge(self.member.counters());
+        self.member.last_alarm()
+    }
+}

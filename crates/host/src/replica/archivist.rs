@@ -1,0 +1,202 @@
+//! Keeping the archive whole: writing new records, fetching missing ones, and checking old ones.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kedge_committee::Moment;
+use kedge_ledger::Seat;
+use kedge_store::{Disk, Result, Spares};
+use kedge_wire::CatchUp;
+
+use super::{DiskOutcome, Kind, Record, tell};
+use crate::{DiskSettings, Lane, effect::Outlet, history::History};
+
+/// How long a colleague gets to send records before the next is asked.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The pause after a colleague had none, or the disk had no room.
+const RETRY: Duration = Duration::from_millis(200);
+
+/// What a round of upkeep found.
+pub(crate) struct Upkeep {
+    pub(super) free_bytes: u64,
+    pub(super) scrub_cursor: u64,
+}
+
+/// At most one of its jobs is under way at a time.
+pub(super) struct Archivist {
+    kind: Kind,
+    seat: Seat,
+    history: Arc<History>,
+    disk: Arc<dyn Disk>,
+    spares: Arc<Spares>,
+    upkeep_interval: Duration,
+    /// The archive should have every slot up to here. Any that it lacks are fetched.
+    pub(super) top: u64,
+    queue: Vec<Record>,
+    fetched: Option<(u64, Vec<Bytes>)>,
+    is_busy: bool,
+    paused_until: Moment,
+    upkeep_at: Moment,
+    scrub_cursor: u64,
+    source: Seat,
+    ask_at: Moment,
+}
+
+impl Archivist {
+    pub(super) fn new(
+        (kind, seat): (Kind, Seat),
+        (history, disk, spares): (Arc<History>, Arc<dyn Disk>, Arc<Spares>),
+        settings: DiskSettings,
+        top: u64,
+    ) -> Self {
+        Self {
+            kind,
+            seat,
+            history,
+            disk,
+            spares,
+            upkeep_interval: Duration::from_millis(settings.upkeep_ms.max(1).into()),
+            top,
+            queue: Vec::new(),
+            fetched: None,
+            is_busy: false,
+            paused_until: Moment::default(),
+            upkeep_at: Moment::default(),
+            scrub_cursor: 0,
+            source: seat,
+            ask_at: Moment::default(),
+        }
+    }
+
+    pub(super) fn push(&mut self, record: Record) {
+        self.queue.push(record);
+    }
+
+    pub(super) fn gap(&self) -> Option<RangeInclusive<u64>> {
+        self.history.first_gap(self.top)
+    }
+
+    pub(super) fn handle_records(
+        &mut self,
+        now: Moment,
+        from: Seat,
+        first: u64,
+        records: Vec<Bytes>,
+    ) {
+        if records.is_empty() {
+            if from == self.source {
+                self.ask_at = self.ask_at.min(now + RETRY);
+            }
+        } else if self.gap().is_some_and(|gap| *gap.start() == first) {
+            self.source = from;
+            self.fetched = Some((first, records));
+        }
+    }
+
+    /// The records that were not written go first in the queue again.
+    pub(super) fn handle_archived(&mut self, now: Moment, through: u64, mut left: Vec<Record>) {
+        self.is_busy = false;
+        self.top = self.top.max(through);
+        if !left.is_empty() {
+            self.paused_until = now + RETRY;
+            left.append(&mut self.queue);
+            self.queue = left;
+        }
+    }
+
+    pub(super) fn handle_mended(&mut self, outlet: &mut Outlet, progressed: bool) {
+        self.is_busy = false;
+        if !progressed {
+            self.paused_until = outlet.now.moment + RETRY;
+        } else if let Some(gap) =
+            self.gap().filter(|_| self.source != self.seat && self.fetched.is_none())
+        {
+            self.ask(outlet, gap);
+        }
+    }
+
+    pub(super) fn handle_upkeep(&mut self, upkeep: Option<&Upkeep>) {
+        self.is_busy = false;
+        self.scrub_cursor = upkeep.map_or(self.scrub_cursor, |upkeep| upkeep.scrub_cursor);
+    }
+
+    pub(super) fn advance(&mut self, outlet: &mut Outlet) {
+        let now = outlet.now.moment;
+        if now >= self.ask_at {
+            self.ask_at = now + RETRY;
+            if let Some(gap) = self.gap().filter(|_| self.fetched.is_none()) {
+                self.source =
+                    self.source.others().find(|&it| it != self.seat).unwrap_or(self.source);
+                self.ask(outlet, gap);
+            }
+        }
+        if self.is_busy {
+            return;
+        }
+        if now >= self.upkeep_at {
+            self.upkeep_at = now + self.upkeep_interval;
+            self.start_upkeep(outlet);
+        } else if now < self.paused_until {
+            // A full disk is tried again later.
+        } else if !self.queue.is_empty() {
+            self.start_archiving(outlet);
+        } else if self.fetched.is_some() || self.history.can_index_more(self.top) {
+            self.start_mending(outlet);
+        }
+    }
+
+    fn ask(&mut self, outlet: &mut Outlet, gap: RangeInclusive<u64>) {
+        self.ask_at = outlet.now.moment + PATIENCE;
+        tell(outlet, self.source, CatchUp::WantArchive { first: *gap.start(), last: *gap.end() });
+    }
+
+    fn start_archiving(&mut self, outlet: &mut Outlet) {
+        self.is_busy = true;
+        let (mut records, history) = (std::mem::take(&mut self.queue), self.history.clone());
+        outlet.run(Lane::Archive, move |_| {
+            let mut written = 0;
+            let result = records.iter().try_for_each(|record| {
+                history.put(record)?;
+                written += 1;
+                Ok(())
+            });
+            let through = records[..written].last().map_or(0, Record::slot);
+            DiskOutcome::Archived { through, left: records.split_off(written), result }.into()
+        });
+    }
+
+    /// Stores what a colleague sent, as far as it is genuine, and indexes what that has joined up.
+    fn start_mending(&mut self, outlet: &mut Outlet) {
+        self.is_busy = true;
+        let (first, records) = self.fetched.take().unwrap_or_default();
+        let (kind, history, top) = (self.kind.clone(), self.history.clone(), self.top);
+        let mend = move || -> Result<u64> {
+            let mut mended = 0;
+            for (slot, bytes) in (first..=top).zip(records) {
+                if !kind.is_record(slot, &bytes) {
+                    tracing::error!(slot, "a colleague sent a record that is not the anchored one");
+                    break;
+                }
+                history.put_encoded(slot, &bytes)?;
+                mended += 1;
+            }
+            history.sync_archive()?;
+            Ok(mended + history.index_more(top)?)
+        };
+        outlet.run(Lane::Archive, move |_| DiskOutcome::Mended(mend()).into());
+    }
+
+    fn start_upkeep(&mut self, outlet: &mut Outlet) {
+        self.is_busy = true;
+        let (history, disk, spares) =
+            (self.history.clone(), self.disk.clone(), self.spares.clone());
+        let cursor = self.scrub_cursor;
+        let upkeep = move || -> Result<Upkeep> {
+            let scrub_cursor = history.scrub(cursor)?;
+            // Without a spare the log is only slower, and a disk that cannot tell is as good as full.
+            drop(spares.prepare());
+            Ok(Upkeep { free_bytes: disk.free_bytes().unwrap_or(0), scrub_cursor })
+        };
+        outlet.run(Lane::Archive, move |_| DiskOutcome::Upkeep(upkeep()).into());
+    }
+}

@@ -1,0 +1,133 @@
+//! The two kinds of thing that a replica can keep: a shard's, and the main shard's.
+
+use std::{io, sync::Arc};
+
+use kedge_anchor::ArchivedRound;
+use kedge_committee::Position;
+use kedge_ledger::{Format, Genesis, MainHeight, ShardId};
+use kedge_shard::AnchoredBlock;
+
+/// Whose disk this is.
+#[derive(Clone)]
+pub(crate) struct Kind {
+    pub(crate) genesis: Arc<Genesis>,
+    /// `None` for the main shard.
+    pub(crate) shard: Option<ShardId>,
+}
+
+/// A checkpoint on its way to the disk.
+pub(crate) enum Checkpoint {
+    Shard(Box<kedge_shard::Checkpoint>),
+    Main(Box<kedge_anchor::Checkpoint>),
+}
+
+/// A checkpoint that has been read, and checked against the main shard's signatures.
+pub(crate) enum Loaded {
+    Shard(Box<kedge_shard::Chain>),
+    Main(Box<kedge_anchor::Chain>),
+}
+
+/// A record on its way to the archive.
+#[derive(Clone)]
+pub(crate) enum Record {
+    Shard(AnchoredBlock),
+    Main(Box<ArchivedRound>),
+}
+
+/// The archive's slots count from 1, as a shard's blocks do. Main blocks count from 0.
+pub(crate) fn slot_of(height: MainHeight) -> u64 {
+    height.0.saturating_add(1)
+}
+
+impl Kind {
+    /// Reads the checkpoint that is said to be at `position`.
+    pub(crate) fn load(&self, position: Position, reader: &mut dyn io::Read) -> io::Result<Loaded> {
+        let loaded = match self.shard {
+            Some(shard) => kedge_shard::Checkpoint::read(&self.genesis, shard, reader)
+                .map(|chain| Loaded::Shard(Box::new(chain)))
+                .map_err(io::Error::other)?,
+            None => kedge_anchor::Checkpoint::read(&self.genesis, reader)
+                .map(|chain| Loaded::Main(Box::new(chain)))
+                .map_err(io::Error::other)?,
+        };
+        if loaded.position() != position {
+            return Err(io::Error::other("it is for another place in the log"));
+        }
+        Ok(loaded)
+    }
+
+    /// Whether a colleague's `bytes` are the anchored record for `slot`.
+    pub(crate) fn is_record(&self, slot: u64, bytes: &[u8]) -> bool {
+        match self.shard {
+            Some(shard) => {
+                AnchoredBlock::decode(bytes).is_ok_and(|AnchoredBlock { anchor, block }| {
+                    (block.header.shard(), block.header.height().0) == (shard, slot)
+                        && anchor.header == block.header
+                        && block.matches_header()
+                        && anchor.check(&self.genesis).is_ok()
+                })
+            }
+            // Its headers are checked against the main block whenever a cut is made from them.
+            None => ArchivedRound::decode(bytes).is_ok_and(|ArchivedRound { main, .. }| {
+                slot_of(main.block.height) == slot && main.check(&self.genesis).is_ok()
+            }),
+        }
+    }
+}
+
+impl Checkpoint {
+    pub(crate) fn position(&self) -> Position {
+        match self {
+            Self::Shard(checkpoint) => checkpoint.position(),
+            Self::Main(checkpoint) => checkpoint.position(),
+        }
+    }
+
+    /// The last slot that replaying from here will not write again.
+    pub(crate) fn slot(&self) -> u64 {
+        match self {
+            Self::Shard(checkpoint) => checkpoint.height().0,
+            Self::Main(checkpoint) => slot_of(checkpoint.height()),
+        }
+    }
+
+    pub(crate) fn write(&self, writer: &mut dyn io::Write) -> io::Result<()> {
+        match self {
+            Self::Shard(checkpoint) => checkpoint.write(writer),
+            Self::Main(checkpoint) => checkpoint.write(writer),
+        }
+    }
+}
+
+impl Loaded {
+    pub(crate) fn position(&self) -> Position {
+        match self {
+            Self::Shard(chain) => chain.applied(),
+            Self::Main(chain) => chain.applied(),
+        }
+    }
+
+    /// The last slot that replaying from here will not write again.
+    pub(crate) fn slot(&self) -> u64 {
+        match self {
+            Self::Shard(chain) => chain.archived().0,
+            Self::Main(chain) => chain.certified().map_or(0, slot_of),
+        }
+    }
+}
+
+impl Record {
+    pub(crate) fn slot(&self) -> u64 {
+        match self {
+            Self::Shard(anchored) => anchored.block.header.height().0,
+            Self::Main(round) => slot_of(round.main.block.height),
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Shard(anchored) => anchored.encode(),
+            Self::Main(round) => round.encode(),
+        }
+    }
+}

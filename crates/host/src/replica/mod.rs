@@ -1,0 +1,391 @@
+//! What every committee's member has, whichever shard it serves: a seat in Raft, and a disk.
+//!
+//! The order in which things become durable is what makes any crash safe:
+//!
+//! 1. An entry is synced in the log before the committee is told so.
+//! 2. The archive is synced through a checkpoint's block before that checkpoint is written.
+//! 3. The log is cut only behind the older of two checkpoints.
+//! 4. A colleague's checkpoint is checked, then written, and only then does the log start over.
+//!
+//! Whatever else a disk has lost makes it an old disk, which rejoining is for.
+
+mod archivist;
+mod checkpointer;
+mod fetch;
+mod kind;
+mod reads;
+mod serve;
+mod writer;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kedge_committee::{
+    BootId, Committee, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
+};
+use kedge_ledger::{NodeId, SEATS, Seat};
+use kedge_service::{Readiness, Refusal, Reply, Request, RequestId, Status};
+use kedge_store::{Archive, Checkpoints, Log, Result, StoreError};
+use kedge_wire::{CatchUp, Message};
+
+use self::{
+    archivist::{Archivist, Upkeep},
+    checkpointer::Checkpointer,
+    fetch::{Fetch, Received},
+    serve::Served,
+    writer::Writer,
+};
+pub(crate) use self::{
+    kind::{Checkpoint, Kind, Loaded, Record, slot_of},
+    reads::{Queries, Reads},
+};
+use crate::{
+    Lane, Now, OpenError, Settings, Storage, effect::Outlet, history::History, job::Outcome,
+};
+
+/// The disk's chores are looked at at least this often.
+const TICK: Duration = Duration::from_millis(250);
+/// The most requests of one colleague that wait to be served. More are dropped.
+const MAX_SERVING: u8 = 2;
+
+/// Something that the member on top must hear of.
+pub(crate) enum Notice {
+    Committed(Entry),
+    /// A read may be answered once this much is applied. `None` if that cannot be told.
+    Read(ReadId, Option<LogIndex>),
+    /// The archive has taken over the records up to this slot.
+    Archived(u64),
+    WantCheckpoint,
+    /// This is the state from now on, and the next entry to be committed follows it.
+    Install(Loaded),
+    DiskLow(bool),
+}
+
+/// The result of one of a replica's jobs.
+pub(crate) enum DiskOutcome {
+    Written(Result<Option<WriteId>>),
+    /// With the position of the oldest checkpoint, if there are enough.
+    Checkpointed(Result<Option<Position>>),
+    Installed(Result<Option<Loaded>>),
+    Archived {
+        through: u64,
+        left: Vec<Record>,
+        result: Result<()>,
+    },
+    /// With how many records were stored or indexed.
+    Mended(Result<u64>),
+    Upkeep(Result<Upkeep>),
+    Served(Seat, Served),
+}
+
+impl From<DiskOutcome> for Outcome {
+    fn from(outcome: DiskOutcome) -> Self {
+        Self::Disk(outcome)
+    }
+}
+
+pub(crate) struct Replica {
+    pub(crate) committee: Committee,
+    kind: Kind,
+    checkpoints: Arc<Checkpoints>,
+    history: Arc<History>,
+    writer: Writer,
+    checkpointer: Checkpointer,
+    archivist: Archivist,
+    fetch: Fetch,
+    serving: [u8; SEATS],
+    reserve_bytes: u64,
+    disk_low: bool,
+    notices: VecDeque<Notice>,
+    now: Moment,
+}
+
+impl Replica {
+    /// Opens the disk, and gives the newest checkpoint on it that passes its checks.
+    pub(crate) fn open(
+        kind: Kind,
+        seat: Seat,
+        settings: &Settings,
+        Storage { disk, index }: Storage,
+        boot: BootId,
+        now: Now,
+    ) -> Result<(Self, Option<Loaded>), OpenError> {
+        settings.committee.validate().map_err(|error| OpenError::Setting(error.to_string()))?;
+        let checkpoints = Arc::new(Checkpoints::open(disk.clone(), &settings.store)?);
+        let loaded = load_newest(&kind, &checkpoints)?;
+        let base = loaded.as_ref().map(Loaded::position).unwrap_or_default();
+        let (log, durable, recovery) = Log::open(disk.clone(), &settings.store, base)?;
+        if !recovery.damage.is_empty() {
+            tracing::warn!(damage = ?recovery.damage, "the log was cut short, and will be refilled");
+        }
+        let archive = Archive::open(disk.clone(), &settings.store)?;
+        let history = Arc::new(History::open(&kind, archive, index)?);
+        let top = loaded.as_ref().map_or(0, Loaded::slot);
+        let stores = (history.clone(), disk, log.spares());
+        let replica = Self {
+            committee: Committee::start(seat, boot, settings.committee, durable, now.moment),
+            archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
+            checkpointer: Checkpointer::new(
+                checkpoints.clone(),
+                settings.disk.checkpoint_log_bytes,
+                seat,
+            ),
+            kind,
+            checkpoints,
+            history,
+            writer: Writer::new(log),
+            fetch: Fetch::default(),
+            serving: [0; SEATS],
+            reserve_bytes: settings.disk.reserve_bytes,
+            disk_low: false,
+            notices: VecDeque::new(),
+            now: now.moment,
+        };
+        Ok((replica, loaded))
+    }
+
+    pub(crate) fn history(&self) -> Arc<History> {
+        self.history.clone()
+    }
+
+    pub(crate) fn archive(&mut self, record: Record) {
+        self.archivist.push(record);
+    }
+
+    pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.checkpointer.take(checkpoint);
+    }
+
+    pub(crate) fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
+        let now = outlet.now.moment;
+        match (outlet.node.seat_of(from), message) {
+            (Some(seat), Message::Committee(it)) => self.committee.handle_message(now, seat, it),
+            (Some(seat), Message::CatchUp(CatchUp::Chunk { position, index, bytes, last })) => {
+                let chunk = Received { position, index, bytes, last };
+                self.fetch.handle_chunk(outlet, (&self.kind, &self.checkpoints), seat, chunk);
+            }
+            (Some(seat), Message::CatchUp(CatchUp::Archive { first, records })) => {
+                self.archivist.handle_records(now, seat, first, records);
+            }
+            (Some(seat), Message::CatchUp(request)) => self.serve(outlet, seat, request),
+            _ => outlet.counters.count("messages_out_of_role"),
+        }
+    }
+
+    pub(crate) fn handle_link_down(&mut self, outlet: &Outlet, node: NodeId) {
+        if let Some(seat) = outlet.node.seat_of(node) {
+            self.committee.handle_link_down(outlet.now.moment, seat);
+        }
+    }
+
+    pub(crate) fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: &Request) {
+        match request {
+            Request::Vouch => self.committee.vouch(outlet.now.moment),
+            Request::HandOver => self.committee.hand_over(outlet.now.moment),
+            _ => return outlet.refuse(id, Refusal::WrongRole),
+        }
+        outlet.reply(id, Reply::Done);
+    }
+
+    pub(crate) fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: DiskOutcome) {
+        let now = outlet.now.moment;
+        match outcome {
+            DiskOutcome::Written(Ok(written)) => {
+                self.writer.finish();
+                written.into_iter().for_each(|id| self.committee.handle_written(id));
+            }
+            DiskOutcome::Written(Err(error)) => outlet.halt(error),
+            DiskOutcome::Checkpointed(result) => self.handle_checkpointed(outlet, result),
+            DiskOutcome::Installed(result) => {
+                let loaded = unless_full(outlet, result).flatten();
+                self.fetch.finish(loaded.is_some());
+                loaded.into_iter().for_each(|loaded| self.install(outlet, loaded));
+            }
+            DiskOutcome::Archived { through, left, result } => {
+                unless_full(outlet, result);
+                self.archivist.handle_archived(now, through, left);
+                self.notices.extend((through > 0).then_some(Notice::Archived(through)));
+            }
+            DiskOutcome::Mended(result) => {
+                let mended = unless_full(outlet, result).unwrap_or(0);
+                outlet.counters.add("records_mended", mended);
+                self.archivist.handle_mended(outlet, mended > 0);
+            }
+            DiskOutcome::Upkeep(result) => {
+                let upkeep = unless_full(outlet, result);
+                self.archivist.handle_upkeep(upkeep.as_ref());
+                self.disk_low = upkeep.is_none_or(|upkeep| upkeep.free_bytes < self.reserve_bytes);
+                self.notices.push_back(Notice::DiskLow(self.disk_low));
+            }
+            DiskOutcome::Served(seat, Served { answer, lost_checkpoint }) => {
+                self.serving[seat.index()] -= 1;
+                answer.into_iter().for_each(|answer| tell(outlet, seat, answer));
+                if lost_checkpoint {
+                    self.checkpointer.hurry();
+                }
+            }
+        }
+    }
+
+    /// The next thing that the member must hear of.
+    pub(crate) fn poll(&mut self, outlet: &mut Outlet) -> Option<Notice> {
+        if self.notices.is_empty() {
+            self.run_committee(outlet);
+        }
+        self.notices.pop_front()
+    }
+
+    /// Does what is due, and tells whether there are more notices.
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet) -> bool {
+        self.now = outlet.now.moment;
+        if self.writer.has_stalled(self.now) {
+            outlet.counters.count("syncs_stalled");
+            self.committee.hand_over(self.now);
+        }
+        self.run_committee(outlet);
+        self.writer.start(outlet);
+        self.archivist.advance(outlet);
+        self.checkpointer.start(outlet, &self.history, self.archivist.top);
+        self.fetch.advance(outlet);
+        if self.checkpointer.wants_one(self.now) {
+            self.notices.push_back(Notice::WantCheckpoint);
+        }
+        !self.notices.is_empty()
+    }
+
+    pub(crate) fn deadline(&self) -> Moment {
+        self.committee.deadline().min(self.now + TICK)
+    }
+
+    pub(crate) fn report(&self, status: &mut Status) {
+        let committee = self.committee.status();
+        (status.leader, status.term) = (committee.leader, committee.term.0);
+        (status.readiness, status.waiting_for) = self.readiness(&committee);
+        for seat in committee.twins {
+            status.alarms.push(format!("two processes hold seat {seat}; stop the old one at once"));
+        }
+        status.alarms.extend(self.disk_low.then(|| "the disk is nearly full".to_owned()));
+
+        let counters = committee.counters;
+        for (name, count) in [
+            ("barrier_exits", counters.barrier_exits),
+            ("roll_call_exits", counters.roll_call_exits),
+            ("vouches", counters.vouches),
+            ("checkpoints_installed", counters.restores),
+            ("campaigns", counters.campaigns),
+            ("elections", counters.elections),
+            ("step_downs", counters.step_downs),
+            ("messages_nonsense", counters.nonsense),
+            ("records_damaged", self.history.damage_found()),
+        ] {
+            status.counters.add(name, count);
+        }
+    }
+
+    fn readiness(&self, committee: &kedge_committee::Status) -> (Readiness, Option<String>) {
+        let (readiness, waiting_for) = match (&committee.standing, self.fetch.source()) {
+            (Standing::Silent { unanswered }, _) => {
+                let seats: Vec<_> = unanswered.iter().map(Seat::to_string).collect();
+                (Readiness::Waiting, format!("a leader, or else seats {}", seats.join(", ")))
+            }
+            (_, Some(seat)) => (Readiness::CatchingUp, format!("a checkpoint from seat {seat}")),
+            (Standing::CatchingUp { floor }, None) => {
+                let (has, needs) = (committee.last.index, floor.index);
+                (Readiness::CatchingUp, format!("the log: it has {has} entries of {needs}"))
+            }
+            (Standing::Ready, None) => match self.archivist.gap() {
+                Some(gap) => {
+                    let (first, last) = gap.into_inner();
+                    (Readiness::FillingHistory, format!("records {first} to {last} of the archive"))
+                }
+                None if self.history.can_index_more(self.archivist.top) => {
+                    (Readiness::FillingHistory, "its index to be rebuilt".to_owned())
+                }
+                None => return (Readiness::Healthy, None),
+            },
+        };
+        (readiness, Some(waiting_for))
+    }
+
+    fn run_committee(&mut self, outlet: &mut Outlet) {
+        if self.committee.deadline() <= outlet.now.moment {
+            self.committee.handle_time(outlet.now.moment);
+        }
+        while let Some(output) = self.committee.poll() {
+            match output {
+                Output::Send { to, message } => tell(outlet, to, message),
+                Output::Write(write) => self.writer.push(write),
+                Output::Committed(entry) => {
+                    self.checkpointer.count(&entry);
+                    self.notices.push_back(Notice::Committed(entry));
+                }
+                Output::ReadReady { id, index } => {
+                    self.notices.push_back(Notice::Read(id, Some(index)))
+                }
+                Output::ReadFailed { id } => self.notices.push_back(Notice::Read(id, None)),
+                Output::NeedCheckpoint { from, at_least } => {
+                    self.fetch.need(outlet, from, at_least)
+                }
+                Output::Twin { seat } => tracing::error!(%seat, "two processes hold one seat"),
+            }
+        }
+    }
+
+    fn handle_checkpointed(&mut self, outlet: &mut Outlet, result: Result<Option<Position>>) {
+        self.checkpointer.finish();
+        let Some(oldest) = unless_full(outlet, result) else { return self.checkpointer.hurry() };
+        outlet.counters.count("checkpoints_written");
+        if let Some(oldest) = oldest {
+            self.committee.compact(oldest);
+            self.writer.discard_through(oldest.index);
+        }
+    }
+
+    fn install(&mut self, outlet: &Outlet, loaded: Loaded) {
+        if self.committee.restore(outlet.now.moment, loaded.position()) {
+            tracing::info!(position = %loaded.position(), "installed a checkpoint");
+            self.archivist.top = self.archivist.top.max(loaded.slot());
+            self.notices.push_back(Notice::Install(loaded));
+        }
+    }
+
+    fn serve(&mut self, outlet: &mut Outlet, seat: Seat, request: CatchUp) {
+        if self.serving[seat.index()] < MAX_SERVING {
+            self.serving[seat.index()] += 1;
+            let (checkpoints, history) = (self.checkpoints.clone(), self.history.clone());
+            outlet.run(Lane::Serve, move |_| {
+                DiskOutcome::Served(seat, serve::serve(&checkpoints, &history, &request)).into()
+            });
+        }
+    }
+}
+
+/// Damaged checkpoints are removed. One that is intact and yet unusable is not damage but some
+/// mistake, such as an older build, and the member does not start.
+fn load_newest(kind: &Kind, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
+    for position in checkpoints.list() {
+        match checkpoints.read(position, |reader| kind.load(position, reader)) {
+            Err(error @ StoreError::Damaged { .. }) => {
+                tracing::error!(%error, "falling back on an older state");
+                checkpoints.remove(position)?;
+            }
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// A full disk only puts background work off. Any other failure to write stops the node.
+fn unless_full<T>(outlet: &mut Outlet, result: Result<T>) -> Option<T> {
+    match result {
+        Ok(value) => return Some(value),
+        Err(StoreError::Full { .. }) => outlet.counters.count("writes_without_room"),
+        Err(error) => outlet.halt(error),
+    }
+    None
+}
+
+fn tell(outlet: &mut Outlet, seat: Seat, message: impl Into<Message>) {
+    if let Some(colleague) = outlet.node.colleague(seat) {
+        outlet.send(colleague, message);
+    }
+}

@@ -1,0 +1,116 @@
+//! Linearizable reads, and the queue of clients' questions for the disk.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kedge_committee::{Committee, LogIndex, Moment, ReadId};
+use kedge_service::{Overload, Refusal, Reply, RequestId};
+
+use crate::{Lane, effect::Outlet, job::Outcome};
+
+/// The most reads that may wait. More are refused.
+const MAX_READS: usize = 16_384;
+/// How long a confirmed read waits for this member to apply enough.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The most questions that may wait for the disk. More are refused.
+const MAX_QUERIES: usize = 256;
+
+/// Holds each read until the member has applied all that was committed when the read arrived.
+pub(crate) struct Reads<T> {
+    unconfirmed: BTreeMap<RequestId, T>,
+    confirmed: VecDeque<(LogIndex, Moment, RequestId, T)>,
+}
+
+impl<T> Default for Reads<T> {
+    fn default() -> Self {
+        Self { unconfirmed: BTreeMap::new(), confirmed: VecDeque::new() }
+    }
+}
+
+impl<T> Reads<T> {
+    pub(crate) fn start(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        id: RequestId,
+        read: T,
+    ) {
+        if !committee.is_ready() {
+            return outlet.refuse(id, Refusal::CatchingUp);
+        }
+        if self.unconfirmed.len() + self.confirmed.len() >= MAX_READS {
+            return outlet.refuse(id, Queries::REFUSAL);
+        }
+        self.unconfirmed.insert(id, read);
+        committee.read(outlet.now.moment, ReadId(id.0));
+    }
+
+    /// The committee has said how far the log was committed, or that it cannot tell.
+    pub(crate) fn confirm(
+        &mut self,
+        outlet: &mut Outlet,
+        ReadId(id): ReadId,
+        index: Option<LogIndex>,
+    ) {
+        let id = RequestId(id);
+        match (self.unconfirmed.remove(&id), index) {
+            (Some(read), Some(index)) => {
+                self.confirmed.push_back((index, outlet.now.moment + PATIENCE, id, read));
+            }
+            (Some(_), None) => outlet.refuse(id, Refusal::NoMajority),
+            (None, _) => {}
+        }
+    }
+
+    /// The next read that may be answered from the state as it is.
+    pub(crate) fn next_due(
+        &mut self,
+        outlet: &mut Outlet,
+        applied: LogIndex,
+    ) -> Option<(RequestId, T)> {
+        let now = outlet.now.moment;
+        loop {
+            let is_due = |it: &mut (LogIndex, Moment, _, _)| it.0 <= applied || it.1 <= now;
+            let (index, _, id, read) = self.confirmed.pop_front_if(is_due)?;
+            if index <= applied {
+                return Some((id, read));
+            }
+            outlet.refuse(id, Refusal::CatchingUp);
+        }
+    }
+}
+
+/// Counts the jobs in [`Lane::Query`].
+#[derive(Default)]
+pub(crate) struct Queries(usize);
+
+impl Queries {
+    pub(crate) const REFUSAL: Refusal =
+        Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::from_millis(100) };
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0 >= MAX_QUERIES
+    }
+
+    pub(crate) fn run(
+        &mut self,
+        outlet: &mut Outlet,
+        id: RequestId,
+        work: impl FnOnce() -> Result<Reply, Refusal> + Send + 'static,
+    ) {
+        self.0 += 1;
+        outlet.run(Lane::Query, move |_| Outcome::Queried(id, work()));
+    }
+
+    pub(crate) fn finish(
+        &mut self,
+        outlet: &mut Outlet,
+        id: RequestId,
+        answer: Result<Reply, Refusal>,
+    ) {
+        self.0 -= 1;
+        outlet.answer(id, answer);
+    }
+}

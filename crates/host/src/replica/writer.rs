@@ -1,0 +1,68 @@
+//! Getting the committee's writes onto the disk.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_committee::{LogIndex, Moment, Write};
+use kedge_store::Log;
+use parking_lot::Mutex;
+
+use super::DiskOutcome;
+use crate::{Lane, effect::Outlet};
+
+/// A leader whose own sync takes this long holds its committee up, and should step aside.
+const STALL: Duration = Duration::from_secs(1);
+
+/// One sync is under way at a time. All that piles up meanwhile shares the next.
+pub(super) struct Writer {
+    log: Arc<Mutex<Log>>,
+    writes: Vec<Write>,
+    discard_through: Option<LogIndex>,
+    busy_since: Option<Moment>,
+}
+
+impl Writer {
+    pub(super) fn new(log: Log) -> Self {
+        Self {
+            log: Arc::new(Mutex::new(log)),
+            writes: Vec::new(),
+            discard_through: None,
+            busy_since: None,
+        }
+    }
+
+    pub(super) fn push(&mut self, write: Write) {
+        self.writes.push(write);
+    }
+
+    pub(super) fn discard_through(&mut self, index: LogIndex) {
+        self.discard_through = Some(index);
+    }
+
+    pub(super) fn finish(&mut self) {
+        self.busy_since = None;
+    }
+
+    /// Whether the sync under way has stalled. It says so once for each such stretch of time.
+    pub(super) fn has_stalled(&mut self, now: Moment) -> bool {
+        let stalled = self.busy_since.as_mut().filter(|since| now.since(**since) >= STALL);
+        stalled.map(|since| *since = now).is_some()
+    }
+
+    pub(super) fn start(&mut self, outlet: &mut Outlet) {
+        if self.busy_since.is_some() || (self.writes.is_empty() && self.discard_through.is_none()) {
+            return;
+        }
+        self.busy_since = Some(outlet.now.moment);
+        let (writes, discard) = (std::mem::take(&mut self.writes), self.discard_through.take());
+        let log = self.log.clone();
+        let write = move || {
+            let mut log = log.lock();
+            if !writes.is_empty() {
+                log.append(&writes)?;
+            }
+            discard.map_or(Ok(()), |index| log.discard_through(index))?;
+            Ok(writes.last().map(|write| write.id))
+        };
+        outlet.run(Lane::Log, move |_| DiskOutcome::Written(write()).into());
+    }
+}

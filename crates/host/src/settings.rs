@@ -1,0 +1,61 @@
+//! Everything about a node that an operator can tune.
+
+use kedge_committee::Timing;
+use kedge_proof::Cost;
+use kedge_shard::{BlockSettings, LimitSettings};
+use serde::{Deserialize, Serialize};
+
+/// A node's settings. Each role reads the parts that concern it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Heartbeats and elections.
+    pub committee: Timing,
+    /// The pace of the log and of blocks.
+    pub block: BlockSettings,
+    /// What a proof costs.
+    pub proof: Cost,
+    /// Where backpressure sets in.
+    pub limits: LimitSettings,
+    /// Checking proofs.
+    pub verifier: VerifierSettings,
+    /// When the disk is tidied, and when it counts as full.
+    pub disk: DiskSettings,
+    /// The sizes of files and caches.
+    pub store: kedge_store::Settings,
+}
+
+/// Checking proofs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct VerifierSettings {
+    /// How many are checked at once.
+    pub threads: u8,
+    /// Bytes of proofs that may wait. More are dropped, and their provers ask another verifier.
+    pub queue_bytes: u64,
+}
+
+impl Default for VerifierSettings {
+    fn default() -> Self {
+        Self { threads: 4, queue_bytes: 128 << 20 }
+    }
+}
+
+/// When the disk is tidied, and when it counts as full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskSettings {
+    /// Bytes of log between checkpoints. A restart replays about this much, and twice as much is
+    /// kept in memory for members that lag.
+    pub checkpoint_log_bytes: u64,
+    /// With less than this free, new orders are refused, and the rest is for finishing the old.
+    pub reserve_bytes: u64,
+    /// How often the free space is looked at, and one record of the archive is checked.
+    pub upkeep_ms: u32,
+}
+
+impl Default for DiskSettings {
+    fn default() -> Self {
+        Self { checkpoint_log_bytes: 16 << 20, reserve_bytes: 512 << 20, upkeep_ms: 1000 }
+    }
+}

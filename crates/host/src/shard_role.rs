@@ -1,0 +1,220 @@
+//! Joins a shard's member to its replica and its history.
+
+use std::sync::Arc;
+
+use kedge_committee::{BootId, Moment};
+use kedge_ledger::{AccountId, Height, NodeId, OrderId, Ticket};
+use kedge_proof::Cost;
+use kedge_service::{Query, Refusal, Reply, Request, RequestId, Status};
+use kedge_shard::{Action, Chain, Member, Recall};
+use kedge_wire::Message;
+
+use crate::{
+    Effect, Halt, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
+    effect::Outlet,
+    history::{self, History},
+    host::Role,
+    job::Outcome,
+    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Record, Replica},
+};
+
+/// A question that must see every acknowledged write.
+enum Read {
+    Account(AccountId),
+    /// A submission's payer, who was not found.
+    Absent(AccountId),
+    Order(OrderId),
+    Delivery(Ticket),
+    Query(Query),
+}
+
+pub(crate) struct ShardRole {
+    replica: Replica,
+    member: Member,
+    reads: Reads<Read>,
+    queries: Queries,
+    history: Arc<History>,
+}
+
+impl ShardRole {
+    pub(crate) fn open(
+        Identity { genesis, node, key }: Identity,
+        settings: &Settings,
+        storage: Storage,
+        origin: &Origin,
+        boot: BootId,
+        now: Now,
+    ) -> Result<Self, OpenError> {
+        let NodeId::Shard(shard, seat) = node else { return Err(OpenError::Identity(node)) };
+        let kind = Kind { genesis: genesis.clone(), shard: Some(shard) };
+        let (replica, loaded) = Replica::open(kind, seat, settings, storage, boot, now)?;
+        let chain = match loaded {
+            Some(Loaded::Shard(chain)) => *chain,
+            _ => {
+                let state = origin().map_err(OpenError::Origin)?;
+                if genesis.origins.get(shard.index()) != Some(state.summary()) {
+                    return Err(OpenError::WrongOrigin);
+                }
+                Chain::origin(state)
+            }
+        };
+        let Settings { block, proof, limits, .. } = *settings;
+        let settings = kedge_shard::Settings { block, proof, limits };
+        Ok(Self {
+            history: replica.history(),
+            replica,
+            member: Member::new(genesis, (shard, seat), key, settings, chain),
+            reads: Reads::default(),
+            queries: Queries::default(),
+        })
+    }
+
+    fn handle_notice(&mut self, outlet: &mut Outlet, notice: Notice) {
+        match notice {
+            Notice::Committed(entry) => self.member.handle_committed(entry),
+            Notice::Read(id, index) => self.reads.confirm(outlet, id, index),
+            Notice::Archived(height) => self.member.handle_archived(Height(height)),
+            Notice::WantCheckpoint => self.member.want_checkpoint(),
+            Notice::DiskLow(low) => self.member.set_disk_low(low),
+            Notice::Install(Loaded::Shard(chain)) => {
+                self.member.install(&self.replica.committee, *chain);
+            }
+            Notice::Install(Loaded::Main(_)) => unreachable!("a shard loads its own kind"),
+        }
+    }
+
+    fn perform(&mut self, outlet: &mut Outlet, action: Action) {
+        match action {
+            Action::Send(to, message) => outlet.send(to, message),
+            Action::Answer(id, answer) => outlet.answer(id, answer),
+            Action::Recall(id, recall) => self.recall(outlet, id, recall),
+            Action::ConfirmAbsent(id, account) => {
+                self.start_read(outlet, id, Read::Absent(account))
+            }
+            Action::Check(job) => outlet.run(Lane::Check, |_| Outcome::Checked(job.run())),
+            Action::Prove(job) => outlet.run(Lane::Prove, |cpu| Outcome::Proved(job.run(cpu))),
+            Action::Archive(block) => self.replica.archive(Record::Shard(block)),
+            Action::Checkpoint(it) => self.replica.checkpoint(Checkpoint::Shard(it)),
+            Action::Final(finality) => outlet.emit(Effect::Final(finality)),
+            Action::Diverged(height) => outlet.halt(Halt::Diverged { height }),
+        }
+    }
+
+    fn start_read(&mut self, outlet: &mut Outlet, id: RequestId, read: Read) {
+        self.reads.start(outlet, &mut self.replica.committee, id, read);
+    }
+
+    fn finish_read(&mut self, outlet: &mut Outlet, id: RequestId, read: Read) {
+        let chain = self.member.chain();
+        match read {
+            Read::Account(account) => outlet.answer(id, chain.account(account).map(Reply::Account)),
+            Read::Absent(account) => match chain.account(account) {
+                Ok(None) => outlet.refuse(id, Refusal::NoSuchAccount(account)),
+                _ => outlet.refuse(id, Refusal::NotYet),
+            },
+            Read::Order(order) => self.member.read_order(id, order),
+            Read::Delivery(ticket) => self.member.read_delivery(id, ticket),
+            Read::Query(_) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
+            Read::Query(query) => {
+                let (history, view) = (self.history.clone(), chain.view());
+                self.queries.run(outlet, id, move || history::answer(&history, &view, &query));
+            }
+        }
+    }
+
+    fn recall(&mut self, outlet: &mut Outlet, id: RequestId, recall: Recall) {
+        if self.queries.is_full() {
+            return outlet.answer(id, history::recall(None, recall).or(Err(Queries::REFUSAL)));
+        }
+        outlet.counters.count("recalls");
+        let history = self.history.clone();
+        self.queries.run(outlet, id, move || history::recall(Some(&history), recall));
+    }
+}
+
+impl Role for ShardRole {
+    fn replica(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+
+    fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
+        self.member.set_time(outlet.now.moment);
+        match message {
+            Message::Shard(message) => self.member.handle_message(from, message),
+            // To its colleagues it is then cut off, and their flow control does the rest.
+            Message::Committee(_) if self.member.is_swamped() => outlet.counters.count("swamped"),
+            message => self.replica.handle_message(outlet, from, message),
+        }
+    }
+
+    fn handle_link_down(&mut self, outlet: &mut Outlet, node: NodeId) {
+        self.member.set_time(outlet.now.moment);
+        self.member.handle_link_down(node);
+        self.replica.handle_link_down(outlet, node);
+    }
+
+    fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
+        self.member.set_time(outlet.now.moment);
+        let committee = &self.replica.committee;
+        match request {
+            Request::Submit(input) => self.member.submit(committee, id, input),
+            Request::AwaitDelivery(_) if !committee.is_ready() => {
+                outlet.refuse(id, Refusal::CatchingUp)
+            }
+            Request::AwaitDelivery(ticket) => self.member.await_delivery(committee, id, ticket),
+            Request::Account(account) => self.start_read(outlet, id, Read::Account(account)),
+            Request::Order(order) => self.start_read(outlet, id, Read::Order(order)),
+            Request::Delivery(ticket) => self.start_read(outlet, id, Read::Delivery(ticket)),
+            Request::Query(query) => self.start_read(outlet, id, Read::Query(query)),
+            Request::SetProofCost { cpu_ms, cpu_us_per_transfer } => {
+                self.member.set_proof_cost(Cost { cpu_ms, cpu_us_per_transfer });
+                outlet.reply(id, Reply::Done);
+            }
+            request => self.replica.handle_request(outlet, id, &request),
+        }
+    }
+
+    fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome) {
+        self.member.set_time(outlet.now.moment);
+        match outcome {
+            Outcome::Disk(outcome) => self.replica.handle_outcome(outlet, outcome),
+            Outcome::Checked(entries) => self.member.handle_checked(entries),
+            Outcome::Proved(proved) => self.member.handle_proved(proved),
+            Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
+            Outcome::Judged(..) => unreachable!("a shard's member judges nothing"),
+        }
+    }
+
+    fn advance(&mut self, outlet: &mut Outlet) -> bool {
+        self.member.set_time(outlet.now.moment);
+        while let Some(notice) = self.replica.poll(outlet) {
+            self.handle_notice(outlet, notice);
+        }
+        self.member.advance(&mut self.replica.committee, outlet.now.wall);
+        // A member that has diverged must halt before it answers from its state.
+        while let Some(action) = self.member.poll() {
+            self.perform(outlet, action);
+        }
+        let mut again = false;
+        while let Some((id, read)) =
+            self.reads.next_due(outlet, self.member.chain().applied().index)
+        {
+            self.finish_read(outlet, id, read);
+            again = true;
+        }
+        self.replica.advance(outlet) || again
+    }
+
+    fn deadline(&self) -> Moment {
+        self.member.deadline().min(self.replica.deadline())
+    }
+
+    fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
+        let (chain, finality) = (self.member.chain(), self.member.chain().finality());
+        status.leading = self.member.is_leading();
+        status.sealed = chain.sealed();
+        (status.anchored, status.main_height) = (finality.height, finality.main_height);
+        status.counters.merge(self.member.counters());
+        self.member.last_rejection()
+    }
+}

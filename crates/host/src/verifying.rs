@@ -1,0 +1,73 @@
+//! The queue of proofs in front of a verifier's threads.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kedge_anchor::{Judged, Verifier};
+use kedge_committee::Moment;
+use kedge_ledger::{Height, NodeId, Seat, ShardId};
+use kedge_wire::ToVerifier;
+
+use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome};
+
+type Prover = (ShardId, Seat);
+
+pub(crate) struct Verifying {
+    verifier: Arc<Verifier>,
+    queue: VecDeque<(Prover, ToVerifier)>,
+    queued_bytes: u64,
+    max_queued_bytes: u64,
+    /// What each thread is working on.
+    threads: Vec<Option<(Prover, Height)>>,
+    pub(crate) last_rejection: Option<(Moment, String)>,
+}
+
+impl Verifying {
+    pub(crate) fn new(verifier: Verifier, settings: VerifierSettings) -> Self {
+        Self {
+            verifier: Arc::new(verifier),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            max_queued_bytes: settings.queue_bytes,
+            threads: vec![None; settings.threads.max(1).into()],
+            last_rejection: None,
+        }
+    }
+
+    pub(crate) fn handle_proof(&mut self, outlet: &mut Outlet, from: NodeId, request: ToVerifier) {
+        let NodeId::Shard(shard, seat) = from else { return };
+        let queued = self.queue.iter().map(|(prover, it)| (*prover, it.height));
+        let mut in_hand = self.threads.iter().flatten().copied().chain(queued);
+        if in_hand.any(|it| it == ((shard, seat), request.height)) {
+            return;
+        }
+        if self.queued_bytes > self.max_queued_bytes {
+            return outlet.counters.count("proofs_dropped");
+        }
+        self.queued_bytes += request.proof.len() as u64;
+        self.queue.push_back(((shard, seat), request));
+        self.start(outlet);
+    }
+
+    pub(crate) fn handle_judged(&mut self, outlet: &mut Outlet, thread: u8, judged: Judged) {
+        self.threads[usize::from(thread)] = None;
+        outlet.counters.count("proofs_judged");
+        if let Some(rejection) = judged.rejection {
+            tracing::error!("{rejection}");
+            self.last_rejection = Some((outlet.now.moment, rejection));
+        }
+        judged.messages.into_iter().for_each(|(to, message)| outlet.send(to, message));
+        self.start(outlet);
+    }
+
+    fn start(&mut self, outlet: &mut Outlet) {
+        for (thread, slot) in (0..=u8::MAX).zip(&mut self.threads).filter(|(_, it)| it.is_none()) {
+            let Some((prover, request)) = self.queue.pop_front() else { return };
+            self.queued_bytes -= request.proof.len() as u64;
+            *slot = Some((prover, request.height));
+            let verifier = self.verifier.clone();
+            outlet.run(Lane::Verify(thread), move |_| {
+                Outcome::Judged(thread, verifier.judge(prover, &request))
+            });
+        }
+    }
+}
