@@ -1,0 +1,122 @@
+//! A node's folder: who it is, its secrets and its settings. A node never writes there.
+
+use std::{
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kedge_client::{FileError, read_genesis, read_seed};
+use kedge_ledger::{Genesis, NodeId, SecretKey};
+use serde::{Deserialize, Serialize};
+use toml::Table;
+
+use crate::{Addresses, Assignment, Credentials, NodeError, Settings};
+
+/// The names of the files in a node's folder.
+pub mod file {
+    /// A [`NodeFile`](super::NodeFile).
+    pub const SETTINGS: &str = "node.toml";
+    /// The ledger's charter.
+    pub const GENESIS: &str = "genesis.bin";
+    /// The seed of the key that the node signs with. It is secret.
+    pub const KEY: &str = "node.key";
+    /// The node's key for TLS. It is secret.
+    pub const TLS_KEY: &str = "tls.key";
+    /// The node's certificate.
+    pub const CERTIFICATE: &str = "certificate.pem";
+    /// The authority's certificate.
+    pub const AUTHORITY: &str = "authority.pem";
+    /// The peers' [`Addresses`](crate::Addresses).
+    pub const PEERS: &str = "peers.toml";
+    /// The accounts that a member's shard starts from.
+    pub const ACCOUNTS: &str = "accounts.bin";
+}
+
+/// `node.toml`, as it is written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeFile {
+    /// Who the node is.
+    pub node: NodeId,
+    /// Its data folder, relative to this file.
+    pub data: PathBuf,
+    /// Where it listens, which may differ from where others find it.
+    pub listen: Listen,
+    /// The [`Settings`] that differ from their defaults.
+    #[serde(flatten)]
+    pub settings: Table,
+}
+
+/// A node's two ports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    /// For other nodes.
+    pub peers: SocketAddr,
+    /// For clients.
+    pub clients: SocketAddr,
+}
+
+/// All that is needed to run a node.
+pub struct Config {
+    /// Who it is.
+    pub node: NodeId,
+    /// Its data folder.
+    pub data: PathBuf,
+    pub(crate) folder: PathBuf,
+    pub(crate) listen: Listen,
+    pub(crate) settings: Settings,
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) key: SecretKey,
+    pub(crate) credentials: Credentials,
+    pub(crate) addresses: Addresses,
+}
+
+impl Config {
+    /// Reads a `node.toml` with `assignments` on top, and the files beside it.
+    pub fn load(path: &Path, assignments: &[Assignment]) -> Result<Self, NodeError> {
+        let NodeFile { node, data, listen, settings } = parse(path, |text| {
+            let mut table: Table = toml::from_str(text)?;
+            assignments.iter().for_each(|assignment| assignment.apply(&mut table));
+            table.try_into()
+        })?;
+        let settings = Settings::from_table(settings)?;
+
+        let folder = path.parent().unwrap_or(Path::new("")).to_owned();
+        let genesis = Arc::new(read_genesis(&folder.join(file::GENESIS))?);
+        let key = SecretKey::from_seed(read_seed(&folder.join(file::KEY))?);
+        if genesis.registry.key(node) != Some(key.public()) {
+            return Err(NodeError::WrongKey { node, path: folder.join(file::KEY) });
+        }
+        let addresses = parse(&folder.join(file::PEERS), |text| toml::from_str(text))?;
+        let credentials = Credentials {
+            authority: read_text(&folder.join(file::AUTHORITY))?,
+            certificate: read_text(&folder.join(file::CERTIFICATE))?,
+            key: read_text(&folder.join(file::TLS_KEY))?,
+        };
+        Ok(Self {
+            node,
+            data: folder.join(data),
+            folder,
+            listen,
+            settings,
+            genesis,
+            key,
+            credentials,
+            addresses,
+        })
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|source| FileError { path: path.into(), source })
+}
+
+fn parse<T>(
+    path: &Path,
+    parse: impl FnOnce(&str) -> Result<T, toml::de::Error>,
+) -> Result<T, FileError> {
+    let parsed = parse(&read_text(path)?);
+    parsed.map_err(|error| FileError { path: path.into(), source: io::Error::other(error) })
+}

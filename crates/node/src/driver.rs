@@ -1,0 +1,234 @@
+//! The core thread. It alone touches the [`Host`], and it waits for nothing but its next input.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use kedge_committee::{BootId, Moment};
+use kedge_gateway::{Backend, Call, Responder};
+use kedge_host::{Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
+use kedge_ledger::{NodeId, Timestamp};
+use kedge_service::{Counters, Failure, Finality, Readiness, Reply, RequestId};
+use kedge_store::{FjallIndex, FolderDisk};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+use crate::{
+    Config, NodeError, file,
+    inbox::{Arrivals, Inbox, Input},
+    lanes::Lanes,
+    links::Links,
+    process, read_origin,
+};
+
+/// The core sleeps no longer than this, whatever the host's deadline.
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+/// The index's own folder, within the data folder.
+const INDEX_FOLDER: &str = "index";
+
+/// The gateway's way to the core.
+pub(crate) struct Door {
+    inbox: Arc<Inbox>,
+    finality: watch::Sender<Finality>,
+    ready: watch::Sender<bool>,
+}
+
+impl Door {
+    pub(crate) fn new(inbox: Arc<Inbox>) -> Arc<Self> {
+        Arc::new(Self { inbox, finality: Default::default(), ready: Default::default() })
+    }
+}
+
+impl Backend for Door {
+    fn ask(&self, calls: Vec<Call>) {
+        self.inbox.push_calls(calls);
+    }
+
+    fn finality(&self) -> watch::Receiver<Finality> {
+        self.finality.subscribe()
+    }
+
+    fn ready(&self) -> watch::Receiver<bool> {
+        self.ready.subscribe()
+    }
+}
+
+/// Opens hosts, and tells them the time.
+pub(crate) struct Opener {
+    config: Arc<Config>,
+    /// It keeps the data folder locked from one host to the next.
+    disk: Arc<FolderDisk>,
+    epoch: Instant,
+}
+
+impl Opener {
+    pub(crate) fn new(config: Arc<Config>) -> Result<Self, NodeError> {
+        let owner = format!("{} of ledger {}", config.node, config.genesis.id());
+        let disk = Arc::new(FolderDisk::open(&config.data, &owner)?);
+        Ok(Self { config, disk, epoch: Instant::now() })
+    }
+
+    /// A host with a boot id of its own.
+    pub(crate) fn open(&self) -> Result<Host, NodeError> {
+        let Config { node, genesis, key, settings, folder, .. } = &*self.config;
+        let identity = Identity { genesis: genesis.clone(), node: *node, key: key.clone() };
+        let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
+        Ok(match *node {
+            NodeId::Verifier(_) => Host::open_verifier(identity, &settings)?,
+            NodeId::Main(_) => {
+                Host::open_main(identity, settings, self.storage()?, boot, self.now())?
+            }
+            NodeId::Shard(shard, _) => {
+                let (path, map) = (folder.join(file::ACCOUNTS), genesis.map());
+                let origin: Origin = Arc::new(move || {
+                    read_origin(&path, shard, map.clone()).map_err(|error| {
+                        io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+                    })
+                });
+                Host::open_shard(identity, settings, self.storage()?, origin, boot, self.now())?
+            }
+        })
+    }
+
+    fn storage(&self) -> Result<Storage, NodeError> {
+        let path = self.disk.path().join(INDEX_FOLDER);
+        let index = FjallIndex::open(path, &self.config.settings.host.store)?;
+        if let Some(reason) = index.wiped() {
+            tracing::warn!("the history index will be built again: {reason}");
+        }
+        Ok(Storage { disk: self.disk.clone(), index: Arc::new(index) })
+    }
+
+    fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { moment: Moment(self.epoch.elapsed()), wall: Timestamp(wall.as_micros() as u64) }
+    }
+}
+
+/// What lasts from one host to the next.
+pub(crate) struct Driver {
+    pub(crate) opener: Opener,
+    pub(crate) arrivals: Arrivals,
+    pub(crate) links: Links,
+    pub(crate) door: Arc<Door>,
+}
+
+impl Driver {
+    /// Runs `host`, and a new one after each that diverges, until the inbox is closed.
+    pub(crate) fn run(mut self, mut host: Host) -> Result<(), NodeError> {
+        loop {
+            let lanes = Lanes::new(self.door.inbox.clone());
+            let mut boot = Boot { host, lanes, asked: Asked::default(), messages_dropped: 0 };
+            let halt = boot.run(&mut self)?;
+            self.door.ready.send_replace(false);
+            match halt {
+                None => {
+                    boot.end();
+                    return Ok(());
+                }
+                Some(halt @ Halt::Diverged { .. }) => tracing::error!("{halt}; rebuilding it"),
+                Some(Halt::Disk(error)) => return Err(NodeError::Disk(error)),
+            }
+            boot.end();
+            self.arrivals.discard_done();
+            host = self.opener.open()?;
+        }
+    }
+}
+
+/// One host, and the work that it has in hand.
+struct Boot {
+    host: Host,
+    lanes: Lanes,
+    asked: Asked,
+    messages_dropped: u64,
+}
+
+/// The requests that the host has yet to answer.
+#[derive(Default)]
+struct Asked {
+    responders: FxHashMap<RequestId, Responder>,
+    count: u64,
+}
+
+impl Asked {
+    fn enter(&mut self, Call { request, responder }: Call) -> Event {
+        self.count += 1;
+        self.responders.insert(RequestId(self.count), responder);
+        Event::Request(RequestId(self.count), request)
+    }
+}
+
+impl Boot {
+    /// Ends when the host halts, or with `None` when the inbox is closed.
+    fn run(&mut self, driver: &mut Driver) -> Result<Option<Halt>, NodeError> {
+        while !driver.door.inbox.is_closed() {
+            let mut taken = 0;
+            for input in driver.arrivals.batch() {
+                let event = match input {
+                    Input::Event(event) => event,
+                    Input::Call(call) => self.asked.enter(call),
+                };
+                self.host.handle(driver.opener.now(), event);
+                taken += 1;
+            }
+            let now = driver.opener.now();
+            self.host.advance(now);
+            if let Some(halt) = self.carry_out(driver)? {
+                return Ok(Some(halt));
+            }
+            let deadline = self.host.deadline().min(now.moment + LONGEST_SLEEP);
+            driver.arrivals.wait(taken, driver.opener.epoch + deadline.0);
+        }
+        Ok(None)
+    }
+
+    fn carry_out(&mut self, driver: &mut Driver) -> Result<Option<Halt>, NodeError> {
+        while let Some(effect) = self.host.poll() {
+            match effect {
+                Effect::Send { to, message } => {
+                    self.messages_dropped += u64::from(!driver.links.send(to, message));
+                }
+                Effect::Job(job) => self.lanes.push(job).map_err(NodeError::System)?,
+                Effect::Answer(id, answer) => self.answer(id, answer),
+                Effect::Final(finality) => {
+                    // A host that replaces a diverged one starts lower, but finality never falls.
+                    driver.door.finality.send_modify(|known| *known = finality.max(*known));
+                }
+                Effect::Halt(halt) => return Ok(Some(halt)),
+            }
+        }
+        // A host that is ready stays so.
+        if !*driver.door.ready.borrow() && self.host.status().readiness >= Readiness::FillingHistory
+        {
+            driver.door.ready.send_replace(true);
+        }
+        Ok(None)
+    }
+
+    fn answer(&mut self, id: RequestId, mut answer: Result<Reply, Failure>) {
+        if let Ok(Reply::Status(status)) = &mut answer {
+            self.count_into(&mut status.counters);
+        }
+        let responder = self.asked.responders.remove(&id);
+        responder.expect("the host answers each request once").answer(answer);
+    }
+
+    /// Adds what only a real process can know.
+    fn count_into(&self, counters: &mut Counters) {
+        counters.add("proof_cpu_us", self.lanes.burnt().as_micros() as u64);
+        counters.add("messages_dropped", self.messages_dropped);
+        counters.add("process_cpu_us", process::cpu_time().as_micros() as u64);
+        if let Some(bytes) = process::resident_bytes() {
+            counters.add("process_resident_bytes", bytes);
+        }
+    }
+
+    /// Whoever still waits for an answer hears at once that the outcome is unknown.
+    fn end(self) {
+        drop((self.asked, self.host));
+        self.lanes.finish();
+    }
+}

@@ -1,0 +1,123 @@
+//! The threads that run the host's jobs: one for each lane, started when first needed.
+
+use std::{
+    hint::black_box,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+        mpsc::{Sender, channel},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use kedge_host::{Job, Lane};
+use kedge_proof::Cpu;
+
+use crate::{inbox::Inbox, process};
+
+/// Steps of busywork between looks at the clock: a few microseconds' worth.
+const BURN_STEPS: u64 = 4096;
+
+/// The lanes of one host.
+pub(crate) struct Lanes {
+    inbox: Arc<Inbox>,
+    burner: Burner,
+    workers: Vec<Worker>,
+}
+
+struct Worker {
+    lane: Lane,
+    jobs: Sender<Job>,
+    thread: JoinHandle<()>,
+}
+
+impl Lanes {
+    pub(crate) fn new(inbox: Arc<Inbox>) -> Self {
+        Self { inbox, burner: Burner::default(), workers: Vec::new() }
+    }
+
+    /// Queues `job`. The host bounds how many it has outstanding.
+    pub(crate) fn push(&mut self, job: Job) -> io::Result<()> {
+        let lane = job.lane();
+        let index = match self.workers.iter().position(|worker| worker.lane == lane) {
+            Some(index) => index,
+            None => {
+                self.workers.push(self.start(lane)?);
+                self.workers.len() - 1
+            }
+        };
+        self.workers[index].jobs.send(job).expect("a lane ends only when it is told to");
+        Ok(())
+    }
+
+    /// The CPU time that proofs have burnt, including those that were given up.
+    pub(crate) fn burnt(&self) -> Duration {
+        Duration::from_nanos(self.burner.burnt_ns.load(Ordering::Relaxed))
+    }
+
+    /// Gives up all proofs, and waits for the other jobs.
+    pub(crate) fn finish(self) {
+        self.burner.unwanted.store(true, Ordering::Relaxed);
+        for Worker { jobs, thread, .. } in self.workers {
+            drop(jobs);
+            thread.join().expect("a panic ends the process");
+        }
+    }
+
+    fn start(&self, lane: Lane) -> io::Result<Worker> {
+        let (jobs, queue) = channel::<Job>();
+        let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
+        let thread =
+            thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
+                if lane == Lane::Prove {
+                    process::yield_to_everything();
+                }
+                queue.into_iter().for_each(|job| inbox.push_done(job.run(&mut burner)));
+            })?;
+        Ok(Worker { lane, jobs, thread })
+    }
+}
+
+/// Burns time by its thread's CPU clock, so a prover that is kept waiting takes that much longer.
+#[derive(Clone, Default)]
+struct Burner {
+    burnt_ns: Arc<AtomicU64>,
+    unwanted: Arc<AtomicBool>,
+}
+
+impl Cpu for Burner {
+    fn burn(&mut self, time: Duration) -> bool {
+        let began = process::thread_cpu_time();
+        let mut burnt = Duration::ZERO;
+        while burnt < time && !self.unwanted.load(Ordering::Relaxed) {
+            (0..BURN_STEPS).fold(1, |state: u64, step| black_box(state.wrapping_mul(31) ^ step));
+            burnt = process::thread_cpu_time() - began;
+        }
+        self.burnt_ns.fetch_add(burnt.as_nanos() as u64, Ordering::Relaxed);
+        burnt >= time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burn_costs_cpu_time_and_counts_no_more_than_it_cost() {
+        let (mut burner, time) = (Burner::default(), Duration::from_millis(20));
+        let before = process::thread_cpu_time();
+        assert!(burner.burn(time));
+        let cost = process::thread_cpu_time() - before;
+        let counted = Duration::from_nanos(burner.burnt_ns.load(Ordering::Relaxed));
+        assert!((time..=cost).contains(&counted), "counted {counted:?} of {cost:?}");
+    }
+
+    #[test]
+    fn an_unwanted_proof_is_given_up() {
+        let mut burner = Burner::default();
+        burner.unwanted.store(true, Ordering::Relaxed);
+        assert!(!burner.burn(Duration::MAX));
+    }
+}

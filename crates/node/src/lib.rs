@@ -1,0 +1,32 @@
+//! One process of a ledger: a [`Host`](kedge_host::Host), given real threads, sockets and a disk.
+//!
+//! ```text
+//!  peers ---- links ---+                        +--> links ---- peers
+//!  clients - gateway --+--> inbox --> core -----+--> gateway -- clients
+//!                      |            (the host)  |
+//!                      +------- lanes <---------+    one thread each, for disk and CPU work
+//! ```
+//!
+//! The links and the gateway share a small tokio runtime. Every decision is the host's, so the
+//! simulator tests all of them; what is here only carries things to and fro.
+//!
+//! A node may be killed at any moment, so stopping has nothing to save. A panic on any thread, or a
+//! disk that fails, ends the process.
+
+mod config;
+mod driver;
+mod inbox;
+mod lanes;
+mod links;
+mod origin;
+mod pki;
+mod process;
+mod run;
+mod settings;
+
+pub use config::{Config, Listen, NodeFile, file};
+pub use links::{Addresses, LinkSettings};
+pub use origin::{Holding, OriginWriter, origin_state, read_origin};
+pub use pki::{Authority, Credentials, PkiError};
+pub use run::{NodeError, StopSignals, run};
+pub use settings::{Assignment, BadSetting, RuntimeSettings, Settings};

@@ -1,0 +1,124 @@
+//! What both ends of a connection share: socket options, the hello, and frames.
+
+use std::{io, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{Format, LedgerId};
+use kedge_wire::{Message, Traffic};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    task,
+};
+
+use super::{Endpoint, TRAFFIC, error::LinkError};
+
+/// The version of the hello and the frames, and then that of the messages.
+pub(super) const VERSION: u16 = u16::from_be_bytes([1, Message::VERSION]);
+/// How long TLS and the hellos may take, in stalls.
+pub(super) const HANDSHAKE_STALLS: u32 = 4;
+/// How often an idle connection is pinged. Some networks forget a path after half a minute.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+/// The most that a link handles in one go on a thread that other links are waiting for.
+pub(super) const STEP_BYTES: usize = 256 << 10;
+
+/// Tells one run of a node's process from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Instance(pub(super) u64);
+
+/// What each end says first, after its [`VERSION`].
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Hello {
+    pub(super) ledger: LedgerId,
+    pub(super) instance: Instance,
+    /// What the dialling end is going to send, as an index into [`TRAFFIC`].
+    traffic: u8,
+}
+
+impl Hello {
+    const LENGTH_BYTES: usize = 32 + 8 + 1;
+
+    pub(super) fn of(endpoint: &Endpoint, traffic: Traffic) -> Self {
+        Self { ledger: endpoint.genesis.id(), instance: endpoint.instance, traffic: traffic as u8 }
+    }
+
+    pub(super) fn traffic(&self) -> Result<Traffic, LinkError> {
+        TRAFFIC.get(usize::from(self.traffic)).copied().ok_or(LinkError::Hello)
+    }
+
+    /// Says this and hears the other end's. Both speak before either judges, so that both can log
+    /// what is wrong.
+    pub(super) async fn exchange(
+        self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<Self, LinkError> {
+        stream.write_all(&borsh::to_vec(&(VERSION, self))?).await?;
+        stream.flush().await?;
+
+        let version = stream.read_u16_le().await?;
+        if version != VERSION {
+            return Err(LinkError::Version { theirs: version, ours: VERSION });
+        }
+        let mut bytes = [0; Self::LENGTH_BYTES];
+        stream.read_exact(&mut bytes).await?;
+        let theirs = Self::try_from_slice(&bytes).map_err(|_| LinkError::Hello)?;
+        if theirs.ledger != self.ledger {
+            return Err(LinkError::Ledger(theirs.ledger));
+        }
+        Ok(theirs)
+    }
+}
+
+/// Sends without delay, and pings when idle.
+pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let pings = TcpKeepalive::new().with_time(PING_INTERVAL).with_interval(PING_INTERVAL);
+    SockRef::from(stream).set_tcp_keepalive(&pings.with_retries(3))
+}
+
+/// Appends `message` to `frames`.
+pub(super) fn write_frame(frames: &mut Vec<u8>, message: &Message, length_bytes: u32) {
+    frames.reserve(size_of::<u32>() + length_bytes as usize);
+    (length_bytes, Message::VERSION, message).serialize(frames).expect("memory takes any write");
+}
+
+/// The length of a message's frame, not counting the length itself.
+pub(super) fn frame_length(message: &Message) -> u64 {
+    kedge_ledger::encoded_length(&(Message::VERSION, message))
+}
+
+/// Reads one message, and gives its length too.
+pub(super) async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    traffic: Traffic,
+) -> Result<(Message, usize), LinkError> {
+    let length_bytes = stream.read_u32_le().await? as usize;
+    if length_bytes > traffic.max_message_bytes() {
+        return Err(LinkError::Oversized { traffic, length_bytes });
+    }
+    // Memory follows the bytes that have come, and not the length that was announced.
+    let mut bytes = Vec::new();
+    loop {
+        let start = bytes.len();
+        bytes.resize(length_bytes.min(start + STEP_BYTES), 0);
+        stream.read_exact(&mut bytes[start..]).await?;
+        if bytes.len() == length_bytes {
+            break;
+        }
+        task::yield_now().await;
+    }
+    let message = aside_if_large(length_bytes, move || Message::decode(&bytes)).await??;
+    if message.traffic() != traffic {
+        return Err(LinkError::Misplaced);
+    }
+    Ok((message, length_bytes))
+}
+
+/// Does `work` on a message here if it is small, and otherwise where it holds up no other link.
+pub(super) async fn aside_if_large<T: Send + 'static>(
+    length_bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    if length_bytes <= STEP_BYTES { Ok(work()) } else { Ok(task::spawn_blocking(work).await?) }
+}

@@ -1,0 +1,60 @@
+//! Why a connection ended, or never began.
+
+use std::io::{self, ErrorKind};
+
+use kedge_ledger::{DecodeError, LedgerId};
+use kedge_wire::Traffic;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LinkError {
+    #[error(transparent)]
+    Io(io::Error),
+    #[error("TLS failed, as it does for a node of another ledger or under another name: {0}")]
+    Tls(rustls::Error),
+    #[error("it has no usable address: {0}")]
+    Address(String),
+    #[error("it did not answer in time")]
+    Timeout,
+    #[error("its certificate names no other node of this ledger")]
+    Stranger,
+    #[error("it speaks version {theirs} of the protocol, and this build version {ours}")]
+    Version { theirs: u16, ours: u16 },
+    #[error("it belongs to another ledger, {0}")]
+    Ledger(LedgerId),
+    #[error("its hello is malformed")]
+    Hello,
+    #[error("it announced {length_bytes} bytes, too many for {traffic:?} traffic")]
+    Oversized { traffic: Traffic, length_bytes: usize },
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("it sent something that does not belong on this connection")]
+    Misplaced,
+    #[error("it has restarted")]
+    Restarted,
+}
+
+impl LinkError {
+    /// Whether the peer's machine said that the connection is over, as it does for a dead process.
+    pub(super) fn is_hang_up(&self) -> bool {
+        use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        let Self::Io(error) = self else { return false };
+        matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof)
+    }
+
+    /// Whether somebody is at fault, and not just the network or a crash.
+    pub(super) fn is_fault(&self) -> bool {
+        !matches!(self, Self::Io(_) | Self::Timeout | Self::Restarted)
+    }
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Tls)
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for LinkError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::Timeout
+    }
+}

@@ -1,0 +1,120 @@
+//! The connections that peers dial, on which we only listen.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_host::Event;
+use kedge_ledger::NodeId;
+use kedge_wire::Traffic;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::{AbortHandle, JoinSet},
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::server::TlsStream;
+
+use super::{
+    Endpoint,
+    connection::{HANDSHAKE_STALLS, Hello, read_frame, tune},
+    error::LinkError,
+};
+use crate::pki;
+
+/// With this many unfinished handshakes, the oldest gives way to each newcomer, so connections that
+/// are opened and left silent cannot keep a peer out.
+pub(super) const MAX_HANDSHAKES: usize = 512;
+/// For each peer and kind of traffic. The oldest gives way. With two, the committee hears both of
+/// a pair of twins, and can report them.
+const MAX_CONNECTIONS: usize = 2;
+/// Anybody can fail a handshake, so not every failure is logged.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The rest after a failure to accept, such as for want of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// A connection from a known peer.
+struct Caller {
+    peer: NodeId,
+    traffic: Traffic,
+    stream: TlsStream<TcpStream>,
+}
+
+/// Accepts peers for as long as the runtime lasts.
+pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
+    let mut handshakes = JoinSet::<(SocketAddr, Result<Caller, LinkError>)>::new();
+    let mut unfinished = VecDeque::new();
+    let mut connections = BTreeMap::<_, VecDeque<_>>::new();
+    let mut next_complaint = Instant::now();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((stream, address)) => {
+                    let greeting = greet(endpoint.clone(), stream);
+                    let patience = endpoint.settings.stall() * HANDSHAKE_STALLS;
+                    let task = handshakes.spawn(async move {
+                        (address, timeout(patience, greeting).await.unwrap_or(Err(LinkError::Timeout)))
+                    });
+                    admit(&mut unfinished, task, MAX_HANDSHAKES);
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a peer: {error}");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+            Some(greeted) = handshakes.join_next() => match greeted {
+                Ok((_, Ok(caller))) => {
+                    let siblings = connections.entry((caller.peer, caller.traffic)).or_default();
+                    let task = tokio::spawn(serve(endpoint.clone(), caller));
+                    admit(siblings, task.abort_handle(), MAX_CONNECTIONS);
+                }
+                Ok((address, Err(error))) if error.is_fault() && Instant::now() >= next_complaint => {
+                    tracing::warn!("turned away {address}: {error}");
+                    next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+                }
+                _ => {}
+            },
+        }
+    }
+}
+
+/// Adds `task` to `tasks`, and ends the oldest if that makes more than `limit`.
+fn admit(tasks: &mut VecDeque<AbortHandle>, task: AbortHandle, limit: usize) {
+    tasks.retain(|task| !task.is_finished());
+    tasks.push_back(task);
+    tasks.drain(..tasks.len().saturating_sub(limit)).for_each(|oldest| oldest.abort());
+}
+
+async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, LinkError> {
+    tune(&stream)?;
+    let mut stream = endpoint.tls.acceptor.accept(stream).await?;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
+    let is_peer = |&it: &NodeId| it != endpoint.node && endpoint.genesis.registry.key(it).is_some();
+    let peer = certificate.and_then(pki::holder).filter(is_peer).ok_or(LinkError::Stranger)?;
+
+    let hello = Hello::of(&endpoint, Traffic::Consensus).exchange(&mut stream).await?;
+    let traffic = hello.traffic()?;
+    endpoint.caller(peer).send_replace(Some(hello.instance));
+    Ok(Caller { peer, traffic, stream })
+}
+
+async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
+    let Err(error) = receive(&endpoint, &mut caller).await;
+    let Caller { peer, traffic, .. } = caller;
+    if error.is_fault() {
+        tracing::warn!("closed the {traffic:?} link from {peer}: {error}");
+    } else {
+        tracing::debug!("the {traffic:?} link from {peer} ended: {error}");
+    }
+}
+
+async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible, LinkError> {
+    loop {
+        let (message, length_bytes) = read_frame(&mut caller.stream, caller.traffic).await?;
+        let event = Event::Message { from: caller.peer, message };
+        endpoint.inbox.push_from_peer(caller.traffic, event, length_bytes).await;
+    }
+}

@@ -1,0 +1,133 @@
+//! Connections to the other nodes, over mutual TLS.
+//!
+//! A connection carries one kind of [`Traffic`] in one direction, from the node that dialled it.
+//! It opens with a hello from each end, and then carries frames: a length, and one [`Message`].
+//! The sender of a message is the node that its connection's certificate names.
+//!
+//! - **Sending never waits.** A message is dropped if its link's queue is full or its peer cannot
+//!   be reached. The protocol asks again.
+//! - **Links are dialled when first needed,** except that consensus links to colleagues always
+//!   stand, so that a colleague's death is noticed even in silence.
+//! - **`LinkDown` means that the peer's machine said so,** by closing, resetting or refusing a
+//!   connection that we dialled. It is repeated for each refusal, so a dead peer's last messages
+//!   cannot outlast the news. A timeout is never reported.
+//! - **A stalled connection is given up and dialled afresh,** because after a partition TCP would
+//!   wait as long again before it retransmits. Idle ones are kept warm by TCP's own pings, which
+//!   wake no process.
+//! - **Bad bytes cost their connection,** and nothing else.
+
+mod addresses;
+mod connection;
+mod error;
+mod inbound;
+mod outbound;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
+
+use kedge_ledger::{Genesis, NodeId, Seat};
+use kedge_wire::{Message, Traffic};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpListener, runtime::Handle, sync::watch};
+
+pub use self::addresses::Addresses;
+use self::{addresses::AddressBook, connection::Instance, outbound::Outbound};
+use crate::{inbox::Inbox, pki::Tls};
+
+/// Every kind of traffic, the most urgent first.
+pub(crate) const TRAFFIC: [Traffic; 3] = [Traffic::Consensus, Traffic::Control, Traffic::Bulk];
+
+/// The limits of the links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkSettings {
+    /// While this much waits to be sent on one link, further messages are dropped.
+    pub send_queue_bytes: NonZeroU32,
+    /// While this much of one kind of traffic waits for the core, no more of it is read.
+    pub receive_queue_bytes: NonZeroU32,
+    /// How long a peer's machine may stay silent before it is dialled afresh. It must be well above
+    /// the longest round trip.
+    pub stall_ms: NonZeroU32,
+}
+
+impl Default for LinkSettings {
+    fn default() -> Self {
+        let of = |value| NonZeroU32::new(value).expect("no default is zero");
+        Self {
+            send_queue_bytes: of(16 << 20),
+            receive_queue_bytes: of(32 << 20),
+            stall_ms: of(1000),
+        }
+    }
+}
+
+impl LinkSettings {
+    fn stall(&self) -> Duration {
+        Duration::from_millis(self.stall_ms.get().into())
+    }
+}
+
+/// What all of a node's links share.
+pub(crate) struct Endpoint {
+    node: NodeId,
+    genesis: Arc<Genesis>,
+    tls: Tls,
+    settings: LinkSettings,
+    inbox: Arc<Inbox>,
+    addresses: AddressBook,
+    instance: Instance,
+    /// For each peer, the process that last dialled us.
+    callers: Mutex<BTreeMap<NodeId, watch::Sender<Option<Instance>>>>,
+}
+
+impl Endpoint {
+    pub(crate) fn new(
+        node: NodeId,
+        genesis: Arc<Genesis>,
+        tls: Tls,
+        addresses: PathBuf,
+        settings: LinkSettings,
+        inbox: Arc<Inbox>,
+    ) -> Arc<Self> {
+        let (addresses, instance) = (AddressBook::new(addresses), Instance(rand::random()));
+        let callers = Mutex::default();
+        Arc::new(Self { node, genesis, tls, settings, inbox, addresses, instance, callers })
+    }
+
+    fn caller(&self, peer: NodeId) -> watch::Sender<Option<Instance>> {
+        self.callers.lock().entry(peer).or_default().clone()
+    }
+}
+
+/// The sending side, which belongs to the core thread.
+pub(crate) struct Links {
+    endpoint: Arc<Endpoint>,
+    runtime: Handle,
+    outbound: BTreeMap<(NodeId, Traffic), Outbound>,
+}
+
+impl Links {
+    /// Accepts peers on `listener`, and dials the node's colleagues.
+    pub(crate) fn start(endpoint: Arc<Endpoint>, listener: TcpListener, runtime: Handle) -> Self {
+        runtime.spawn(inbound::listen(endpoint.clone(), listener));
+        let node = endpoint.node;
+        let mut links = Self { endpoint, runtime, outbound: BTreeMap::new() };
+        let others = node.seat().into_iter().flat_map(Seat::others);
+        for colleague in others.filter_map(|seat| node.colleague(seat)) {
+            links.link(colleague, Traffic::Consensus);
+        }
+        links
+    }
+
+    /// Queues `message`, and says whether there was room.
+    pub(crate) fn send(&mut self, to: NodeId, message: Message) -> bool {
+        self.link(to, message.traffic()).push(message)
+    }
+
+    fn link(&mut self, peer: NodeId, traffic: Traffic) -> &Outbound {
+        let start = || Outbound::start(self.endpoint.clone(), peer, traffic, &self.runtime);
+        self.outbound.entry((peer, traffic)).or_insert_with(start)
+    }
+}

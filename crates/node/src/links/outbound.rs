@@ -1,0 +1,270 @@
+//! One link that we dial, and its queue.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use kedge_host::Event;
+use kedge_ledger::NodeId;
+use kedge_wire::{Message, Traffic};
+use rustls::pki_types::ServerName;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    runtime::Handle,
+    sync::{mpsc, watch},
+    task,
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::client::TlsStream;
+
+use super::{
+    Endpoint,
+    connection::{
+        HANDSHAKE_STALLS, Hello, Instance, STEP_BYTES, aside_if_large, frame_length, tune,
+        write_frame,
+    },
+    error::LinkError,
+};
+
+/// The pause between dials starts here, and doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+/// A colleague that returns is dialled within this. So is any peer for which a message waits.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// What a message is counted as beyond its encoding, so that tiny ones are bounded too.
+const QUEUED_BYTES: u64 = size_of::<Queued>() as u64;
+
+/// The core thread's end of a link. Dropping it ends the link.
+pub(super) struct Outbound {
+    sender: mpsc::UnboundedSender<Queued>,
+    queued_bytes: Arc<AtomicU64>,
+    limit_bytes: u64,
+}
+
+struct Queued {
+    message: Message,
+    length_bytes: u32,
+    since: Instant,
+}
+
+impl Outbound {
+    pub(super) fn start(
+        endpoint: Arc<Endpoint>,
+        peer: NodeId,
+        traffic: Traffic,
+        runtime: &Handle,
+    ) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let queued_bytes = Arc::<AtomicU64>::default();
+        let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
+        let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
+        let caller = endpoint.caller(peer).subscribe();
+        let link = Link { endpoint, peer, traffic, caller, queue, complaint: None };
+        runtime.spawn(link.run());
+        Self { sender, queued_bytes, limit_bytes }
+    }
+
+    /// A queue that is below its limit takes a message of any legal size.
+    pub(super) fn push(&self, message: Message) -> bool {
+        let length_bytes = frame_length(&message);
+        if length_bytes > message.traffic().max_message_bytes() as u64 {
+            tracing::error!("dropped a message of {length_bytes} bytes, which no peer would take");
+            return false;
+        }
+        if self.queued_bytes.load(Ordering::Relaxed) >= self.limit_bytes {
+            return false;
+        }
+        self.queued_bytes.fetch_add(length_bytes + QUEUED_BYTES, Ordering::Relaxed);
+        let queued = Queued { message, length_bytes: length_bytes as u32, since: Instant::now() };
+        self.sender.send(queued).is_ok()
+    }
+}
+
+/// The link's end of the queue.
+struct Queue {
+    receiver: mpsc::UnboundedReceiver<Queued>,
+    first: Option<Queued>,
+    bytes: Arc<AtomicU64>,
+}
+
+impl Queue {
+    /// Waits until there is a message. Returns `false` if there will never be another.
+    async fn wait(&mut self) -> bool {
+        if self.first.is_none() {
+            self.first = self.receiver.recv().await;
+        }
+        self.first.is_some()
+    }
+
+    fn pop_if(&mut self, wanted: impl FnOnce(&Queued) -> bool) -> Option<Queued> {
+        if self.first.is_none() {
+            self.first = self.receiver.try_recv().ok();
+        }
+        let queued = self.first.take_if(|queued| wanted(queued))?;
+        self.bytes.fetch_sub(u64::from(queued.length_bytes) + QUEUED_BYTES, Ordering::Relaxed);
+        Some(queued)
+    }
+
+    fn drop_older_than(&mut self, age: Duration) {
+        let now = Instant::now();
+        while self.pop_if(|queued| queued.since + age <= now).is_some() {}
+    }
+
+    /// Writes messages as they come. Those that are waiting together share a write.
+    async fn write_to(&mut self, mut stream: impl AsyncWrite + Unpin) -> Result<(), LinkError> {
+        while self.wait().await {
+            let mut frames = Vec::new();
+            while frames.len() < STEP_BYTES
+                && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
+            {
+                let encode = move || {
+                    write_frame(&mut frames, &message, length_bytes);
+                    frames
+                };
+                frames = aside_if_large(length_bytes as usize, encode).await?;
+            }
+            for step in frames.chunks(STEP_BYTES) {
+                stream.write_all(step).await?;
+                if step.len() == STEP_BYTES {
+                    task::yield_now().await;
+                }
+            }
+            stream.flush().await?;
+        }
+        Ok(())
+    }
+}
+
+struct Link {
+    endpoint: Arc<Endpoint>,
+    peer: NodeId,
+    traffic: Traffic,
+    /// Changes whenever the peer dials us, which shows that it is worth dialling.
+    caller: watch::Receiver<Option<Instance>>,
+    queue: Queue,
+    /// The last failure that was logged. It is not logged again.
+    complaint: Option<String>,
+}
+
+impl Link {
+    async fn run(mut self) {
+        let is_standing =
+            self.traffic == Traffic::Consensus && self.endpoint.node.seat_of(self.peer).is_some();
+        let mut pause = Duration::ZERO;
+        while !self.queue.receiver.is_closed() && (is_standing || self.queue.wait().await) {
+            let began = Instant::now();
+            let Err(error) = self.connect_and_send().await else { return };
+            self.report(&error).await;
+
+            pause = if began.elapsed() > LONGEST_PAUSE {
+                Duration::ZERO
+            } else {
+                (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)
+            };
+            tokio::select! {
+                () = sleep(pause) => {}
+                _ = self.caller.changed() => {}
+            }
+        }
+    }
+
+    /// Succeeds only when the core has dropped the link.
+    async fn connect_and_send(&mut self) -> Result<(), LinkError> {
+        let dialled = self.dial().await;
+        let (stream, instance) =
+            dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
+        self.queue.drop_older_than(self.endpoint.settings.stall());
+        if self.complaint.take().is_some() {
+            tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
+        }
+
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            biased;
+            Err(error) = hang_up(reader) => Err(error),
+            () = restart(&mut self.caller, instance) => Err(LinkError::Restarted),
+            result = self.queue.write_to(writer) => result,
+        }
+    }
+
+    async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Instance), LinkError> {
+        self.caller.mark_unchanged();
+        let (endpoint, peer) = (self.endpoint.clone(), self.peer);
+        let resolving = task::spawn_blocking(move || endpoint.addresses.resolve(peer));
+        let addresses = resolving.await.map_err(io::Error::from)??;
+
+        let stall = self.endpoint.settings.stall();
+        let stream = loop {
+            tokio::select! {
+                biased;
+                stream = connect(&addresses, stall) => break stream?,
+                // Our first packet may have been lost in a partition that has just ended.
+                Ok(()) = self.caller.changed() => {}
+            }
+        };
+        tune(&stream)?;
+        // TCP retransmits after 0.2, 0.6 and 1.4 seconds, and only then do its gaps grow long.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(stall * 3 / 2))?;
+
+        let greet = async {
+            let name = ServerName::try_from(peer.to_string()).expect("a node's name is a DNS name");
+            let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
+            let hello = Hello::of(&self.endpoint, self.traffic).exchange(&mut stream).await?;
+            Ok((stream, hello.instance))
+        };
+        timeout(stall * HANDSHAKE_STALLS, greet).await?
+    }
+
+    async fn report(&mut self, error: &LinkError) {
+        if error.is_hang_up() {
+            self.endpoint
+                .inbox
+                .push_from_peer(Traffic::Consensus, Event::LinkDown(self.peer), 0)
+                .await;
+        }
+        let reason =
+            if error.is_hang_up() { "it hung up or refused".into() } else { error.to_string() };
+        if self.complaint.as_ref() != Some(&reason) {
+            let Self { traffic, peer, .. } = self;
+            if error.is_fault() {
+                tracing::warn!("the {traffic:?} link to {peer} is down: {reason}");
+            } else {
+                tracing::info!("the {traffic:?} link to {peer} is down: {reason}");
+            }
+            self.complaint = Some(reason);
+        }
+    }
+}
+
+/// Tries each of a name's addresses in turn.
+async fn connect(addresses: &[SocketAddr], patience: Duration) -> Result<TcpStream, LinkError> {
+    let mut failure = LinkError::Address("its name resolves to nothing".into());
+    for address in addresses {
+        match timeout(patience, TcpStream::connect(address)).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => failure = error.into(),
+            Err(elapsed) => failure = elapsed.into(),
+        }
+    }
+    Err(failure)
+}
+
+/// Waits for the end of the connection. The peer says nothing after its hello.
+async fn hang_up(mut stream: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
+    stream.read_u8().await?;
+    Err(LinkError::Misplaced)
+}
+
+/// Waits for a call from another process than the one that we reached. A machine that lost power
+/// never hangs up, so this is the first sign that the connection leads nowhere.
+async fn restart(caller: &mut watch::Receiver<Option<Instance>>, reached: Instance) {
+    while caller.changed().await.is_ok() && *caller.borrow_and_update() == Some(reached) {}
+}

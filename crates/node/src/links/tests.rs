@@ -1,0 +1,401 @@
+//! Links over real TLS on loopback.
+
+use std::{fs, net::SocketAddr, time::Instant};
+
+use bytes::Bytes;
+use kedge_host::Event;
+use kedge_ledger::{Format, Height, testing::Setup};
+use kedge_wire::{ToShard, ToVerifier};
+use rustls::pki_types::ServerName;
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    runtime::Runtime,
+};
+
+use super::{
+    connection::{Hello, VERSION},
+    inbound::MAX_HANDSHAKES,
+    *,
+};
+use crate::{
+    Authority,
+    inbox::{Arrivals, Input, inbox},
+};
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(20);
+
+fn name(text: &str) -> NodeId {
+    text.parse().unwrap()
+}
+
+fn control(number: u64) -> Message {
+    ToShard::Prove(Height(number)).into()
+}
+
+fn bulk(length_bytes: usize) -> Message {
+    let proof = Bytes::from_iter((0..length_bytes).map(|index| (index % 251) as u8));
+    ToVerifier { height: Height(1), proof }.into()
+}
+
+fn frame(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
+}
+
+/// A ledger of two shards, whose nodes share one file of addresses.
+struct Network {
+    genesis: Arc<Genesis>,
+    authority: Authority,
+    settings: LinkSettings,
+    folder: TempDir,
+    addresses: Addresses,
+    /// Bound without listening, so that a dead node's port refuses and no other test gets it.
+    reserved: Vec<TcpSocket>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let genesis = Arc::new(Setup::new(2, [1]).build().genesis);
+        Self {
+            authority: Authority::generate(genesis.id()).unwrap(),
+            genesis,
+            // So patient that a slow machine loses no message.
+            settings: LinkSettings { stall_ms: 600_000.try_into().unwrap(), ..Default::default() },
+            folder: TempDir::new().unwrap(),
+            addresses: Addresses::default(),
+            reserved: Vec::new(),
+        }
+    }
+
+    fn publish(&mut self, node: &str, address: SocketAddr) {
+        self.addresses.peers.insert(name(node), address.to_string());
+        let text = toml::to_string(&self.addresses).unwrap();
+        fs::write(self.folder.path().join("peers.toml"), text).unwrap();
+    }
+
+    fn endpoint(&self, node: &str, authority: &Authority) -> (Arc<Endpoint>, Arrivals) {
+        let (node, genesis) = (name(node), self.genesis.clone());
+        let tls = Tls::new(node, &authority.issue(node).unwrap()).unwrap();
+        let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get());
+        let addresses = self.folder.path().join("peers.toml");
+        (Endpoint::new(node, genesis, tls, addresses, self.settings, inbox), arrivals)
+    }
+
+    /// Starts `node` at a new address.
+    fn start(&mut self, node: &str) -> Process {
+        let reserved = bind("127.0.0.1:0".parse().unwrap());
+        let address = reserved.local_addr().unwrap();
+        self.reserved.push(reserved);
+        self.start_at(node, address)
+    }
+
+    fn start_at(&mut self, node: &str, address: SocketAddr) -> Process {
+        let runtime = runtime();
+        let listener = runtime.block_on(async { bind(address).listen(1024).unwrap() });
+        self.publish(node, address);
+        let (endpoint, arrivals) = self.endpoint(node, &self.authority);
+        let links = Links::start(endpoint, listener, runtime.handle().clone());
+        Process { runtime, links, arrivals, address, events: Default::default() }
+    }
+}
+
+fn bind(address: SocketAddr) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(address).unwrap();
+    socket
+}
+
+fn runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+/// A node's links. Dropping it closes every socket, as a crash would.
+struct Process {
+    runtime: Runtime,
+    links: Links,
+    arrivals: Arrivals,
+    address: SocketAddr,
+    events: std::collections::VecDeque<Event>,
+}
+
+impl Process {
+    fn send(&mut self, to: &str, message: Message) {
+        assert!(self.links.send(name(to), message));
+    }
+
+    fn poll(&mut self) -> Option<Event> {
+        if self.events.is_empty() {
+            self.arrivals.wait(0, Instant::now() + POLL);
+            self.events.extend(self.arrivals.batch().map(|input| match input {
+                Input::Event(event) => event,
+                Input::Call(_) => unreachable!("no gateway is running"),
+            }));
+        }
+        self.events.pop_front()
+    }
+
+    fn expect_message(&mut self, sender: &str, expected: &Message) {
+        let (from, message) = eventually(|| match self.poll()? {
+            Event::Message { from, message } => Some((from, message)),
+            _ => None,
+        });
+        assert_eq!(from, name(sender));
+        assert!(message.encode() == expected.encode(), "{message:?} is not {expected:?}");
+    }
+
+    fn expect_down(&mut self, peer: &str) {
+        eventually(|| {
+            matches!(self.poll()?, Event::LinkDown(it) if it == name(peer)).then_some(())
+        });
+    }
+
+    /// Dials this process as `caller` and writes `bytes`, and returns once it has been hung up on.
+    fn expect_to_hang_up(&self, caller: &Endpoint, bytes: &[u8]) {
+        let talk = async {
+            let stream = TcpStream::connect(self.address).await?;
+            let name = ServerName::try_from(self.links.endpoint.node.to_string()).unwrap();
+            let mut stream = caller.tls.connector.connect(name, stream).await?;
+            stream.write_all(bytes).await?;
+            stream.flush().await?;
+            stream.read_to_end(&mut Vec::new()).await
+        };
+        let ended = self.runtime.block_on(async { tokio::time::timeout(PATIENCE, talk).await });
+        assert!(ended.is_ok(), "the connection stayed open");
+    }
+}
+
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(began.elapsed() < PATIENCE, "it never happened");
+    }
+}
+
+/// A hello for control traffic, and then `rest`.
+fn greeting(caller: &Endpoint, rest: &[u8]) -> Vec<u8> {
+    [&borsh::to_vec(&(VERSION, Hello::of(caller, Traffic::Control))).unwrap(), rest].concat()
+}
+
+/// Checks that `victim` hangs up on an attack, takes nothing from it, and still hears honest peers.
+fn survives(attack: impl FnOnce(&Network) -> (Arc<Endpoint>, Vec<u8>)) {
+    let mut network = Network::new();
+    let mut victim = network.start("shard-0-0");
+    let (caller, bytes) = attack(&network);
+    victim.expect_to_hang_up(&caller, &[bytes, frame(&control(666).encode())].concat());
+
+    let mut honest = network.start("main-1");
+    honest.send("shard-0-0", control(1));
+    victim.expect_message("main-1", &control(1));
+}
+
+/// An attack by a real member, after a proper hello.
+fn survives_frames(frames: &[u8]) {
+    survives(|network| {
+        let (caller, _) = network.endpoint("main-0", &network.authority);
+        (caller.clone(), greeting(&caller, frames))
+    });
+}
+
+#[test]
+fn messages_arrive_in_order_under_the_name_in_the_senders_certificate() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-1-3"), network.start("shard-0-0"));
+    (0..5000).for_each(|number| sender.send("shard-0-0", control(number)));
+    (0..5000).for_each(|number| receiver.expect_message("shard-1-3", &control(number)));
+}
+
+#[test]
+fn a_message_larger_than_both_queues_gets_through() {
+    let mut network = Network::new();
+    network.settings.send_queue_bytes = 1000.try_into().unwrap();
+    network.settings.receive_queue_bytes = 1000.try_into().unwrap();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    sender.send("main-0", bulk(3_000_001));
+    receiver.expect_message("shard-0-0", &bulk(3_000_001));
+}
+
+#[test]
+fn a_backlog_is_bounded_and_holds_up_no_other_traffic() {
+    let mut network = Network::new();
+    network.settings.send_queue_bytes = 1000.try_into().unwrap();
+    network.settings.receive_queue_bytes = 1000.try_into().unwrap();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+
+    // Nobody empties the inbox, so only the sockets' own buffers can take any of these 256 MiB.
+    let message = bulk(1 << 20);
+    let mut taken = 0;
+    for _ in 0..256 {
+        taken += u32::from(sender.links.send(name("main-0"), message.clone()));
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    assert!((1..64).contains(&taken), "{taken} MiB were taken");
+
+    sender.send("main-0", control(1));
+    eventually(|| {
+        let event = receiver.poll()?;
+        matches!(event, Event::Message { message: Message::Shard(_), .. }).then_some(())
+    });
+}
+
+#[test]
+fn a_proper_caller_is_heard_up_to_its_first_bad_frame() {
+    let mut network = Network::new();
+    let mut victim = network.start("shard-0-0");
+    let (caller, _) = network.endpoint("main-0", &network.authority);
+    let frames = [frame(&control(7).encode()), frame(&[])].concat();
+    victim.expect_to_hang_up(&caller, &greeting(&caller, &frames));
+    victim.expect_message("main-0", &control(7));
+}
+
+#[test]
+fn a_certificate_from_another_authority_is_turned_away() {
+    survives(|network| {
+        let (node, genesis) = (name("main-0"), network.genesis.clone());
+        let mut forged = Authority::generate(genesis.id()).unwrap().issue(node).unwrap();
+        forged.authority = network.authority.certificate().into();
+        let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1));
+        let caller = Endpoint::new(node, genesis, tls, PathBuf::new(), network.settings, inbox);
+        (caller.clone(), greeting(&caller, &[]))
+    });
+}
+
+#[test]
+fn a_certificate_for_no_other_node_of_the_registry_is_turned_away() {
+    for stranger in ["shard-2-0", "verifier-5", "shard-0-0"] {
+        survives(|network| {
+            let (caller, _) = network.endpoint(stranger, &network.authority);
+            (caller.clone(), greeting(&caller, &[]))
+        });
+    }
+}
+
+#[test]
+fn another_version_ledger_or_kind_of_traffic_is_turned_away() {
+    for position in [0, 2, 42] {
+        survives(|network| {
+            let (caller, _) = network.endpoint("main-0", &network.authority);
+            let mut bytes = greeting(&caller, &[]);
+            bytes[position] ^= 0x80;
+            (caller, bytes)
+        });
+    }
+}
+
+#[test]
+fn an_oversized_frame_is_turned_away_by_its_length_alone() {
+    survives_frames(&(Traffic::Control.max_message_bytes() as u32 + 1).to_le_bytes());
+}
+
+#[test]
+fn a_malformed_frame_closes_its_connection() {
+    let good = control(1).encode();
+    survives_frames(&frame(&[Message::VERSION, 0xff, 0xff]));
+    survives_frames(&frame(&good[..good.len() - 1]));
+    survives_frames(&frame(&[&good[..], &[0]].concat()));
+}
+
+#[test]
+fn a_message_on_the_wrong_connection_closes_it() {
+    survives_frames(&frame(&bulk(10).encode()));
+}
+
+#[test]
+fn a_member_cannot_answer_for_another_seat() {
+    let mut network = Network::new();
+    let (mut sender, mut impostor) = (network.start("main-0"), network.start("shard-0-2"));
+    network.publish("shard-0-1", impostor.address);
+    network.settings.send_queue_bytes = NonZeroU32::MIN;
+    let mut narrow = network.start("main-1");
+
+    // Its queue holds one message, so room for a second shows that the first dial is over.
+    narrow.send("shard-0-1", control(666));
+    eventually(|| narrow.links.send(name("shard-0-1"), control(666)).then_some(()));
+    sender.send("shard-0-2", control(1));
+    impostor.expect_message("main-0", &control(1));
+    assert!(!matches!(impostor.poll(), Some(Event::Message { .. })));
+}
+
+#[test]
+fn a_node_refuses_to_run_with_another_seats_certificate() {
+    let credentials = Network::new().authority.issue(name("shard-0-2")).unwrap();
+    let refusal = Tls::new(name("shard-0-1"), &credentials).err();
+    assert!(matches!(refusal, Some(crate::PkiError::NotIssuedTo(_))));
+}
+
+#[test]
+fn a_colleagues_death_is_reported_though_nothing_is_being_sent() {
+    let mut network = Network::new();
+    let doomed = network.start("shard-0-1");
+    let mut survivor = network.start("shard-0-0");
+    let mut calls = doomed.links.endpoint.caller(name("shard-0-0")).subscribe();
+    survivor.runtime.block_on(calls.wait_for(Option::is_some)).unwrap();
+    assert!(survivor.poll().is_none());
+
+    drop(doomed);
+    survivor.expect_down("shard-0-1");
+}
+
+#[test]
+fn a_peer_that_returns_is_reached_again_and_gets_no_stale_messages() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("main-0"), network.start("shard-0-0"));
+    sender.send("shard-0-0", control(1));
+    receiver.expect_message("main-0", &control(1));
+
+    let address = receiver.address;
+    drop(receiver);
+    sender.expect_down("shard-0-0");
+    sender.send("shard-0-0", control(2));
+    sender.expect_down("shard-0-0");
+
+    let mut receiver = network.start_at("shard-0-0", address);
+    sender.send("shard-0-0", control(3));
+    receiver.expect_message("main-0", &control(3));
+}
+
+#[test]
+fn a_peer_that_moves_is_followed_though_its_old_machine_never_hung_up() {
+    let mut network = Network::new();
+    let (mut sender, mut old) = (network.start("main-0"), network.start("shard-0-0"));
+    sender.send("shard-0-0", control(1));
+    old.expect_message("main-0", &control(1));
+
+    let mut new = network.start("shard-0-0");
+    new.send("main-0", control(2));
+    sender.expect_message("shard-0-0", &control(2));
+    sender.send("shard-0-0", control(3));
+    new.expect_message("main-0", &control(3));
+}
+
+#[test]
+fn a_peer_that_is_merely_silent_is_dialled_again_and_never_reported() {
+    let mut network = Network::new();
+    network.settings.stall_ms = 25.try_into().unwrap();
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    network.publish("shard-0-1", paused.local_addr().unwrap());
+    let mut colleague = network.start("shard-0-0");
+
+    let _dials: Vec<_> = paused.incoming().take(3).collect();
+    assert!(colleague.poll().is_none());
+}
+
+#[test]
+fn silent_connections_cannot_keep_a_peer_out() {
+    crate::process::allow_many_files();
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("main-0"), network.start("shard-0-0"));
+    let dial = || std::net::TcpStream::connect(receiver.address).unwrap();
+    let silent: Vec<_> = (0..MAX_HANDSHAKES).map(|_| dial()).collect();
+
+    sender.send("shard-0-0", control(1));
+    receiver.expect_message("main-0", &control(1));
+    silent[0].set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(std::io::Read::read(&mut &silent[0], &mut [0]).unwrap(), 0);
+}

@@ -1,0 +1,68 @@
+//! The file of accounts that a shard starts from. It holds public keys only.
+//!
+//! It needs no checksum, because the state that it gives is checked against the genesis.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, BufWriter, Write},
+    iter,
+    path::Path,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{Account, AccountId, Amount, BucketMap, PublicKey, ShardId, State};
+
+const MAGIC: [u8; 16] = *b"kedge/accounts/1";
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// An account at genesis: its number, its owner and its balance.
+pub type Holding = (AccountId, PublicKey, Amount);
+
+/// Writes a file of accounts.
+pub struct OriginWriter(BufWriter<File>);
+
+impl OriginWriter {
+    /// Starts a new file.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let mut file = BufWriter::with_capacity(BUFFER_BYTES, File::create(path)?);
+        file.write_all(&MAGIC)?;
+        Ok(Self(file))
+    }
+
+    /// Adds an account.
+    pub fn push(&mut self, holding: Holding) -> io::Result<()> {
+        holding.serialize(&mut self.0)
+    }
+
+    /// Makes the file durable.
+    pub fn finish(self) -> io::Result<()> {
+        self.0.into_inner()?.sync_all()
+    }
+}
+
+/// The state that a file of accounts gives.
+pub fn read_origin(path: &Path, shard: ShardId, map: BucketMap) -> io::Result<State> {
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+    if <[u8; 16]>::deserialize_reader(&mut file)? != MAGIC {
+        return Err(io::Error::other("it is not a file of accounts"));
+    }
+    let holdings = iter::from_fn(|| match file.fill_buf() {
+        Ok([]) => None,
+        Ok(_) => Some(Holding::deserialize_reader(&mut file)),
+        Err(error) => Some(Err(error)),
+    });
+    origin_state(shard, map, holdings)
+}
+
+/// The state that `holdings` give, or the first error among them.
+pub fn origin_state(
+    shard: ShardId,
+    map: BucketMap,
+    holdings: impl Iterator<Item = io::Result<Holding>>,
+) -> io::Result<State> {
+    let mut failure = None;
+    let holdings = holdings.map_while(|holding| holding.map_err(|it| failure = Some(it)).ok());
+    let accounts = holdings.map(|(id, owner, balance)| (id, Account::new(owner, balance)));
+    let state = State::origin(shard, map, accounts);
+    failure.map_or(state.map_err(io::Error::other), Err)
+}

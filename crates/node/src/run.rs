@@ -1,0 +1,172 @@
+//! Starting and stopping a node.
+
+use std::{future::pending, io, net::SocketAddr, path::PathBuf, sync::Arc, thread, time::Duration};
+
+use kedge_client::FileError;
+use kedge_gateway::ServeError;
+use kedge_host::OpenError;
+use kedge_ledger::NodeId;
+use kedge_store::StoreError;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::{self, Handle},
+    signal::unix::{Signal, SignalKind, signal},
+    sync::mpsc,
+    time::timeout,
+};
+
+use crate::{
+    BadSetting, Config, Credentials, PkiError,
+    driver::{Door, Driver, Opener},
+    file,
+    inbox::{Arrivals, Inbox, inbox},
+    links::{Endpoint, Links},
+    pki::Tls,
+    process,
+};
+
+/// How long a node that was asked to stop waits for the jobs that it has begun.
+const STOP_GRACE: Duration = Duration::from_millis(500);
+/// Connections that the system holds for us. A whole ledger may dial at once.
+const BACKLOG: u32 = 4096;
+
+/// Why a node did not start, or could not go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain the variants")]
+pub enum NodeError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Setting(#[from] BadSetting),
+    #[error("{} is not the key that this ledger's genesis lists for {node}", path.display())]
+    WrongKey { node: NodeId, path: PathBuf },
+    #[error(transparent)]
+    Pki(#[from] PkiError),
+    #[error("cannot listen on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error("the node has stopped, because its disk failed: {0}")]
+    Disk(StoreError),
+    #[error(transparent)]
+    Gateway(#[from] ServeError),
+    #[error("the system refused a thread or a file descriptor")]
+    System(#[source] io::Error),
+}
+
+/// Runs a node until it is sent SIGTERM or SIGINT, or fails. The process must then exit.
+pub fn run(config: Config) -> Result<(), NodeError> {
+    process::abort_on_panic();
+    process::allow_many_files();
+    let runtime = runtime::Builder::new_multi_thread()
+        .worker_threads(config.settings.runtime.workers.get())
+        .thread_name("network")
+        .enable_all()
+        .build()
+        .map_err(NodeError::System)?;
+    let result = runtime.block_on(supervise(config));
+    runtime.shutdown_background();
+    result
+}
+
+async fn supervise(config: Config) -> Result<(), NodeError> {
+    let mut signals = StopSignals::listen().map_err(NodeError::System)?;
+    let (inbox, arrivals) = inbox(config.settings.links.receive_queue_bytes.get());
+    let (report, mut ended) = mpsc::unbounded_channel();
+    let start = Start { config: Arc::new(config), inbox: inbox.clone(), arrivals, report };
+    let runtime = Handle::current();
+    let core = thread::Builder::new().name("core".into()).spawn(move || {
+        let (_context, report) = (runtime.enter(), start.report.clone());
+        let _ = report.send(start.run());
+    });
+    core.map_err(NodeError::System)?;
+
+    tokio::select! {
+        Some(result) = ended.recv() => return result,
+        () = signals.received() => tracing::info!("stopping"),
+    }
+    inbox.close();
+    timeout(STOP_GRACE, ended.recv()).await.ok().flatten().unwrap_or(Ok(()))
+}
+
+/// What the core thread begins with.
+struct Start {
+    config: Arc<Config>,
+    inbox: Arc<Inbox>,
+    arrivals: Arrivals,
+    /// The first of the core and the gateway to end ends the node.
+    report: mpsc::UnboundedSender<Result<(), NodeError>>,
+}
+
+impl Start {
+    /// The ports are claimed before the disk is touched, so that a node which cannot have them
+    /// changes nothing. They listen only once the host is open, so that nobody is kept waiting.
+    fn run(self) -> Result<(), NodeError> {
+        let Self { config, inbox, arrivals, report } = self;
+        let Config { node, genesis, credentials, listen, settings, .. } = &*config;
+        let tls = Tls::new(*node, credentials)?;
+        let (peers, clients) = (Port::claim(listen.peers)?, Port::claim(listen.clients)?);
+        let opener = Opener::new(config.clone())?;
+        let host = opener.open()?;
+
+        let (peers, clients) = (peers.listen()?, clients.listen()?);
+        let door = Door::new(inbox.clone());
+        let gateway = kedge_gateway::serve(clients, gateway(&config), door.clone(), pending());
+        tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
+        let addresses = config.folder.join(file::PEERS);
+        let endpoint = Endpoint::new(*node, genesis.clone(), tls, addresses, settings.links, inbox);
+        let links = Links::start(endpoint, peers, Handle::current());
+        tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
+        Driver { opener, arrivals, links, door }.run(host)
+    }
+}
+
+fn gateway(config: &Config) -> kedge_gateway::Config {
+    let Credentials { authority, certificate, key } = config.credentials.clone();
+    let (genesis, nodes) = (config.genesis.clone(), config.addresses.clients.clone());
+    let settings = config.settings.gateway;
+    kedge_gateway::Config { genesis, authority, certificate, key, nodes, settings }
+}
+
+/// An address that is ours, and that refuses connections as yet.
+struct Port {
+    address: SocketAddr,
+    socket: TcpSocket,
+}
+
+impl Port {
+    fn claim(address: SocketAddr) -> Result<Self, NodeError> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address).map(|()| Self { address, socket })
+        };
+        bind().map_err(|source| NodeError::Listen { address, source })
+    }
+
+    fn listen(self) -> Result<TcpListener, NodeError> {
+        let Self { address, socket } = self;
+        socket.listen(BACKLOG).map_err(|source| NodeError::Listen { address, source })
+    }
+}
+
+/// SIGTERM and SIGINT, which no longer end the process once this has been made.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    /// Takes the signals over. It must be called within a tokio runtime.
+    pub fn listen() -> io::Result<Self> {
+        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    /// Waits for either.
+    pub async fn received(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}

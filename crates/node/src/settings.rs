@@ -1,0 +1,106 @@
+//! Everything about a node that can be tuned. Each has a default, and an unknown name is an error.
+
+use std::{num::NonZeroUsize, str::FromStr};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use toml::{Table, Value};
+
+use crate::LinkSettings;
+
+/// A node's settings, by the table that each is in.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// `[links]`
+    pub links: LinkSettings,
+    /// `[runtime]`
+    pub runtime: RuntimeSettings,
+    /// `[gateway]`
+    pub gateway: kedge_gateway::Settings,
+    /// All the other tables.
+    pub host: kedge_host::Settings,
+}
+
+/// The threads that serve peers and clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RuntimeSettings {
+    /// How many. The default suits a small machine, or one that runs many nodes.
+    pub workers: NonZeroUsize,
+}
+
+impl Default for RuntimeSettings {
+    fn default() -> Self {
+        Self { workers: NonZeroUsize::MIN.saturating_add(1) }
+    }
+}
+
+/// A setting is unknown, or its value is unfit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("bad setting: {0}")]
+pub struct BadSetting(String);
+
+impl Settings {
+    /// Reads the settings in `table`, which must hold nothing else.
+    pub fn from_table(mut table: Table) -> Result<Self, BadSetting> {
+        let links = take(&mut table, "links")?;
+        let runtime = take(&mut table, "runtime")?;
+        let gateway = take(&mut table, "gateway")?;
+        let host: kedge_host::Settings = read(table.into())?;
+        host.store.check().map_err(|error| BadSetting(error.to_string()))?;
+        host.committee.validate().map_err(|error| BadSetting(error.to_string()))?;
+        Ok(Self { links, runtime, gateway, host })
+    }
+}
+
+/// Removes `key` from `table` and reads it. If it is absent, it is read as an empty table.
+fn take<T: DeserializeOwned>(table: &mut Table, key: &str) -> Result<T, BadSetting> {
+    let value = table.remove(key).unwrap_or_else(|| Table::new().into());
+    read(value).map_err(|BadSetting(reason)| BadSetting(format!("{reason} in `{key}`")))
+}
+
+fn read<T: DeserializeOwned>(value: Value) -> Result<T, BadSetting> {
+    value.try_into().map_err(|error| BadSetting(error.to_string().trim().replace('\n', " ")))
+}
+
+/// One setting as the command line gives it, such as `proof.cpu_ms=250`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    key: String,
+    value: Value,
+}
+
+impl Assignment {
+    /// Gives `value` to `key`, whose tables are separated by dots.
+    pub fn new(key: &str, value: impl Into<Value>) -> Self {
+        Self { key: key.into(), value: value.into() }
+    }
+
+    /// Writes it into `table`, in place of whatever was there.
+    pub fn apply(&self, table: &mut Table) {
+        assign(table, &self.key, &self.value);
+    }
+}
+
+fn assign(table: &mut Table, key: &str, value: &Value) {
+    let Some((name, rest)) = key.split_once('.') else {
+        table.insert(key.into(), value.clone());
+        return;
+    };
+    let mut inner = match table.remove(name) {
+        Some(Value::Table(inner)) => inner,
+        _ => Table::new(),
+    };
+    assign(&mut inner, rest, value);
+    table.insert(name.into(), inner.into());
+}
+
+impl FromStr for Assignment {
+    type Err = BadSetting;
+
+    /// A value that is not TOML is taken as text, so that it needs no quotes.
+    fn from_str(text: &str) -> Result<Self, BadSetting> {
+        let malformed = || BadSetting(format!("`{text}` is not of the form key=value"));
+        let (key, value) = text.split_once('=').ok_or_else(malformed)?;
+        Ok(Self::new(key, value.parse().unwrap_or_else(|_| Value::from(value))))
+    }
+}
