@@ -1,0 +1,127 @@
+//! The nodes' processes.
+
+use std::{
+    env,
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use kedge_ledger::NodeId;
+use kedge_node::file;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use super::tether;
+use crate::provision::{Ledger, PUBLIC, write_file};
+
+/// How long nodes are given to stop before they are killed.
+const STOP_PATIENCE: Duration = Duration::from_secs(3);
+const STOP_POLL: Duration = Duration::from_millis(20);
+
+/// A ledger's running nodes. Dropping it stops them all, whoever started them.
+pub(super) struct Fleet {
+    folder: PathBuf,
+    nodes: Vec<NodeId>,
+    children: Vec<(NodeId, Child)>,
+}
+
+impl Fleet {
+    /// Starts nothing yet, but stops any nodes that an earlier `kedge dev` could not.
+    pub(super) fn new(folder: &Path, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let mut fleet =
+            Self { folder: folder.into(), nodes: nodes.collect(), children: Vec::new() };
+        fleet.stop();
+        fleet
+    }
+
+    /// Starts every node, and lists them in `nodes.json`.
+    pub(super) fn start(&mut self, ledger: &Ledger) -> Result<()> {
+        ["logs", "pids"]
+            .into_iter()
+            .try_for_each(|name| fs::create_dir_all(self.folder.join(name)))?;
+        let program = env::current_exe()?;
+        let mut listing = Vec::new();
+        for &node in &self.nodes {
+            let data = self.folder.join(super::DATA).join(node.to_string());
+            let argv = [
+                program.clone(),
+                "node".into(),
+                "--config".into(),
+                ledger.node_folder(node).join(file::SETTINGS),
+                "--data".into(),
+                data.clone(),
+                "--pid-file".into(),
+                self.pid_file(node),
+            ];
+            let child = self.spawn(node, &argv).with_context(|| format!("cannot start {node}"))?;
+            let pid = child.id();
+            self.children.push((node, child));
+            let shard = match node {
+                NodeId::Main(_) => json!("main"),
+                NodeId::Shard(shard, _) => json!(shard),
+                NodeId::Verifier(_) => json!("verifier"),
+            };
+            listing.push(
+                json!({"name": node, "shard": shard, "pid": pid, "data_dir": data, "argv": argv}),
+            );
+        }
+        write_file(&self.folder.join("nodes.json"), serde_json::to_vec_pretty(&listing)?, PUBLIC)
+    }
+
+    /// The nodes that have ended since the last call.
+    pub(super) fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let mut ended = Vec::new();
+        self.children.retain_mut(|(node, child)| {
+            let status = child.try_wait().ok().flatten();
+            ended.extend(status.map(|status| (*node, status)));
+            status.is_none()
+        });
+        ended
+    }
+
+    pub(super) fn log_file(&self, node: NodeId) -> PathBuf {
+        self.folder.join(format!("logs/{node}.log"))
+    }
+
+    fn pid_file(&self, node: NodeId) -> PathBuf {
+        self.folder.join(format!("pids/{node}.pid"))
+    }
+
+    /// Each node has a process group of its own, so that Ctrl-C reaches only us.
+    fn spawn(&self, node: NodeId, argv: &[PathBuf]) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.log_file(node))?;
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        Ok(tether::attach(&mut command).process_group(0).spawn()?)
+    }
+
+    fn stop(&mut self) {
+        let began = Instant::now();
+        loop {
+            self.reap();
+            let children = self.children.iter().map(|(_, child)| Pid::from_child(child));
+            let others = self.nodes.iter().filter_map(|&node| tether::holder(&self.pid_file(node)));
+            let living: Vec<_> = children.chain(others).collect();
+            if living.is_empty() {
+                return;
+            }
+            let signal = if began.elapsed() < STOP_PATIENCE { Signal::TERM } else { Signal::KILL };
+            for pid in living {
+                // A paused node must be woken to hear it. One that has just ended needs no signal.
+                let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+            }
+            thread::sleep(STOP_POLL);
+        }
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

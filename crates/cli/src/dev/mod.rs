@@ -1,0 +1,221 @@
+//! `kedge dev`: a whole ledger on one machine, each node in its own process.
+//!
+//! Its folder is one that `kedge init` could have made, with `data/`, `logs/`, `pids/` and
+//! `nodes.json` added. The nodes are ordinary ones: nothing is short-circuited.
+
+mod fleet;
+mod ports;
+pub(crate) mod tether;
+mod welcome;
+
+use std::{
+    array,
+    convert::Infallible,
+    fmt::Display,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_client::{Client, Cluster};
+use kedge_ledger::{Amount, Limits, MAX_SHARDS};
+use kedge_node::{Assignment, StopSignals};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::{fleet::Fleet, ports::Claim};
+use crate::provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts};
+
+const DEFAULT_FOLDER: &str = ".kedge/dev";
+const DEFAULT_SHARDS: u16 = 2;
+const DEFAULT_TRIAL: TrialAccounts =
+    TrialAccounts { accounts: 10_000, balance: Amount(1_000_000), custodial: false };
+/// Marks a folder as that of `kedge dev`, and keeps a second one out of it.
+const PID_FILE: &str = "dev.pid";
+const DATA: &str = "data";
+/// How much of a failed node's log is shown.
+const LOG_LINES: usize = 5;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The ledger's folder. If it holds a ledger, that is resumed [default: .kedge/dev]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    shape: Shape,
+    /// CPU time that each block's proof burns, in milliseconds [default: 1000]
+    #[arg(long, value_name = "P")]
+    proof_ms: Option<u32>,
+    /// More CPU time for each transfer in the block, in microseconds [default: 0]
+    #[arg(long, value_name = "U")]
+    proof_us_per_transfer: Option<u32>,
+    /// Change a setting of every node, for this run and later ones
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
+}
+
+/// What is fixed when a ledger is made.
+#[derive(Default, PartialEq, clap::Args)]
+struct Shape {
+    /// How many shards, of five nodes each [default: 2]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u16).range(1..=MAX_SHARDS as i64))]
+    shards: Option<u16>,
+    /// Open accounts 1 to N [default: 10000]
+    #[arg(long, value_name = "N")]
+    accounts: Option<u64>,
+    /// What each of them holds [default: 1000000]
+    #[arg(long, value_name = "B")]
+    balance: Option<Amount>,
+    /// How many verifiers to add to the main shard's five [default: 0]
+    #[arg(long, value_name = "V")]
+    verifiers: Option<u16>,
+    /// Give all the accounts one owner, who can sign for many at once
+    #[arg(long)]
+    custodial: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let folder = std::path::absolute(args.dir.as_deref().unwrap_or(Path::new(DEFAULT_FOLDER)))?;
+    let (ledger, _ports, mut fleet) = if Ledger::is_complete(&folder) {
+        resume(&args, &folder)?
+    } else {
+        create(&args, &folder)?
+    };
+    // The payment would surprise anyone who asked for particular balances.
+    let with_payment = args.dir.is_none()
+        && args.shape == Shape::default()
+        && (ledger.topology.trial, ledger.topology.shards.len())
+            == (DEFAULT_TRIAL, DEFAULT_SHARDS.into());
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mut signals = StopSignals::listen()?;
+        tokio::select! {
+            () = signals.received() => Ok(()),
+            Err(error) = supervise(&ledger, &mut fleet, with_payment) => Err(error),
+        }
+    })
+}
+
+fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
+    let mut topology = args.shape.topology();
+    args.apply_settings(&mut topology);
+    let ports = ports::claim(&mut topology)?;
+    topology.check()?;
+    take_folder(folder)?;
+    ensure!(
+        !folder.join(DATA).exists(),
+        "{} holds data, but no ledger; choose another folder",
+        folder.display()
+    );
+    Ledger::discard_incomplete(folder);
+
+    eprintln!("Making a ledger in {}", folder.display());
+    let ledger = Ledger::create(folder, topology, true)?;
+    let fleet = Fleet::new(folder, ledger.genesis.registry.nodes());
+    Ok((ledger, ports, fleet))
+}
+
+fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
+    let mut ledger = Ledger::open(folder)?;
+    let before = ledger.topology.clone();
+    args.shape.check(&before).with_context(|| {
+        format!("cannot resume {}; drop that flag, or choose another --dir", folder.display())
+    })?;
+    args.apply_settings(&mut ledger.topology);
+    ledger.topology.check()?;
+    take_folder(folder)?;
+
+    eprintln!("Resuming the ledger in {}", folder.display());
+    let fleet = Fleet::new(folder, ledger.genesis.registry.nodes());
+    let ports = ports::reclaim(&before).map_or_else(|| ports::claim(&mut ledger.topology), Ok)?;
+    if ledger.topology != before {
+        ledger.genesis.registry.nodes().try_for_each(|node| ledger.write_settings(node))?;
+        ledger.write_addresses()?;
+    }
+    Ok((ledger, ports, fleet))
+}
+
+fn take_folder(folder: &Path) -> Result<()> {
+    let (pid_file, shown) = (folder.join(PID_FILE), folder.display());
+    let is_foreign = Ledger::is_begun(folder) && !pid_file.exists();
+    ensure!(!is_foreign, "{shown} holds files that `kedge dev` did not make; choose another --dir");
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {shown}"))?;
+    tether::claim(&pid_file).context("is `kedge dev` running there already?")
+}
+
+/// Starts the nodes. Once they are ready, one that dies is reported and left dead.
+async fn supervise(ledger: &Ledger, fleet: &mut Fleet, with_payment: bool) -> Result<Infallible> {
+    let mut deaths = signal(SignalKind::child())?;
+    fleet.start(ledger)?;
+    let cluster = Cluster::load(&ledger.cluster_file())?;
+    let client = Client::connect(&cluster)?;
+    let first_death = async {
+        loop {
+            deaths.recv().await;
+            if let Some(death) = fleet.reap().pop() {
+                return death;
+            }
+        }
+    };
+    tokio::select! {
+        () = welcome::until_ready(&client) => {}
+        (node, status) = first_death => {
+            let log = fs::read_to_string(fleet.log_file(node)).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_LINES)..].join("\n");
+            bail!("{node} did not start ({status}); its log ends:\n{tail}");
+        }
+    }
+    tokio::spawn(welcome::greet(client, cluster, ledger.cluster_file(), with_payment));
+    loop {
+        deaths.recv().await;
+        for (node, status) in fleet.reap() {
+            eprintln!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
+        }
+    }
+}
+
+impl Args {
+    fn apply_settings(&self, topology: &mut Topology) {
+        let costs = [
+            ("proof.cpu_ms", self.proof_ms),
+            ("proof.cpu_us_per_transfer", self.proof_us_per_transfer),
+        ];
+        let costs = costs.into_iter().filter_map(|(key, value)| Some(Assignment::new(key, value?)));
+        costs.chain(self.set.iter().cloned()).for_each(|it| it.apply(&mut topology.settings));
+    }
+}
+
+impl Shape {
+    /// A topology whose nodes have yet to be given ports.
+    fn topology(&self) -> Topology {
+        let committee = || array::from_fn(|_| Address::loopback(0));
+        Topology {
+            main: committee(),
+            shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
+            verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],
+            treasury: DEFAULT_TREASURY,
+            trial: TrialAccounts {
+                accounts: self.accounts.unwrap_or(DEFAULT_TRIAL.accounts),
+                balance: self.balance.unwrap_or(DEFAULT_TRIAL.balance),
+                custodial: self.custodial,
+            },
+            limits: Limits::default(),
+            settings: toml::Table::new(),
+        }
+    }
+
+    /// Checks that each flag that was given agrees with the ledger.
+    fn check(&self, topology: &Topology) -> Result<()> {
+        fn agree<T: PartialEq + Display>(flag: &str, given: Option<T>, made: T) -> Result<()> {
+            ensure!(given.is_none_or(|given| given == made), "it was made with --{flag} {made}");
+            Ok(())
+        }
+        agree("shards", self.shards.map(usize::from), topology.shards.len())?;
+        agree("accounts", self.accounts, topology.trial.accounts)?;
+        agree("balance", self.balance, topology.trial.balance)?;
+        agree("verifiers", self.verifiers.map(usize::from), topology.verifiers.len())?;
+        ensure!(!self.custodial || topology.trial.custodial, "it was made without --custodial");
+        Ok(())
+    }
+}

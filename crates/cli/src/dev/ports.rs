@@ -1,0 +1,57 @@
+//! Loopback ports that stay a ledger's own, also while one of its nodes is down.
+//!
+//! Ports are claimed in blocks. Every `kedge dev` listens on the first port of each of its blocks,
+//! and keeps out of any block where it cannot. All are below the range that systems use for the
+//! near ends of outgoing connections.
+
+use std::{
+    collections::BTreeSet,
+    net::{Ipv4Addr, TcpListener},
+    ops::Range,
+};
+
+use anyhow::{Result, bail};
+use rand::seq::SliceRandom;
+
+use crate::provision::{Address, Topology};
+
+const PORTS: Range<u16> = 12_288..32_768;
+const BLOCK_PORTS: u16 = 64;
+
+/// Some blocks of ports, for as long as this is kept.
+pub(super) struct Claim {
+    _markers: Vec<TcpListener>,
+}
+
+/// Claims the ports that `topology` has, unless one of them is taken.
+pub(super) fn reclaim(topology: &Topology) -> Option<Claim> {
+    let ports = || topology.nodes().flat_map(|(_, address)| address.ports());
+    let blocks: BTreeSet<_> = ports().map(|port| port - port % BLOCK_PORTS).collect();
+    let markers = blocks.into_iter().map(listen).collect::<Option<_>>()?;
+    ports().all(is_free).then_some(Claim { _markers: markers })
+}
+
+/// Moves every node of `topology` to newly claimed ports.
+pub(super) fn claim(topology: &mut Topology) -> Result<Claim> {
+    let mut blocks: Vec<_> = PORTS.step_by(BLOCK_PORTS.into()).collect();
+    blocks.shuffle(&mut rand::rng());
+    let mut markers = Vec::new();
+    let mut free = (blocks.into_iter())
+        .filter(|&block| listen(block).map(|marker| markers.push(marker)).is_some())
+        .flat_map(|block| (block + 2..block + BLOCK_PORTS).step_by(2))
+        .map(Address::loopback)
+        .filter(|address| address.ports().into_iter().all(is_free));
+    for (_, address) in topology.nodes_mut() {
+        let Some(found) = free.next() else { bail!("too few of the ports in {PORTS:?} are free") };
+        *address = found;
+    }
+    Ok(Claim { _markers: markers })
+}
+
+fn listen(port: u16) -> Option<TcpListener> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()
+}
+
+fn is_free(port: u16) -> bool {
+    listen(port).is_some()
+}

@@ -1,0 +1,54 @@
+//! How `kedge dev` keeps hold of its nodes, whoever started them.
+//!
+//! A node locks its pid file for as long as it lives. The system says who holds a lock, so a
+//! process that has merely inherited a dead node's id is never mistaken for it.
+
+use std::{
+    env,
+    fs::File,
+    io::Write,
+    path::Path,
+    process::{self, Command},
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::{
+    fs::{FlockOperation, fcntl_lock},
+    process::{Flock, FlockType, Pid, fcntl_getlk},
+};
+
+/// It is in the environment and not among the arguments, so that a node which is started again
+/// from those is free of it.
+const PARENT: &str = "KEDGE_DEV_PID";
+
+/// Locks a pid file until this process ends.
+pub(crate) fn claim(path: &Path) -> Result<()> {
+    let shown = path.display();
+    let opened = File::options().create(true).append(true).open(path);
+    let mut file = opened.with_context(|| format!("cannot write {shown}"))?;
+    let is_locked = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).is_ok();
+    ensure!(is_locked, "{shown} is in use by another process; stop that first");
+    file.set_len(0)?;
+    writeln!(file, "{}", process::id())?;
+    std::mem::forget(file);
+    Ok(())
+}
+
+/// The other process that has claimed a pid file, if there is one.
+pub(super) fn holder(path: &Path) -> Option<Pid> {
+    fcntl_getlk(File::open(path).ok()?, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// Makes the node that `command` starts end with this process, even if that is killed.
+pub(super) fn attach(command: &mut Command) -> &mut Command {
+    command.env(PARENT, process::id().to_string())
+}
+
+/// The node's half of [`attach`].
+pub(crate) fn follow_parent() -> Result<()> {
+    let Ok(parent) = env::var(PARENT) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    ensure!(std::os::unix::process::parent_id().to_string() == parent, "`kedge dev` has ended");
+    Ok(())
+}

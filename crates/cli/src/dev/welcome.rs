@@ -1,0 +1,99 @@
+//! What `kedge dev` says once its nodes are running.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use kedge_client::{Client, Cluster, Error, Stage};
+use kedge_ledger::{AccountId, Amount, NodeId, Reference, Seat};
+use kedge_service::{Readiness, Status};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a slow start says what it is waiting for.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The first payment waits this long, in case proofs are dear or the machine is busy.
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Waits until every node has caught up and every committee has a leader. A script can then kill
+/// any two members of each.
+pub(super) async fn until_ready(client: &Client) {
+    let mut reported = Instant::now();
+    while let Some(obstacle) = obstacle(&client.status().await) {
+        if reported.elapsed() >= REPORT_INTERVAL {
+            eprintln!("Still waiting: {obstacle}");
+            reported = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn obstacle(statuses: &BTreeMap<NodeId, Result<Status, Error>>) -> Option<String> {
+    let leads = |node| statuses.get(&node).is_some_and(|it| it.as_ref().is_ok_and(|it| it.leading));
+    statuses.iter().find_map(|(node, status)| {
+        let Ok(status) = status else { return Some(format!("{node} does not answer yet")) };
+        if status.readiness < Readiness::FillingHistory {
+            return Some(format!("{node} is {}", status.readiness));
+        }
+        let has_leader = Seat::ALL.into_iter().any(|seat| node.colleague(seat).is_none_or(leads));
+        (!has_leader).then(|| format!("the committee of {node} has no leader"))
+    })
+}
+
+/// The ledger runs on whatever becomes of this, even if nobody reads stdout any more.
+pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_payment: bool) {
+    let greeting = async {
+        let (shards, nodes) = (cluster.genesis.origins.len(), cluster.nodes.len());
+        let plural = if shards == 1 { "" } else { "s" };
+        writeln!(io::stdout(), "ready: {shards} shard{plural}, {nodes} nodes, {}", file.display())?;
+        if with_payment {
+            show_payment(&client, &cluster).await.context("the first payment failed")?;
+            writeln!(io::stdout(), "{}", suggestions())?;
+        }
+        anyhow::Ok(())
+    };
+    if let Err(error) = greeting.await {
+        let _ = writeln!(io::stderr(), "warning: {error:#}");
+    }
+}
+
+async fn show_payment(client: &Client, cluster: &Cluster) -> Result<()> {
+    let (payer, payee, amount) = (AccountId::TREASURY, AccountId::new(1)?, Amount(100));
+    let key = cluster.trial.context("the treasury's key is not known")?.key(payer);
+    let wallet = client.with_timeout(PAYMENT_TIMEOUT).wallet(payer, key);
+    let began = Instant::now();
+    let payment = wallet.pay(payee, amount, Reference::default()).await?;
+    let (source, destination) = (client.shard_of(payer), client.shard_of(payee));
+    writeln!(
+        io::stdout(),
+        "\nPaying {amount} from the treasury on shard {source} to account {payee} on shard \
+         {destination}, with nonce {}:",
+        payment.transfer().nonce
+    )?;
+    for (stage, meaning) in [
+        (Stage::Acknowledged, "on three disks, and never to be undone"),
+        (Stage::Final, "its block is proved, verified and anchored"),
+        (Stage::Credited, "the payee can spend it"),
+    ] {
+        payment.wait(stage).await?;
+        let (name, wait_ms) = (stage.to_string(), began.elapsed().as_secs_f64() * 1000.0);
+        writeln!(io::stdout(), "  {name:<12} {wait_ms:>7.1} ms   {meaning}")?;
+    }
+    Ok(())
+}
+
+fn suggestions() -> String {
+    let kedge = std::env::args().next().unwrap_or_else(|| "kedge".into());
+    format!(
+        "\nTry next, from this folder in another terminal:\n  \
+         {kedge} pay 1 2 250\n  \
+         {kedge} statement 2\n  \
+         {kedge} status\n  \
+         {kedge} bench --workload peak --rate 1000 --seconds 10\n  \
+         {kedge} audit\n\
+         Ctrl-C stops the ledger, and the same command resumes it."
+    )
+}

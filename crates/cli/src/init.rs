@@ -1,0 +1,35 @@
+//! `kedge init`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::provision::{Ledger, Topology};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The topology file, which docs/running.md describes
+    topology: PathBuf,
+    /// The folder to make the ledger in
+    #[arg(long, default_value = "ledger")]
+    dir: PathBuf,
+    /// Leave out the shards' files of accounts, for `kedge seed` to make where they are needed
+    #[arg(long)]
+    no_accounts_files: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let ledger =
+        Ledger::create(&args.dir, Topology::load(&args.topology)?, !args.no_accounts_files)?;
+    for (node, address) in ledger.topology.nodes() {
+        println!("{:<24} {}", address.to_string(), ledger.node_folder(node).display());
+    }
+    eprintln!(
+        "\nMade ledger {}.\n\
+         Copy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
+         Clients use {}. Keep that and the operator folder secret, and back them up.",
+        ledger.genesis.id(),
+        ledger.cluster_file().display()
+    );
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! `kedge node`
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+};
+
+use anyhow::Result;
+use kedge_node::{Assignment, Config};
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+use crate::dev::tether;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The node's settings, in the folder that `kedge init` made for it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Its data folder, in place of the one in its settings
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Override a setting, as in --set proof.cpu_ms=250
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
+    /// Write the process's id to this file, and keep it locked
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+    /// What to log on stderr, such as `warn` or `info,kedge_node=debug`
+    #[arg(long, env = "KEDGE_LOG", default_value = "warn,kedge=info")]
+    log: Targets,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    tether::follow_parent()?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = lines.with_ansi(io::stderr().is_terminal());
+    tracing_subscriber::registry().with(lines).with(args.log).init();
+
+    let mut config = Config::load(&args.config, &args.set)?;
+    config.data = args.data.unwrap_or(config.data);
+    args.pid_file.as_deref().map(tether::claim).transpose()?;
+    Ok(kedge_node::run(config)?)
+}

@@ -1,0 +1,274 @@
+//! A ledger's folder, from which the operator hands each machine its part.
+//!
+//! ```text
+//! cluster.toml        for clients, with the operator's rights
+//! operator/           every secret of the ledger; it stays with the operator
+//! nodes/NAME/         all that one node needs, and no secret but its own
+//! ```
+
+mod accounts;
+mod topology;
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::Write,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{
+    ClusterFile, Grant, Scope, Token, TrialFile, read_genesis, read_seed, write_seed,
+};
+use kedge_ledger::{
+    Charter, CommitteeKeys, Format, Genesis, NodeId, Registry, SEATS, Seat, SecretKey, ShardId,
+    Summary, VerifierId,
+};
+use kedge_node::{Addresses, Authority, NodeFile, file};
+use rayon::prelude::*;
+
+use self::accounts::Seeder;
+pub(crate) use self::topology::{Address, DEFAULT_TREASURY, Topology, TrialAccounts};
+
+const CLUSTER: &str = "cluster.toml";
+const NODES: &str = "nodes";
+const OPERATOR: &str = "operator";
+/// It is written last, so a folder that has it is complete.
+const TOPOLOGY: &str = "operator/topology.toml";
+const GENESIS: &str = "operator/genesis.bin";
+const AUTHORITY: &str = "operator/authority.pem";
+const AUTHORITY_KEY: &str = "operator/authority.key";
+const OPERATOR_KEY: &str = "operator/operator.key";
+const ACCOUNTS_SEED: &str = "operator/accounts.seed";
+/// Every node's signing key follows from it, so a lost machine's key can be made again.
+const NODES_SEED: &str = "operator/nodes.seed";
+
+pub(crate) const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// A ledger's folder, and what it says about the ledger.
+pub(crate) struct Ledger {
+    folder: PathBuf,
+    pub(crate) topology: Topology,
+    pub(crate) genesis: Genesis,
+}
+
+impl Ledger {
+    /// Whether `folder` holds any part of a ledger.
+    pub(crate) fn is_begun(folder: &Path) -> bool {
+        [CLUSTER, OPERATOR, NODES].iter().any(|name| folder.join(name).exists())
+    }
+
+    pub(crate) fn is_complete(folder: &Path) -> bool {
+        folder.join(TOPOLOGY).exists()
+    }
+
+    /// Removes what [`create`](Self::create) had written when it was interrupted.
+    pub(crate) fn discard_incomplete(folder: &Path) {
+        if !Self::is_complete(folder) {
+            // Whatever cannot be removed makes the next `create` refuse.
+            let _ = fs::remove_file(folder.join(CLUSTER));
+            let _ = [OPERATOR, NODES].map(|name| fs::remove_dir_all(folder.join(name)));
+        }
+    }
+
+    /// Makes a new ledger, or leaves nothing.
+    pub(crate) fn create(folder: &Path, topology: Topology, accounts_files: bool) -> Result<Self> {
+        ensure!(
+            !Self::is_begun(folder),
+            "{} holds a ledger already; choose another folder",
+            folder.display()
+        );
+        topology.check()?;
+        create_private_folder(&folder.join(OPERATOR))?;
+        Self::fill(folder, topology, accounts_files)
+            .inspect_err(|_| Self::discard_incomplete(folder))
+    }
+
+    pub(crate) fn open(folder: &Path) -> Result<Self> {
+        let topology = Topology::load(&folder.join(TOPOLOGY))?;
+        Ok(Self { folder: folder.into(), topology, genesis: read_genesis(&folder.join(GENESIS))? })
+    }
+
+    pub(crate) fn cluster_file(&self) -> PathBuf {
+        self.folder.join(CLUSTER)
+    }
+
+    pub(crate) fn node_folder(&self, node: NodeId) -> PathBuf {
+        self.folder.join(NODES).join(node.to_string())
+    }
+
+    /// Writes all of a node's folder but its peers' addresses, with a new certificate.
+    pub(crate) fn write_node(&self, node: NodeId) -> Result<()> {
+        let read = |name| {
+            let path = self.folder.join(name);
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let authority =
+            Authority::restore(self.genesis.id(), &read(AUTHORITY_KEY)?, read(AUTHORITY)?)?;
+        let credentials = authority.issue(node)?;
+        let key = node_seed(&read_seed(&self.folder.join(NODES_SEED))?, node);
+
+        let folder = self.node_folder(node);
+        create_private_folder(&folder)?;
+        write_seed(&folder.join(file::KEY), &key)?;
+        write_file(&folder.join(file::TLS_KEY), credentials.key, SECRET)?;
+        write_file(&folder.join(file::CERTIFICATE), credentials.certificate, PUBLIC)?;
+        write_file(&folder.join(file::AUTHORITY), credentials.authority, PUBLIC)?;
+        write_file(&folder.join(file::GENESIS), self.genesis.encode(), PUBLIC)?;
+        self.write_settings(node)?;
+        self.link_accounts(node)
+    }
+
+    /// Writes a node's `node.toml` from the topology.
+    pub(crate) fn write_settings(&self, node: NodeId) -> Result<()> {
+        let (listen, settings) =
+            (self.topology.address(node)?.listen(), self.topology.settings.clone());
+        let text = toml::to_string(&NodeFile { node, data: "data".into(), listen, settings })?;
+        write_file(&self.node_folder(node).join(file::SETTINGS), text, PUBLIC)
+    }
+
+    /// Writes the topology, and the addresses in it for clients and for every node.
+    pub(crate) fn write_addresses(&self) -> Result<()> {
+        let addresses = Addresses {
+            peers: self.topology.nodes().map(|(node, it)| (node, it.peers())).collect(),
+            clients: self.topology.nodes().map(|(node, it)| (node, it.clients())).collect(),
+        };
+        let text = toml::to_string(&addresses)?;
+        let folders: Vec<_> = addresses.peers.keys().map(|&node| self.node_folder(node)).collect();
+        folders.into_par_iter().try_for_each(|folder| {
+            create_private_folder(&folder)?;
+            write_file(&folder.join(file::PEERS), &text, PUBLIC)
+        })?;
+
+        let operator = SecretKey::from_seed(read_seed(&self.folder.join(OPERATOR_KEY))?);
+        let TrialAccounts { accounts, custodial, .. } = self.topology.trial;
+        let cluster = ClusterFile {
+            genesis: GENESIS.into(),
+            authority: AUTHORITY.into(),
+            token: Token::issue(
+                self.genesis.id(),
+                &operator,
+                Grant { id: 0, scope: Scope::Operate },
+            ),
+            operator_key: Some(OPERATOR_KEY.into()),
+            trial: Some(TrialFile { seed: ACCOUNTS_SEED.into(), accounts, custodial }),
+            nodes: addresses.clients,
+        };
+        write_file(&self.cluster_file(), toml::to_string(&cluster)?, SECRET)?;
+        write_file(&self.folder.join(TOPOLOGY), toml::to_string(&self.topology)?, PUBLIC)
+    }
+
+    /// Makes a shard's file of accounts again, and gives it to those of its members that are here.
+    pub(crate) fn seed(&self, shard: ShardId) -> Result<PathBuf> {
+        let origin = self.genesis.origins.get(shard.index());
+        let origin = origin.with_context(|| format!("this ledger began with no shard {shard}"))?;
+        let seeder = Seeder::new(&self.topology, read_seed(&self.folder.join(ACCOUNTS_SEED))?, 1)?;
+        let draft = draft_in(&self.folder.join(OPERATOR), PUBLIC)?;
+        let summary = seeder.origin(shard, Some(draft.path()))?;
+        ensure!(summary == *origin, "the seed and the topology do not give this ledger's accounts");
+
+        let path = accounts_file(&self.folder, shard);
+        draft.persist(&path)?;
+        let members = Seat::ALL.map(|seat| NodeId::Shard(shard, seat)).into_iter();
+        members
+            .filter(|&it| self.node_folder(it).exists())
+            .try_for_each(|it| self.link_accounts(it))?;
+        Ok(path)
+    }
+
+    fn fill(folder: &Path, topology: Topology, accounts_files: bool) -> Result<Self> {
+        let new_seed = |name| {
+            let seed = rand::random();
+            write_seed(&folder.join(name), &seed).map(|()| seed)
+        };
+        let seeder = Seeder::new(&topology, new_seed(ACCOUNTS_SEED)?, topology.shards.len())?;
+        let origins = ShardId::first(topology.shards.len()).map(|shard| {
+            seeder.origin(shard, accounts_files.then(|| accounts_file(folder, shard)).as_deref())
+        });
+        let origins = origins.collect::<Result<_>>()?;
+        let operator = SecretKey::from_seed(new_seed(OPERATOR_KEY)?);
+        let genesis = genesis(&topology, &operator, &new_seed(NODES_SEED)?, origins)?;
+
+        let authority = Authority::generate(genesis.id())?;
+        write_file(&folder.join(GENESIS), genesis.encode(), PUBLIC)?;
+        write_file(&folder.join(AUTHORITY), authority.certificate(), PUBLIC)?;
+        write_file(&folder.join(AUTHORITY_KEY), authority.key(), SECRET)?;
+
+        let nodes: Vec<_> = genesis.registry.nodes().collect();
+        let ledger = Self { folder: folder.into(), topology, genesis };
+        nodes.into_par_iter().try_for_each(|node| ledger.write_node(node))?;
+        ledger.write_addresses()?;
+        Ok(ledger)
+    }
+
+    /// A shard's five members share one copy of its accounts, if the operator has one.
+    fn link_accounts(&self, node: NodeId) -> Result<()> {
+        let NodeId::Shard(shard, _) = node else { return Ok(()) };
+        let original = accounts_file(&self.folder, shard);
+        let link = self.node_folder(node).join(file::ACCOUNTS);
+        if !original.exists() {
+            return Ok(());
+        }
+        if link.exists() {
+            fs::remove_file(&link)?;
+        }
+        let linked =
+            fs::hard_link(&original, &link).or_else(|_| fs::copy(&original, &link).map(drop));
+        linked.with_context(|| format!("cannot write {}", link.display()))
+    }
+}
+
+fn genesis(
+    topology: &Topology,
+    operator: &SecretKey,
+    nodes_seed: &[u8; 32],
+    origins: Vec<Summary>,
+) -> Result<Genesis> {
+    let key = |node| SecretKey::from_seed(node_seed(nodes_seed, node)).public();
+    let committee = |shard| CommitteeKeys(Seat::ALL.map(|seat| key(NodeId::Shard(shard, seat))));
+    let verifiers = VerifierId::first(SEATS + topology.verifiers.len());
+    Ok(Genesis::new(Charter {
+        salt: rand::random(),
+        operator: operator.public(),
+        main: CommitteeKeys(Seat::ALL.map(|seat| key(NodeId::Main(seat)))),
+        supply: topology.supply()?,
+        limits: topology.limits,
+        registry: Registry {
+            committees: ShardId::first(topology.shards.len()).map(committee).collect(),
+            verifiers: verifiers.map(NodeId::of_verifier).map(key).collect(),
+        },
+        origins,
+    })?)
+}
+
+fn node_seed(nodes_seed: &[u8; 32], node: NodeId) -> [u8; 32] {
+    blake3::keyed_hash(nodes_seed, node.to_string().as_bytes()).into()
+}
+
+fn accounts_file(folder: &Path, shard: ShardId) -> PathBuf {
+    folder.join(OPERATOR).join(format!("accounts-{shard}.bin"))
+}
+
+fn create_private_folder(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn draft_in(folder: &Path, mode: u32) -> Result<tempfile::NamedTempFile> {
+    Ok(tempfile::Builder::new().permissions(PermissionsExt::from_mode(mode)).tempfile_in(folder)?)
+}
+
+/// Replaces a file durably and in one step, because a node or a script may be reading it.
+pub(crate) fn write_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().context("it is not a file")?;
+        let mut draft = draft_in(folder, mode)?;
+        draft.write_all(content.as_ref())?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path)?;
+        anyhow::Ok(File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

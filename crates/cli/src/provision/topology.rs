@@ -1,0 +1,204 @@
+//! The topology file: which machines make up a ledger, and what it starts with.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    path::Path,
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_ledger::{
+    AccountId, Amount, Limits, MAX_SHARDS, NodeId, SEATS, Seat, ShardId, VerifierId,
+};
+use kedge_node::{Listen, Settings};
+use serde::{Deserialize, Serialize};
+
+/// The port of the first node on a machine, unless the file says otherwise.
+const FIRST_PORT: u16 = 7100;
+/// What the treasury starts with, unless the file says otherwise.
+pub(crate) const DEFAULT_TREASURY: Amount = Amount(1_000_000_000_000);
+
+/// A topology. The operator's copy has every port filled in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Topology {
+    pub(crate) main: [Address; SEATS],
+    pub(crate) shards: Vec<[Address; SEATS]>,
+    /// Those besides the main shard's members.
+    #[serde(default)]
+    pub(crate) verifiers: Vec<Address>,
+    #[serde(default = "default_treasury")]
+    pub(crate) treasury: Amount,
+    #[serde(default)]
+    pub(crate) trial: TrialAccounts,
+    #[serde(default)]
+    pub(crate) limits: Limits,
+    /// For every node.
+    #[serde(default)]
+    pub(crate) settings: toml::Table,
+}
+
+fn default_treasury() -> Amount {
+    DEFAULT_TREASURY
+}
+
+/// Accounts 1 to `accounts`, whose keys follow from the operator's seed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TrialAccounts {
+    pub(crate) accounts: u64,
+    pub(crate) balance: Amount,
+    #[serde(default)]
+    pub(crate) custodial: bool,
+}
+
+impl Topology {
+    /// Reads and checks a file, and gives a port to each node that has none.
+    pub(crate) fn load(path: &Path) -> Result<Self> {
+        let load = || {
+            let mut topology: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            topology.assign_ports();
+            topology.check()?;
+            anyhow::Ok(topology)
+        };
+        load().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        ensure!(
+            (1..=MAX_SHARDS).contains(&self.shards.len()),
+            "a ledger has 1 to {MAX_SHARDS} shards"
+        );
+        VerifierId::new((SEATS - 1 + self.verifiers.len()) as u64).context("too many verifiers")?;
+        AccountId::new(self.trial.accounts).context("too many accounts")?;
+        self.supply()?;
+        Settings::from_table(self.settings.clone())?;
+        let mut taken = BTreeSet::new();
+        for (node, address) in self.nodes() {
+            let is_free =
+                address.ports().into_iter().all(|port| taken.insert((&address.host, port)));
+            ensure!(is_free, "{node} at {address} shares a port with another node; each needs two");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn supply(&self) -> Result<Amount> {
+        let seeded = self.trial.balance.0.checked_mul(self.trial.accounts).map(Amount);
+        let supply = seeded.and_then(|seeded| seeded.checked_add(self.treasury));
+        supply.context("the balances add up to more than 64 bits can hold")
+    }
+
+    /// Every node and its address, in the order of the registry.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = (NodeId, &Address)> {
+        self.names()
+            .zip(self.main.iter().chain(self.shards.iter().flatten()).chain(&self.verifiers))
+    }
+
+    pub(crate) fn nodes_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Address)> {
+        let names = self.names();
+        let members = self.main.iter_mut().chain(self.shards.iter_mut().flatten());
+        names.zip(members.chain(&mut self.verifiers))
+    }
+
+    pub(crate) fn address(&self, node: NodeId) -> Result<&Address> {
+        let found = self.nodes().find(|(name, _)| *name == node);
+        Ok(found.with_context(|| format!("this ledger has no {node}"))?.1)
+    }
+
+    /// Gives each node that has no port the first free pair on its machine.
+    pub(crate) fn assign_ports(&mut self) {
+        let mut taken = BTreeMap::<String, BTreeSet<u16>>::new();
+        for (_, address) in self.nodes().filter(|(_, address)| address.port.is_some()) {
+            taken.entry(address.host.clone()).or_default().extend(address.ports());
+        }
+        for (_, address) in self.nodes_mut().filter(|(_, address)| address.port.is_none()) {
+            let taken = taken.entry(address.host.clone()).or_default();
+            let is_free = |port: &u16| !taken.contains(port) && !taken.contains(&(port + 1));
+            address.port = (FIRST_PORT..u16::MAX).find(is_free);
+            taken.extend(address.ports());
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let committee = |shard| Seat::ALL.map(|seat| NodeId::Shard(shard, seat));
+        let verifiers = VerifierId::first(SEATS + self.verifiers.len()).skip(SEATS);
+        (Seat::ALL.map(NodeId::Main).into_iter())
+            .chain(ShardId::first(self.shards.len()).flat_map(committee))
+            .chain(verifiers.map(NodeId::Verifier))
+    }
+}
+
+/// `host` or `host:port`. Peers use that port, and clients the next.
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[display("{}", self.peers())]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct Address {
+    host: String,
+    port: Option<u16>,
+}
+
+impl Address {
+    pub(crate) fn loopback(port: u16) -> Self {
+        Self { host: Ipv4Addr::LOCALHOST.to_string(), port: Some(port) }
+    }
+
+    /// For peers, and for clients.
+    pub(crate) fn ports(&self) -> [u16; 2] {
+        let port = self.port.unwrap_or(FIRST_PORT);
+        [port, port + 1]
+    }
+
+    pub(crate) fn peers(&self) -> String {
+        format!("{}:{}", self.host, self.ports()[0])
+    }
+
+    pub(crate) fn clients(&self) -> String {
+        format!("{}:{}", self.host, self.ports()[1])
+    }
+
+    /// A machine may not own the address that others know it by, so it listens on all that it has.
+    pub(crate) fn listen(&self) -> Listen {
+        let interface = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let [peers, clients] = self.ports().map(|port| (interface, port).into());
+        Listen { peers, clients }
+    }
+}
+
+impl FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+            Some((host, port)) => (host, Some(port.parse().unwrap_or(0))),
+            None => (text, None),
+        };
+        let is_name = host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it));
+        let bracketed = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+        let is_ipv6 = bracketed.is_some_and(|it| it.parse::<Ipv6Addr>().is_ok());
+        if host.is_empty() || !(is_name || is_ipv6) || matches!(port, Some(0 | u16::MAX)) {
+            bail!("`{text}` is not an address, such as db-1, 10.0.0.1:7100 or [fd00::1]:7100");
+        }
+        Ok(Self { host: host.into(), port })
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}

@@ -1,0 +1,104 @@
+//! `kedge dev` starts, stops and resumes a ledger, and leaves no process behind.
+
+mod common;
+
+use std::{fs, io::Write, net::TcpListener, net::TcpStream};
+
+use common::{Dev, Node, eventually, kedge, refuse};
+use rustix::process::Signal;
+use serde_json::json;
+
+#[test]
+fn the_bare_command_shows_a_payment_and_resumes() {
+    let mut dev = Dev::empty();
+    let mut bare = kedge(["dev", "--proof-ms", "5"]);
+    bare.current_dir(dev.path());
+    for nonce in ["nonce 0", "nonce 1"] {
+        let output = dev.run(&mut bare);
+        for text in [nonce, "acknowledged", "final", "credited", "Try next"] {
+            output.expect(text);
+        }
+        assert!(dev.stop(Signal::INT).success());
+    }
+    assert!(dev.path().join(".kedge/dev/cluster.toml").exists());
+}
+
+#[test]
+fn stopping_ends_every_node_even_if_paused_or_started_by_somebody_else() {
+    let mut dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
+    let shards: Vec<_> = dev.nodes().into_iter().map(|node| node.shard).collect();
+    assert_eq!(
+        shards,
+        [vec![json!("main"); 5], vec![json!(0); 5], vec![json!("verifier")]].concat()
+    );
+    assert!(dev.nodes().iter().all(Node::is_alive));
+
+    let (paused, wiped) = (dev.node("main-2"), dev.node("shard-0-1"));
+    refuse(&mut wiped.command(), "in use");
+    paused.signal(Signal::STOP);
+    wiped.kill();
+    fs::remove_dir_all(&wiped.data_dir).unwrap();
+    let mut restarted = wiped.restart();
+    restarted.signal(Signal::STOP);
+
+    assert!(dev.stop(Signal::TERM).success());
+    assert!(!dev.nodes().iter().any(Node::is_alive));
+    restarted.wait();
+}
+
+#[test]
+fn killing_dev_ends_its_own_nodes_and_resuming_ends_the_others() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let node = dev.node("shard-0-1");
+    node.kill();
+    let mut restarted = node.restart();
+
+    dev.stop(Signal::KILL);
+    eventually("its nodes end", || (!dev.nodes().iter().any(Node::is_alive)).then_some(()));
+    assert!(restarted.0.try_wait().unwrap().is_none());
+
+    dev.resume(&[]);
+    restarted.wait();
+}
+
+#[test]
+fn resuming_keeps_the_ledger_and_its_ports_unless_one_is_taken() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let first = dev.cluster();
+    refuse(&mut dev.command(), "running there already");
+    dev.stop(Signal::TERM);
+    refuse(dev.command().args(["--shards", "2"]), "it was made with --shards 1");
+    refuse(dev.command().arg("--custodial"), "it was made without --custodial");
+    refuse(dev.command().args(["--set", "proof.cpu=1"]), "unknown field `cpu`");
+
+    dev.resume(&["--shards", "1"]);
+    assert_eq!(dev.cluster().nodes, first.nodes);
+    dev.stop(Signal::TERM);
+
+    let _taken = TcpListener::bind(first.nodes.values().next().unwrap()).unwrap();
+    dev.resume(&[]);
+    assert_ne!(dev.cluster().nodes, first.nodes);
+    assert_eq!(dev.cluster().genesis, first.genesis);
+}
+
+#[test]
+fn a_node_that_cannot_start_stops_the_rest_and_says_why() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    dev.stop(Signal::TERM);
+    fs::remove_file(dev.path().join("nodes/main-3/tls.key")).unwrap();
+    refuse(&mut dev.command(), "main-3/tls.key");
+    assert!(!dev.nodes().iter().any(Node::is_alive));
+}
+
+#[test]
+fn rubbish_on_any_port_stops_no_node() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let peers = fs::read_to_string(dev.path().join("nodes/main-0/peers.toml")).unwrap();
+    let addresses: kedge_node::Addresses = toml::from_str(&peers).unwrap();
+    for address in addresses.peers.values().chain(addresses.clients.values()) {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(&[0xff; 1000]).unwrap();
+        let _ = std::io::copy(&mut stream, &mut std::io::sink());
+    }
+    assert!(dev.nodes().iter().all(Node::is_alive));
+}

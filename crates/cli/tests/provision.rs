@@ -1,0 +1,210 @@
+//! `kedge init`, `seed` and `replace`, and what `kedge node` refuses to start with.
+
+mod common;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use common::{Lines, Process, kedge, refuse, succeed};
+use kedge_client::Cluster;
+use kedge_ledger::{AccountId, Accounts, Amount, ShardId};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+const TOPOLOGY: &str = r#"
+main = ["127.0.0.1", "127.0.0.1", "127.0.0.1", "127.0.0.1", "127.0.0.1:7102"]
+shards = [
+    ["localhost", "localhost", "localhost", "localhost", "localhost"],
+    ["127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5", "[::1]:9000"],
+]
+verifiers = ["127.0.0.6"]
+treasury = 7
+trial = { accounts = 9000, balance = 10 }
+"#;
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn with(topology: &str) -> Self {
+        let folder = Self(TempDir::new().unwrap());
+        fs::write(folder.path("topology.toml"), topology).unwrap();
+        folder
+    }
+
+    fn initialised() -> Self {
+        let folder = Self::with(TOPOLOGY);
+        succeed(&mut folder.kedge("init topology.toml"));
+        folder
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn kedge(&self, args: &str) -> Command {
+        let mut command = kedge(args.split(' '));
+        command.current_dir(self.0.path());
+        command
+    }
+
+    /// Runs a node on ports of the system's choosing.
+    fn node(&self, name: &str) -> Command {
+        let ports = "--set listen.peers=127.0.0.1:0 --set listen.clients=127.0.0.1:0";
+        let small = "--set store.log_segment_bytes=65536";
+        self.kedge(&format!("node --config ledger/nodes/{name}/node.toml {ports} {small}"))
+    }
+
+    fn cluster(&self) -> Cluster {
+        Cluster::load(&self.path("ledger/cluster.toml")).unwrap()
+    }
+
+    /// Checks that `command` fails for `reason`, and changes no file.
+    fn refuse(&self, command: &mut Command, reason: &str) {
+        let before = files(self.0.path());
+        refuse(command, reason);
+        assert!(files(self.0.path()) == before, "{command:?} changed something");
+    }
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let contents = |path: PathBuf| match fs::read(&path) {
+        Ok(bytes) => BTreeMap::from([(path, bytes)]),
+        Err(_) => files(&path).into_iter().chain([(path, Vec::new())]).collect(),
+    };
+    paths.flat_map(contents).collect()
+}
+
+fn start(command: &mut Command) -> Process {
+    let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    Lines::of(process.0.stderr.take().unwrap()).expect("serves peers");
+    process
+}
+
+#[test]
+fn each_secret_is_in_one_file_which_only_its_owner_can_read() {
+    let folder = Folder::initialised();
+    let all = files(&folder.path("ledger"));
+    let is_secret = |path: &Path| path.extension().is_some_and(|it| it == "key" || it == "seed");
+    let secrets: Vec<_> = all.iter().filter(|(path, _)| is_secret(path)).collect();
+    assert_eq!(secrets.len(), 4 + 2 * 16);
+    for (path, secret) in secrets {
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600, "{path:?}");
+        let secret = str::from_utf8(secret).unwrap().trim();
+        let holders = all.values().filter(|it| String::from_utf8_lossy(it).contains(secret));
+        assert_eq!(holders.count(), 1, "{path:?}");
+    }
+    assert_eq!(folder.path("ledger/cluster.toml").metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn nodes_on_one_machine_get_ports_of_their_own() {
+    let nodes = Folder::initialised().cluster().nodes;
+    let address = |name: &str| nodes[&name.parse().unwrap()].as_str();
+    let main = ["main-0", "main-1", "main-4"].map(address);
+    assert_eq!(main, ["127.0.0.1:7101", "127.0.0.1:7105", "127.0.0.1:7103"]);
+    assert_eq!(["shard-1-4", "verifier-5"].map(address), ["[::1]:9001", "127.0.0.6:7101"]);
+}
+
+#[test]
+fn seed_makes_the_accounts_that_genesis_promised() {
+    let folder = Folder::with(TOPOLOGY);
+    succeed(&mut folder.kedge("init topology.toml --no-accounts-files"));
+    refuse(&mut folder.node("shard-1-3"), "accounts.bin");
+    succeed(&mut folder.kedge("seed --shard 1"));
+
+    let Cluster { genesis, trial, .. } = folder.cluster();
+    assert_eq!(genesis.supply, Amount(90_007));
+    let file = folder.path("ledger/nodes/shard-1-3/accounts.bin");
+    assert_eq!(file.metadata().unwrap().nlink(), 6);
+    let state = kedge_node::read_origin(&file, ShardId::new(1).unwrap(), genesis.map()).unwrap();
+    assert_eq!(*state.summary(), genesis.origins[1]);
+    let last = AccountId::new(8999).unwrap();
+    assert_eq!(state.account(last).unwrap().owner, trial.unwrap().key(last).public());
+    start(&mut folder.node("shard-1-3"));
+
+    fs::write(folder.path("ledger/operator/accounts.seed"), "00".repeat(32)).unwrap();
+    folder.refuse(&mut folder.kedge("seed --shard 1"), "do not give this ledger's accounts");
+}
+
+#[test]
+fn a_bad_topology_leaves_nothing_behind() {
+    for (good, bad, reason) in [
+        ("treasury", "tresury", "unknown field `tresury`"),
+        ("treasury = 7", "settings.proof.cpu = 1", "unknown field `cpu`"),
+        ("treasury = 7", "limits.block_bytes = 1", "room for two full bundles"),
+        (r#""127.0.0.2", "#, "", "length"),
+        ("127.0.0.6", "127.0.0.1:7103", "shares a port"),
+        ("127.0.0.6", "http://host", "is not an address"),
+        ("balance = 10", "balance = 9000000000000000000", "64 bits"),
+    ] {
+        let folder = Folder::with(&TOPOLOGY.replace(good, bad));
+        folder.refuse(&mut folder.kedge("init topology.toml --dir ."), reason);
+    }
+}
+
+#[test]
+fn init_never_overwrites_a_ledger() {
+    let folder = Folder::initialised();
+    folder.refuse(&mut folder.kedge("init topology.toml"), "holds a ledger already");
+}
+
+#[test]
+fn a_node_with_bad_settings_says_so_and_changes_nothing() {
+    let folder = Folder::initialised();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = taken.local_addr().unwrap();
+    for (setting, reason) in [
+        ("proof.cpu=1".into(), "unknown field `cpu`"),
+        ("prooof.cpu_ms=1".into(), "unknown field `prooof`"),
+        ("proof.cpu_ms=soon".into(), "cpu_ms"),
+        ("runtime.workers=0".into(), "workers"),
+        ("store.archive_open_files=0".into(), "archive_open_files"),
+        ("proof".into(), "key=value"),
+        ("node=shard-0-1".into(), "not the key that this ledger's genesis lists for shard-0-1"),
+        (format!("listen.peers={taken}"), "in use"),
+        (format!("listen.clients={taken}"), "in use"),
+    ] {
+        folder.refuse(folder.node("shard-0-0").args(["--set", &setting]), reason);
+    }
+}
+
+#[test]
+fn a_data_folder_serves_one_process_of_one_node_of_one_ledger() {
+    let (folder, other) = (Folder::initialised(), Folder::initialised());
+    let data = folder.path("ledger/nodes/shard-0-0/data");
+    let mut running = start(&mut folder.node("shard-0-0"));
+    refuse(&mut folder.node("shard-0-0"), "in use by another process");
+    running.signal(Signal::TERM);
+    assert!(running.wait().success());
+
+    folder.refuse(folder.node("shard-0-1").arg("--data").arg(&data), "belongs to shard-0-0");
+    folder.refuse(other.node("shard-0-0").arg("--data").arg(&data), "belongs to shard-0-0 of");
+}
+
+#[test]
+fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
+    let old = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = old.local_addr().unwrap();
+    let folder = Folder::with(&TOPOLOGY.replace("127.0.0.2", &address.to_string()));
+    succeed(&mut folder.kedge("init topology.toml"));
+    let replace = "replace --node shard-1-0 --address new-machine";
+    folder.refuse(folder.kedge(replace).arg("--old-machine-is-off"), "still answers");
+
+    drop(old);
+    common::eventually("the port is closed", || TcpStream::connect(address).err());
+    folder.refuse(&mut folder.kedge(replace), "add --old-machine-is-off");
+
+    fs::remove_dir_all(folder.path("ledger/nodes/shard-1-0")).unwrap();
+    succeed(folder.kedge(replace).arg("--old-machine-is-off"));
+    assert_eq!(folder.cluster().nodes[&"shard-1-0".parse().unwrap()], "new-machine:7101");
+    let peers = fs::read_to_string(folder.path("ledger/nodes/main-0/peers.toml")).unwrap();
+    assert!(peers.contains(r#"shard-1-0 = "new-machine:7100""#));
+    start(&mut folder.node("shard-1-0"));
+}
