@@ -27,10 +27,10 @@ pub enum Entry {
     Certify(MainHeight, Quorum),
 }
 
-formats!(Entry = "main-entry");
+formats!(Entry = "main-entry", Chain = "main-checkpoint");
 
 /// The main blocks that are still needed, and each shard's last anchors.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     pub(crate) applied: Position,
     /// Consecutive, and never empty. The certified ones come first.

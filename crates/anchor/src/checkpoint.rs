@@ -2,13 +2,10 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
-use kedge_ledger::{EvidenceError, Format, Genesis, MainHeight};
+use kedge_ledger::{DecodeError, EvidenceError, Format, Genesis, MainHeight};
 
 use crate::{Chain, round::Round};
-
-const VERSION: u8 = 1;
 
 /// A checkpoint that is ready to be written, on any thread.
 #[derive(Debug)]
@@ -21,11 +18,11 @@ pub struct Checkpoint {
 #[derive(Debug, thiserror::Error)]
 pub enum CheckpointError {
     /// It cannot be read.
-    #[error("it is malformed: {0}")]
-    Malformed(#[from] io::Error),
-    /// Another version of Kedge wrote it.
-    #[error("it is of version {0}, and this build reads only version {VERSION}")]
-    Version(u8),
+    #[error(transparent)]
+    Unreadable(#[from] io::Error),
+    /// It is malformed, or of another version.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
     /// Its first main block is not signed by three members.
     #[error("it is not certified: {0}")]
     Uncertified(#[from] EvidenceError),
@@ -52,23 +49,16 @@ impl Checkpoint {
     }
 
     /// Writes it out.
-    pub fn write(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
-        let Chain { applied, rounds, kept } = &self.chain;
-        (VERSION, applied, rounds, kept).serialize(&mut writer)
+    pub fn write(&self, writer: &mut dyn io::Write) -> io::Result<()> {
+        writer.write_all(&self.chain.encode())
     }
 
     /// Reads one back, and checks that it follows from a certified main block. The kept anchors
     /// are checked by the shards that ask for them.
-    pub fn read(
-        genesis: &Genesis,
-        mut reader: &mut dyn io::Read,
-    ) -> Result<Chain, CheckpointError> {
-        let version = u8::deserialize_reader(&mut reader)?;
-        if version != VERSION {
-            return Err(CheckpointError::Version(version));
-        }
-        let (applied, rounds, kept) = borsh::from_reader(&mut reader)?;
-        let chain = Chain { applied, rounds, kept };
+    pub fn read(genesis: &Genesis, reader: &mut dyn io::Read) -> Result<Chain, CheckpointError> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        let chain = Chain::decode(&bytes)?;
 
         let Some((first, Some(signatures))) = chain.rounds.front() else {
             return Err(CheckpointError::Broken);

@@ -53,6 +53,10 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_wire::Message>(),
     Decoder::of::<kedge_shard::AnchoredBlock>(),
     Decoder::of::<kedge_shard::Entry>(),
+    Decoder::bare::<kedge_shard::Outbox>("outbox"),
+    Decoder::of::<kedge_anchor::ArchivedRound>(),
+    Decoder::of::<kedge_anchor::Chain>(),
+    Decoder::of::<kedge_anchor::Entry>(),
     Decoder::of::<kedge_api::Grant>(),
     Decoder::of::<kedge_api::Token>(),
 ];

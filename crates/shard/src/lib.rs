@@ -44,6 +44,7 @@ pub use chain::Chain;
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use entry::Entry;
 pub use member::Member;
+pub use outbox::Outbox;
 pub use prover::{ProveJob, Proved};
 pub use settings::{BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, SealedBlock, View};

@@ -12,7 +12,7 @@ use kedge_ledger::{
 
 /// Replicated state: it changes only as entries are applied.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Outbox(BTreeMap<ShardId, Queue>);
+pub struct Outbox(BTreeMap<ShardId, Queue>);
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Queue {
