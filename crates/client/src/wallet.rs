@@ -17,7 +17,7 @@ use kedge_service::{Recorded, Refusal};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
-use crate::{Client, Fate};
+use crate::{Client, EventKind, Fate};
 
 /// Pays from one account. Clones share their nonces, and can pay at the same time.
 ///
@@ -154,9 +154,11 @@ impl Wallet {
         pipeline.spawn(async move {
             let mut fate = Fate::Unknown;
             while let Some(batch) = events.recv().await {
-                batch.into_iter().for_each(|event| fate.update(event.kind));
-                nonces.lock().note(transfer, &fate);
-                publish.send_replace(fate.clone());
+                for event in batch.into_iter().filter(|event| event.kind != EventKind::InDoubt) {
+                    fate.update(event.kind);
+                    nonces.lock().note(transfer, &fate);
+                    publish.send_replace(fate.clone());
+                }
             }
         });
         Payment { transfer, fate }

@@ -26,7 +26,7 @@ use std::{
 };
 
 use kedge_api::{Error, Stage};
-use kedge_ledger::{Flaw, MAX_BATCH, Orders, ShardId, Signed};
+use kedge_ledger::{Flaw, MAX_BATCH, Order, OrderId, Orders, ShardId, Signed};
 use kedge_service::{Recorded, Refusal};
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -65,7 +65,8 @@ pub struct Event {
 }
 
 /// An order is `Acknowledged`, then `Final`, and then, if its money left the shard, `Credited` or
-/// `Returned`. Or it gets just one of `Conflict`, `Refused` and `Unknown`.
+/// `Returned`. Or it gets just one of `Conflict`, `Refused` and `Unknown`. `InDoubt` may come
+/// before any of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// It took its nonce. If the record is `Paid`, the payee is credited as of now.
@@ -80,6 +81,9 @@ pub enum EventKind {
     Returned(Recorded),
     /// No attempt had any effect, and none will. The nonce can be used for another order.
     Refused(Error),
+    /// The time to give up came, but some attempt may have been proposed. So it keeps its nonce, and
+    /// is sent again until the deadline.
+    InDoubt,
     /// The deadline came, and some attempt may have taken the nonce or may yet.
     Unknown,
     /// It is acknowledged and will go on, but the deadline came before its last stage.
@@ -112,6 +116,13 @@ impl Pipeline {
     /// Queues a submission whose outcome is already unknown, so that it is never reported refused.
     pub fn resubmit(&self, submission: Submission) {
         self.start(Job { submission, sink: self.sink.clone(), uncertain: true });
+    }
+
+    /// Brings the time to give up forward to now, for the submission whose first order this is. It
+    /// does nothing to one that has no such time, or has been answered.
+    pub fn recall(&self, first: OrderId) {
+        let shard = self.router.access.network.map.shard_of(first.payer);
+        self.router.send(shard, Message::Recall(first));
     }
 
     /// How many answers have asked this client to try a submission again.
@@ -212,10 +223,19 @@ impl Job {
     fn fail(self, reason: &Error, at: Instant, reports: &mut Reports) {
         let kind =
             if self.uncertain { EventKind::Unknown } else { EventKind::Refused(reason.clone()) };
+        self.report(&kind, at, reports);
+    }
+
+    fn report(&self, kind: &EventKind, at: Instant, reports: &mut Reports) {
         for index in 0..self.orders() as u32 {
-            let (tag, kind) = (self.submission.tag, kind.clone());
-            reports.push(&self.sink, Event { tag, index, at, last: true, kind });
+            let (tag, last) = (self.submission.tag, *kind != EventKind::InDoubt);
+            reports.push(&self.sink, Event { tag, index, at, last, kind: kind.clone() });
         }
+    }
+
+    /// The name by which it can be recalled, if it can.
+    fn recall_name(&self) -> Option<OrderId> {
+        self.submission.give_up.and(self.submission.orders.body.0.first()).map(Order::id)
     }
 }
 

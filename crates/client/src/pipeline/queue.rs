@@ -6,11 +6,11 @@ use std::{
 };
 
 use kedge_api::{Error, proto::asks};
-use kedge_ledger::MAX_BATCH;
+use kedge_ledger::{MAX_BATCH, OrderId};
 use kedge_service::{Overload, Refusal};
 use rustc_hash::FxHashMap;
 
-use super::{Job, Reports};
+use super::{EventKind, Job, Reports};
 use crate::access::jittered;
 
 /// The most submissions that wait for one shard. More are refused.
@@ -23,6 +23,8 @@ const NARROW_WINDOW: usize = 32;
 const MESSAGE_SUBMISSIONS: usize = 256;
 /// How long submissions that were refused for reasons of their own sit out.
 const SIT_OUT: Duration = Duration::from_millis(50);
+/// How often an attempt that has outlived its time to give up is looked at, in case it is in doubt.
+const OVERDUE: Duration = Duration::from_millis(100);
 /// The least pause after a refusal that goes for every submission.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
 
@@ -36,6 +38,7 @@ const FULL: Error = Error::Refused(Refusal::Overloaded {
 pub(super) struct Queue {
     entries: FxHashMap<u64, Entry>,
     next_id: u64,
+    recallable: FxHashMap<OrderId, u64>,
     ready: BTreeSet<u64>,
     /// Those that sit out, all until the same time, so that they come back in order.
     benched: Option<(Instant, Vec<u64>)>,
@@ -75,9 +78,19 @@ impl Queue {
         let (id, deadline) = (self.next_id, job.submission.deadline);
         let alarm = job.submission.give_up.map_or(deadline, |give_up| give_up.min(deadline));
         self.next_id += 1;
+        self.recallable.extend(job.recall_name().map(|name| (name, id)));
         self.entries.insert(id, Entry { job, is_sent: false, alarm, refusal: None });
         self.ready.insert(id);
         self.alarms.insert((alarm, id));
+    }
+
+    pub(super) fn recall(&mut self, first: OrderId, now: Instant) {
+        let Some(id) = self.recallable.remove(&first) else { return };
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.job.submission.give_up = entry.job.submission.give_up.min(Some(now));
+        self.alarms.remove(&(entry.alarm, id));
+        entry.alarm = entry.alarm.min(now);
+        self.alarms.insert((entry.alarm, id));
     }
 
     pub(super) fn can_send(&self, now: Instant) -> bool {
@@ -113,6 +126,9 @@ impl Queue {
     pub(super) fn remove(&mut self, id: u64) -> Option<Job> {
         let entry = self.entries.remove(&id)?;
         self.alarms.remove(&(entry.alarm, id));
+        if let Some(name) = entry.job.recall_name() {
+            self.recallable.remove(&name);
+        }
         if entry.is_sent {
             self.orders_sent -= entry.job.orders();
         } else {
@@ -181,8 +197,12 @@ impl Queue {
             let entry = self.entries.get_mut(&id).expect("an alarm has an entry");
             let (deadline, is_open) = (entry.job.submission.deadline, entry.is_sent);
             if now < deadline && (is_open || entry.job.uncertain) {
-                entry.alarm = deadline;
-                self.alarms.insert((deadline, id));
+                if entry.job.uncertain {
+                    entry.job.report(&EventKind::InDoubt, now, reports);
+                }
+                entry.alarm =
+                    if entry.job.uncertain { deadline } else { deadline.min(now + OVERDUE) };
+                self.alarms.insert((entry.alarm, id));
                 continue;
             }
             entry.job.uncertain |= is_open;

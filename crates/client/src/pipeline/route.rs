@@ -10,7 +10,7 @@ use kedge_api::{
     Error,
     proto::{self, answers::item::Kind},
 };
-use kedge_ledger::{Height, Order, ShardId};
+use kedge_ledger::{Height, Order, OrderId, ShardId};
 use kedge_service::{Answer, Recorded, Reply, Request};
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -44,6 +44,7 @@ const MAX_LOOKUPS: usize = 16;
 #[derive(Debug)]
 pub(super) enum Message {
     Submit(Job),
+    Recall(OrderId),
     /// From the route of a payer's shard.
     Watch(Watch),
     /// Back to it, with the id that it follows the order by.
@@ -111,6 +112,7 @@ impl Route {
         let reports = &mut self.reports;
         match message {
             Message::Submit(job) => self.queue.push(job, now, reports),
+            Message::Recall(first) => self.queue.recall(first, now),
             Message::Watch(watch) => self.watches.push(watch),
             Message::Delivered(id, it, at) => self.following.delivered(id, it, at, reports),
             Message::LookedUp(id, answer) => self.following.looked_up(id, answer, now, reports),
