@@ -1,0 +1,101 @@
+//! The arithmetic of an audit. It believes the genesis, and nothing that a node says.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{
+    Anchor, Books, Bundle, Channel, Evidence, EvidenceError, Genesis, MainHeight, Sequence,
+    ShardId, State,
+};
+
+/// Something that an audit found to be wrong.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Finding {
+    /// An anchor is forged, or is not its shard's newest in the one main block.
+    #[error("the header of shard {0} is not that of this anchored height")]
+    Cut(ShardId),
+    /// The accounts and books, hashed afresh, do not give the anchored state root.
+    #[error("the accounts of shard {0} are not those under its anchored root")]
+    Root(ShardId),
+    /// A bundle's evidence fails.
+    #[error("a bundle of shard {0} is not anchored: {1}")]
+    Bundle(ShardId, EvidenceError),
+    /// The receipts that were shown are not exactly those between the two ends' counts.
+    #[error("the receipts in flight from shard {0} to shard {1} are not what the two ends count")]
+    Channel(ShardId, ShardId),
+    /// Money was made or lost.
+    #[error("balances and receipts in flight add up to {0}, which is not the supply")]
+    Supply(u128),
+}
+
+/// A count of things, and the money in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
+pub(crate) struct Total {
+    pub(crate) count: u64,
+    pub(crate) amount: u128,
+}
+
+/// Checks that `anchors` are the newest headers of shards 0, 1, 2 and so on in one main block.
+pub(crate) fn check_cut(
+    genesis: &Genesis,
+    height: MainHeight,
+    anchors: &[Anchor],
+) -> Result<(), Finding> {
+    for (shard, anchor) in ShardId::first(anchors.len()).zip(anchors) {
+        let is_in_place = anchor.header.shard() == shard && anchor.newest;
+        if !is_in_place || anchor.main_height() != height || anchor.check(genesis).is_err() {
+            return Err(Finding::Cut(shard));
+        }
+    }
+    Ok(())
+}
+
+/// Adds up the balances of a shard. A [`State`] is only ever made by hashing all its accounts, so
+/// its summary vouches for each of them.
+pub(crate) fn add_accounts(anchor: &Anchor, state: &State) -> Result<Total, Finding> {
+    if *state.summary() != anchor.header.state {
+        return Err(Finding::Root(anchor.header.shard()));
+    }
+    Ok(state.sealed().accounts().map(|(_, it)| Total { count: 1, amount: it.balance.into() }).sum())
+}
+
+/// How many of `source`'s receipts each shard had received, by the checked books of all.
+pub(crate) fn received_from(source: ShardId, books: &[Books]) -> Vec<(ShardId, Sequence)> {
+    books.iter().map(|books| (books.shard, books.channel(source).received.count)).collect()
+}
+
+/// Adds up the receipts of `source` that are in flight. They must fill, one by one, the gap between
+/// what it has sent and what each destination has received.
+pub(crate) fn add_receipts(
+    genesis: &Genesis,
+    source: &Books,
+    books: &[Books],
+    bundles: &[Evidence<Bundle>],
+) -> Result<Total, Finding> {
+    let mut reached: BTreeMap<_, _> =
+        books.iter().map(|it| (it.shard, it.channel(source.shard).received)).collect();
+    let mut total = Total::default();
+    for evidence in bundles {
+        let bundle = &evidence.claim;
+        let broken = Finding::Channel(source.shard, bundle.destination);
+        evidence.check(genesis).map_err(|error| Finding::Bundle(source.shard, error))?;
+        let Some(tally) = reached.get_mut(&bundle.destination) else { return Err(broken) };
+        // A destination takes whole bundles, so its count is always at the start of one.
+        if evidence.anchor.header.shard() != source.shard || bundle.first != tally.count {
+            return Err(broken);
+        }
+        tally.count = bundle.end();
+        tally.amount += bundle.total();
+        total = total + Total { count: bundle.receipts.len() as u64, amount: bundle.total() };
+    }
+    for (destination, tally) in reached {
+        let Channel { sent, .. } = source.channel(destination);
+        if tally != sent {
+            return Err(Finding::Channel(source.shard, destination));
+        }
+    }
+    Ok(total)
+}
+
+#[cfg(test)]
+#[path = "tests.rs"]
+mod tests;

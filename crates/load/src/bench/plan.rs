@@ -1,0 +1,106 @@
+//! What a bench will send.
+
+use std::path::PathBuf;
+
+use kedge_client::{Client, Trial};
+use kedge_ledger::{AccountId, Amount};
+
+use super::{
+    BenchError,
+    payers::{self, Learning},
+};
+use crate::{FileError, Part, Payment, Recipe, Trace, Traffic, Workload};
+
+/// Where the payments come from.
+#[derive(Clone, Debug)]
+pub enum Plan {
+    /// A named workload.
+    Workload(Recipe),
+    /// A trace file. It is read twice, so it cannot be a pipe.
+    Trace(PathBuf),
+}
+
+pub(super) type Payments = Box<dyn Iterator<Item = Result<Payment, FileError>> + Send>;
+
+/// One part of a plan, which has been read through once and found sound.
+pub(super) struct Prepared {
+    pub(super) payments: Payments,
+    pub(super) count: u64,
+    /// How long the whole plan goes on sending.
+    pub(super) length_us: u64,
+    pub(super) learning: Learning,
+}
+
+impl Plan {
+    /// The workload's recipe, unless this is a trace.
+    pub fn recipe(&self) -> Option<Recipe> {
+        match self {
+            Self::Workload(recipe) => Some(*recipe),
+            Self::Trace(_) => None,
+        }
+    }
+
+    pub(super) fn is_bulk(&self) -> bool {
+        self.recipe().is_some_and(|recipe| recipe.workload == Workload::Bulk)
+    }
+
+    pub(super) async fn prepare(
+        &self,
+        client: &Client,
+        trial: Trial,
+        part: Part,
+    ) -> Result<Prepared, BenchError> {
+        let (map, shards) = (client.genesis().map(), client.genesis().origins.len());
+        let [survey, payments]: [Payments; 2] = match self {
+            Self::Trace(path) => {
+                let open = || Trace::open(path, trial.accounts).map(Box::new);
+                [open()?, open()?]
+            }
+            Self::Workload(recipe) => {
+                let traffic = traffic(client, trial, *recipe).await?;
+                [Box::new(traffic.clone().map(Ok)), Box::new(traffic.map(Ok))]
+            }
+        };
+        let is_ours = move |it: &Payment| part.owns(it.payer, map.shard_of(it.payer), shards);
+
+        let mut pays = vec![false; trial.accounts as usize + 1];
+        let (mut count, mut last_due_us) = (0, 0);
+        for payment in survey {
+            let payment = payment?;
+            last_due_us = payment.due_us;
+            if is_ours(&payment) {
+                pays[payment.payer.index()] = true;
+                count += 1;
+            }
+        }
+        Ok(Prepared {
+            payments: Box::new(payments.filter(move |it| it.as_ref().map_or(true, &is_ours))),
+            count,
+            length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
+            learning: payers::learn(client, &pays).await?,
+        })
+    }
+}
+
+/// Fits a recipe to the money that the accounts have.
+async fn traffic(client: &Client, trial: Trial, recipe: Recipe) -> Result<Traffic, BenchError> {
+    if recipe.workload == Workload::Bulk && !trial.custodial {
+        return Err(BenchError::NotCustodial);
+    }
+    let balance = async |account| {
+        let account =
+            payers::if_up(client.with_timeout(payers::DOWN_AFTER).account(account).await)?;
+        Ok::<_, BenchError>(account.flatten().map(|account| account.balance.0))
+    };
+    let (genesis, map) = (client.genesis(), client.genesis().map());
+    // With the treasury's shard down, the least amounts are the safe ones.
+    let reserve = balance(AccountId::TREASURY).await?.unwrap_or(genesis.supply.0);
+    let mean = genesis.supply.0.saturating_sub(reserve) / trial.accounts.max(1);
+    let mut traffic = Traffic::new(recipe, &map, trial.accounts, Amount(mean))?;
+    if let Some((payer, needed)) = traffic.hot_payer()
+        && balance(payer).await?.is_some_and(|balance| balance / 2 < needed.0)
+    {
+        traffic.pay_from_treasury(&map);
+    }
+    Ok(traffic)
+}

@@ -1,0 +1,71 @@
+//! Every account's balance and next nonce, in order of account.
+
+use std::{
+    io::{self, Write},
+    path::Path,
+};
+
+use kedge_ledger::{AccountId, Standing};
+
+use crate::{
+    BadLine, FileError,
+    csv::{Reader, field},
+};
+
+const HEADER: &str = "account,balance,nonce";
+
+/// A whole ledger at one anchored height, in 24 bytes an account.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Standings(Vec<(AccountId, Standing)>);
+
+impl Standings {
+    /// Sorts `accounts`, none of which may be there twice.
+    pub fn new(mut accounts: Vec<(AccountId, Standing)>) -> Self {
+        accounts.sort_unstable_by_key(|&(account, _)| account);
+        Self(accounts)
+    }
+
+    /// Reads what [`write`](Self::write) wrote.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let mut reader = Reader::open(path, HEADER)?;
+        let mut last = None;
+        let mut parse = |[account, balance, nonce]: [&str; 3]| {
+            let account: AccountId = field("account", account)?;
+            if last.replace(account) >= Some(account) {
+                return Err(BadLine::Unsorted("account"));
+            }
+            let (balance, nonce) = (field("balance", balance)?, field("nonce", nonce)?);
+            Ok((account, Standing { balance, nonce }))
+        };
+        std::iter::from_fn(|| reader.next(&mut parse)).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Writes CSV with the header `account,balance,nonce`.
+    pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
+        writeln!(out, "{HEADER}")?;
+        self.iter().try_for_each(|(id, it)| writeln!(out, "{id},{},{}", it.balance, it.nonce))?;
+        out.flush()
+    }
+
+    /// Every account, in order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (AccountId, Standing)> {
+        self.0.iter().copied()
+    }
+
+    /// One account, if it exists.
+    pub fn get(&self, account: AccountId) -> Option<Standing> {
+        self.position(account).map(|index| self.0[index].1)
+    }
+
+    pub(crate) fn get_mut(&mut self, account: AccountId) -> Option<&mut Standing> {
+        self.position(account).map(|index| &mut self.0[index].1)
+    }
+
+    /// Accounts are handed out in sequence, so most are at their own number.
+    fn position(&self, account: AccountId) -> Option<usize> {
+        match self.0.get(account.index()) {
+            Some(&(found, _)) if found == account => Some(account.index()),
+            _ => self.0.binary_search_by_key(&account, |&(id, _)| id).ok(),
+        }
+    }
+}
