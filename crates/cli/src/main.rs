@@ -1,13 +1,25 @@
-//! The `kedge` command. Each subcommand is a module with its `Args` and a `run`.
+//! The `kedge` command. Each subcommand has its arguments and its function in one module.
 //!
 //! Results go to stdout, and progress and errors to stderr. Success, and only success, exits 0.
 
+mod accounts;
+mod audit;
+mod bench;
 mod dev;
+mod evidence;
+mod history;
 mod init;
 mod node;
+mod operate;
+mod output;
+mod pay;
 mod provision;
+mod reconcile;
+mod record;
 mod replace;
 mod seed;
+mod status;
+mod target;
 
 use std::process::ExitCode;
 
@@ -25,6 +37,44 @@ struct Cli {
 enum Command {
     /// Run a whole ledger on this machine
     Dev(dev::Args),
+    /// Show who leads, who is down and who is waiting
+    Status(status::Args),
+    /// Make a payment, or many, and follow each stage
+    Pay(pay::Args),
+    /// Show what became of a payment
+    Payment(pay::PaymentArgs),
+    /// Take a nonce, so that no payment can
+    Cancel(pay::CancelArgs),
+    /// Show accounts' balances and next nonces
+    Balance(accounts::BalanceArgs),
+    /// Show an account's records, oldest first
+    Statement(history::StatementArgs),
+    /// Print a shard's records as they are acknowledged
+    Follow(history::FollowArgs),
+    /// Make or show an owner's key
+    Key(accounts::KeyArgs),
+    /// Open accounts, as the operator
+    Open(accounts::OpenArgs),
+    /// Write evidence of a payment or a balance to a file
+    Evidence(evidence::Args),
+    /// Check evidence offline, against the genesis file alone
+    Verify(evidence::VerifyArgs),
+    /// Add up every account and undelivered receipt, and check them against the anchored roots
+    Audit(audit::Args),
+    /// Print every account as CSV
+    Export(audit::Args),
+    /// Send a workload or a trace, and report the waits
+    Bench(bench::Args),
+    /// Report on a bench that was split over several generators
+    BenchMerge(bench::MergeArgs),
+    /// Check every account against an earlier export and the outcomes since
+    Reconcile(reconcile::Args),
+    /// Issue a token for a client, as the operator
+    Token(operate::TokenArgs),
+    /// Give the operator's word that a waiting member's disk is current
+    Vouch(operate::VouchArgs),
+    /// Change what proofs cost on the running nodes
+    ProofCost(operate::ProofCostArgs),
     /// Turn a topology file into a ledger: its genesis, keys, certificates and settings
     Init(init::Args),
     /// Run one node
@@ -39,6 +89,25 @@ impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Dev(args) => dev::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Pay(args) => pay::run(args),
+            Self::Payment(args) => pay::payment(args),
+            Self::Cancel(args) => pay::cancel(args),
+            Self::Balance(args) => accounts::balance(args),
+            Self::Statement(args) => history::statement(args),
+            Self::Follow(args) => history::follow(args),
+            Self::Key(args) => accounts::key(args),
+            Self::Open(args) => accounts::open(args),
+            Self::Evidence(args) => evidence::run(args),
+            Self::Verify(args) => evidence::verify(args),
+            Self::Audit(args) => audit::run(args),
+            Self::Export(args) => audit::export(args),
+            Self::Bench(args) => bench::run(args),
+            Self::BenchMerge(args) => bench::merge(args),
+            Self::Reconcile(args) => reconcile::run(args),
+            Self::Token(args) => operate::token(args),
+            Self::Vouch(args) => operate::vouch(args),
+            Self::ProofCost(args) => operate::proof_cost(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::Seed(args) => seed::run(args),
@@ -50,9 +119,6 @@ impl Command {
 fn main() -> ExitCode {
     match Cli::try_parse().map_or_else(|error| error.exit(), |cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+        Err(error) => output::exit_with(&error),
     }
 }

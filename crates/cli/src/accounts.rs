@@ -1,0 +1,127 @@
+//! `kedge key`, `kedge open` and `kedge balance`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use kedge_client::{read_seed, write_seed};
+use kedge_ledger::{AccountId, MainHeight, Opening, PublicKey, SecretKey};
+use kedge_service::Opened;
+use serde_json::json;
+
+use crate::{
+    audit::{Holding, Listing},
+    output::{self, grouped, table},
+    target::{Target, operator_key},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct KeyArgs {
+    #[command(subcommand)]
+    action: KeyAction,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum KeyAction {
+    /// Write a new secret key to a file, and print its public key
+    New { file: PathBuf },
+    /// Print the public key of the secret key in a file
+    Show { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct OpenArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The new accounts' numbers
+    #[arg(required = true, value_name = "ACCOUNT")]
+    accounts: Vec<AccountId>,
+    /// Their owner's public key [default: each one's key from the trial seed]
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    owner: Option<PublicKey>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct BalanceArgs {
+    #[command(flatten)]
+    target: Target,
+    #[arg(required = true, value_name = "ACCOUNT")]
+    accounts: Vec<AccountId>,
+    /// Read them all at this anchored height
+    #[arg(long, value_name = "H")]
+    at: Option<MainHeight>,
+    /// Read them all at the newest anchored height
+    #[arg(long, conflicts_with = "at")]
+    anchored: bool,
+}
+
+pub(crate) fn key(args: KeyArgs) -> Result<()> {
+    let seed = match args.action {
+        KeyAction::Show { file } => read_seed(&file)?,
+        KeyAction::New { file } => {
+            ensure!(!file.exists(), "{} exists, and a key is never overwritten", file.display());
+            let seed = rand::random();
+            write_seed(&file, &seed)?;
+            seed
+        }
+    };
+    let public = SecretKey::from_seed(seed).public().to_string();
+    output::print(args.json, &json!({ "public_key": public }), || &public)
+}
+
+pub(crate) fn open(args: OpenArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let owner = |account| match args.owner {
+            Some(owner) => Ok(owner),
+            None => connection.trial().map(|trial| trial.key(account).public()),
+        };
+        let opening = |&account| owner(account).map(|owner| Opening { account, owner });
+        let openings: Result<Vec<_>> = args.accounts.iter().map(opening).collect();
+        let openings = openings.context("give the owner's public key with --owner")?;
+        let operator = operator_key(&connection.cluster)?;
+        let results = connection.client.open_accounts(operator, &openings).await?;
+
+        let with = |wanted| -> Vec<_> {
+            let results = args.accounts.iter().zip(&results);
+            results.filter(|&(_, &result)| result == wanted).map(|(&account, _)| account).collect()
+        };
+        let (open, taken) = (with(Opened::Open), with(Opened::Taken));
+        output::print(args.target.json, &json!({ "open": open, "taken": taken }), || {
+            let open = open.iter().map(|it| format!("account {it} is open"));
+            let taken = taken.iter().map(|it| format!("account {it} belongs to someone else"));
+            open.chain(taken).collect::<Vec<_>>().join("\n")
+        })?;
+        ensure!(taken.is_empty(), "an account's owner never changes; choose another number");
+        Ok(())
+    })
+}
+
+pub(crate) fn balance(args: BalanceArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let client = &connection.client;
+        let (height, standings) = if args.anchored || args.at.is_some() {
+            let cut = connection.cut(args.at).await?;
+            (Some(cut.height), client.accounts_at(&cut, &args.accounts).await?)
+        } else {
+            let accounts = try_join_all(args.accounts.iter().map(|&it| client.account(it))).await?;
+            (None, accounts.iter().map(|account| account.map(|it| it.standing())).collect())
+        };
+        let holding = |(&account, standing)| match (standing, height) {
+            (Some(standing), _) => Ok(Holding::from((account, standing))),
+            (None, Some(height)) => bail!("account {account} did not exist at height {height}"),
+            (None, None) => bail!("account {account} does not exist; `kedge open` opens it"),
+        };
+        let accounts = args.accounts.iter().zip(standings).map(holding).collect::<Result<_>>()?;
+        let listing = Listing { height, accounts };
+        output::print(args.target.json, &listing, || {
+            let row =
+                |it: &Holding| [it.account.to_string(), grouped(it.balance), it.nonce.to_string()];
+            let rows =
+                table([">account", ">balance", ">next nonce"], listing.accounts.iter().map(row));
+            height.map_or(rows.clone(), |height| format!("{rows}\nat anchored height {height}"))
+        })
+    })
+}

@@ -1,0 +1,225 @@
+//! `kedge bench`, and `kedge bench-merge` for a run that was split.
+
+mod summary;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::Client;
+use kedge_load::{
+    Audit, Bench, Counts, Measurements, Options, Part, Plan, Recipe, Reconciliation, Report,
+    Standings, Workload, quiet_cut,
+};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use crate::{
+    audit, output, reconcile,
+    target::{Connection, LONG_TIMEOUT, Target, seconds},
+};
+
+/// How long `--check` waits for earlier payments to be anchored and delivered.
+const QUIET_WITHIN: Duration = Duration::from_secs(60);
+/// The named workloads are meant to stay below this share of declines.
+const USUAL_DECLINES: f64 = 0.001;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("plan").required(true))]
+pub(crate) struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// peak, scatter, hot-merchant, hot-payer or bulk
+    #[arg(long, value_name = "W", group = "plan", requires_all = ["rate", "seconds"])]
+    workload: Option<Workload>,
+    /// Payments a second, over all parts
+    #[arg(long, value_name = "R", conflicts_with = "trace")]
+    rate: Option<f64>,
+    /// For how long to send
+    #[arg(long, value_name = "T", conflicts_with = "trace", value_parser = seconds)]
+    seconds: Option<Duration>,
+    /// What the traffic follows from [default: a fresh one]
+    #[arg(long, value_name = "K")]
+    seed: Option<u64>,
+    /// The share of payments that cross shards, in place of the workload's own
+    #[arg(long, value_name = "X")]
+    cross_share: Option<f64>,
+    /// Replay this CSV, with the header at_us,from,to,amount
+    #[arg(long, value_name = "FILE", group = "plan")]
+    trace: Option<PathBuf>,
+    /// Drop a payment that is certainly not in the ledger this long after it was due
+    #[arg(long, value_name = "G")]
+    give_up_ms: Option<u32>,
+    /// How long to go on retrying and waiting after the last payment was due
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    drain_seconds: Duration,
+    /// Write a CSV row for each payment
+    #[arg(long, value_name = "FILE")]
+    outcomes: Option<PathBuf>,
+    /// Then check every balance and nonce against the outcomes, and audit the ledger
+    #[arg(long, conflicts_with = "part")]
+    check: bool,
+    /// The length of a step of the JSON's timeline
+    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
+    timeline_ms: u32,
+    /// Send only this share of a run that is split over N generators
+    #[arg(long, value_name = "I/N", requires = "start_at")]
+    part: Option<Part>,
+    /// Start at this time, in seconds since 1970
+    #[arg(long, value_name = "UNIX_TIME", value_parser = unix_time)]
+    start_at: Option<Duration>,
+    /// Write the measurements in the form that `kedge bench-merge` reads
+    #[arg(long, value_name = "FILE")]
+    histograms: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MergeArgs {
+    /// What each part wrote with --histograms
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Results {
+    #[serde(flatten)]
+    report: Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    check: Option<Check>,
+}
+
+#[derive(Serialize)]
+struct Check {
+    ok: bool,
+    #[serde(flatten)]
+    accounts: Reconciliation,
+    audit: Audit,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+        let scratch =
+            (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
+        let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
+        let before = if args.check { Some(at_rest(&connection.client).await?) } else { None };
+        let report = args.measure(&connection, outcomes).await?.report();
+        let check = match before.zip(outcomes) {
+            Some((before, outcomes)) => Some(check(&connection.client, before, outcomes).await),
+            None => None,
+        };
+        // The figures are printed even if the check could not be made.
+        let (check, failure) =
+            check.transpose().map_or_else(|it| (None, Err(it)), |it| (it, Ok(())));
+        show(&Results { report, check }, args.target.json).and(failure)
+    })
+}
+
+pub(crate) fn merge(args: MergeArgs) -> Result<()> {
+    let read = |file: &PathBuf| {
+        let parsed = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        parsed.with_context(|| format!("cannot read histograms from {}", file.display()))
+    };
+    let parts = args.files.iter().map(read).collect::<Result<_>>()?;
+    show(&Results { report: Measurements::merge(parts)?.report(), check: None }, args.json)
+}
+
+impl Args {
+    async fn measure(&self, to: &Connection, outcomes: Option<&Path>) -> Result<Measurements> {
+        let options = Options {
+            part: self.part.unwrap_or(Part::WHOLE),
+            start_at: self.start_at.map(|time| UNIX_EPOCH + time),
+            give_up: self.give_up_ms.map(|ms| Duration::from_millis(ms.into())),
+            drain: self.drain_seconds,
+            step: Duration::from_millis(self.timeline_ms.into()),
+        };
+        let bench = Bench::prepare(&to.client, to.trial()?, self.plan()?, options).await?;
+        for shard in bench.shards_down() {
+            eprintln!(
+                "warning: shard {shard} does not answer; its payments are held until it does"
+            );
+        }
+        let histograms = self.histograms.as_deref().map(create).transpose()?;
+        let outcomes: Box<dyn Write + Send> = match outcomes {
+            Some(path) => Box::new(create(path)?),
+            None => Box::new(io::sink()),
+        };
+        let bar = output::progress("payments have ended", bench.payments());
+        let measured =
+            bench.run(outcomes, |counts: &Counts| bar.set_position(counts.offered)).await?;
+        if let Some(mut file) = histograms {
+            file.write_all(&serde_json::to_vec(&measured)?)
+                .context("cannot write the histograms")?;
+        }
+        Ok(measured)
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let (Some(workload), Some(rate), Some(time)) = (self.workload, self.rate, self.seconds)
+        else {
+            return self.trace.clone().map(Plan::Trace).context("give a --workload or a --trace");
+        };
+        // The parts of a run must draw the same plan, and their start is what they have in common.
+        let shared = self.start_at.map(|time| time.as_millis() as u64);
+        let seed = self.seed.or(shared).unwrap_or_else(|| rand::random::<u32>().into());
+        let (seconds, cross_share) = (time.as_secs_f64(), self.cross_share);
+        Ok(Plan::Workload(Recipe { workload, rate, seconds, seed, cross_share }))
+    }
+}
+
+async fn at_rest(client: &Client) -> Result<Standings> {
+    let cut = quiet_cut(client, QUIET_WITHIN).await?;
+    let cut =
+        cut.context("--check needs a ledger at rest, and this one is in use or cannot anchor")?;
+    audit::standings(client, &cut).await
+}
+
+async fn check(client: &Client, before: Standings, outcomes: &Path) -> Result<Check> {
+    let cut = client.cut(None).await?;
+    let accounts = reconcile::compare(client, &cut, before, &[outcomes]).await?;
+    let audit = audit::audit(client, &cut).await?;
+    Ok(Check { ok: accounts.mismatches == 0 && audit.ok, accounts, audit })
+}
+
+fn show(results: &Results, json: bool) -> Result<()> {
+    let Results { report, check } = results;
+    output::print(json, results, || {
+        let checked = check
+            .iter()
+            .flat_map(|it| [reconcile::summary(&it.accounts), audit::summary(&it.audit)]);
+        [summary::of(report)].into_iter().chain(checked).collect::<Vec<_>>().join("\n\n")
+    })?;
+    if report.generator.fell_behind {
+        eprintln!(
+            "warning: the generator fell behind, which is in the waits; split it with --part"
+        );
+    }
+    if !report.settled {
+        eprintln!("warning: the drain ended before all that was acknowledged had been anchored");
+    }
+    let declined = report.counts.declined as f64 / report.counts.offered as f64;
+    if report.run.recipe.is_some() && declined > USUAL_DECLINES {
+        eprintln!("warning: accounts ran out of money; make a ledger with a larger --balance");
+    }
+    ensure!(
+        check.as_ref().is_none_or(|check| check.ok),
+        "the ledger is not what the outcomes imply"
+    );
+    Ok(())
+}
+
+fn create(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn unix_time(text: &str) -> Result<Duration> {
+    let time = Duration::try_from_secs_f64(text.parse()?)?;
+    ensure!(time.as_secs() <= u32::MAX.into(), "it is in seconds, as from `date +%s`");
+    Ok(time)
+}

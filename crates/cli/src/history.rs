@@ -1,0 +1,124 @@
+//! `kedge statement` and `kedge follow`: what has happened to an account, and on a shard.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kedge_ledger::{AccountId, Amount, Place, ShardId};
+use kedge_service::{Line, MAX_PAGE};
+use serde::Serialize;
+
+use crate::{
+    output::{self, grouped, table},
+    record::{RecordedView, parse_place},
+    target::Target,
+};
+
+/// How long `follow` waits before it asks again, when there was nothing more.
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(crate) struct StatementArgs {
+    #[command(flatten)]
+    target: Target,
+    account: AccountId,
+    /// The first place to look at
+    #[arg(long, value_name = "PLACE", default_value = "0.0", value_parser = parse_place)]
+    from: Place,
+    /// The most lines to show
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct FollowArgs {
+    #[command(flatten)]
+    target: Target,
+    shard: ShardId,
+    /// The first place to look at; 0 is the beginning [default: after the last anchored block]
+    #[arg(long, value_name = "PLACE", value_parser = parse_place)]
+    from: Option<Place>,
+    /// Stop after this many records
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Statement {
+    account: AccountId,
+    lines: Vec<LineView>,
+    /// Where to go on from, now or later.
+    next: String,
+    more: bool,
+}
+
+#[derive(Serialize)]
+struct LineView {
+    #[serde(flatten)]
+    recorded: RecordedView,
+    balance: Amount,
+}
+
+pub(crate) fn statement(args: StatementArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let (account, client) = (args.account, &connection.client);
+        client
+            .account(account)
+            .await?
+            .with_context(|| format!("account {account} does not exist"))?;
+        let (mut lines, mut next, mut more) = (Vec::new(), args.from, true);
+        while more && lines.len() < args.limit as usize {
+            let page = client.statement(account, next, args.limit - lines.len() as u32).await?;
+            let view =
+                |it: &Line| LineView { recorded: (&it.recorded).into(), balance: it.balance };
+            lines.extend(page.items.iter().map(view));
+            (next, more) = (page.next, page.more);
+        }
+        let statement = Statement { account, lines, next: next.to_string(), more };
+        output::print(args.target.json, &statement, || {
+            let row = |LineView { recorded: it, balance }: &LineView| {
+                let stage = if it.anchored.is_some() { "final" } else { "acknowledged" };
+                [
+                    it.place.clone(),
+                    it.time.clone(),
+                    stage.into(),
+                    it.record.to_string(),
+                    grouped(*balance),
+                ]
+            };
+            let header = [">place", "time", "stage", "record", ">balance"];
+            let rest = if more { &format!("\nthere may be more: --from {next}") } else { "" };
+            table(header, statement.lines.iter().map(row)) + rest
+        })
+    })
+}
+
+/// Prints each record as it is acknowledged. With `--json`, each is an object on a line of its own.
+pub(crate) fn follow(args: FollowArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let shard = args.shard;
+        let is_known = connection.cluster.genesis.registry.committee(shard).is_some();
+        ensure!(is_known, "there is no shard {shard}; `kedge status` lists them");
+        let mut from = match args.from {
+            Some(place) => place,
+            None => {
+                let anchored = connection.cut(None).await?.anchors[shard.index()].header.height();
+                Place { height: anchored.next(), index: 0 }
+            }
+        };
+        let mut left = args.limit.unwrap_or(u64::MAX);
+        while left > 0 {
+            let page = connection.client.feed(shard, from, left.min(MAX_PAGE.into()) as u32).await;
+            let page =
+                page.with_context(|| format!("the feed broke off; go on with --from {from}"))?;
+            for view in page.items.iter().map(RecordedView::from) {
+                let for_people = || format!("{:>10}  {}  {}", view.place, view.time, view.record);
+                output::print(args.target.json, &view, for_people)?;
+            }
+            (from, left) = (page.next, left.saturating_sub(page.items.len() as u64));
+            if !page.more && left > 0 {
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    })
+}

@@ -1,0 +1,122 @@
+//! `kedge token`, `kedge vouch` and `kedge proof-cost`: what only the operator may do.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use kedge_client::{Grant, Scope, Token};
+use kedge_ledger::{NodeId, ShardId};
+use kedge_service::Readiness;
+use serde_json::json;
+
+use crate::{
+    output,
+    target::{Target, operator_key},
+};
+
+const VOUCH_WARNING: &str = "\
+WARNING: a member waits because it cannot tell whether its disk is current. Vouching gives your word
+that it is: the very disk that the member last ran on, not restored, replaced, wiped or rolled back.
+If you are wrong, payments that were acknowledged can be lost for good.
+The safe way is to start the committee's missing members, if their disks still exist.";
+
+#[derive(clap::Args)]
+pub(crate) struct TokenArgs {
+    #[command(flatten)]
+    target: Target,
+    /// read, pay or operate; each includes those before it
+    scope: Scope,
+    /// A number that tells this holder from others [default: a random one]
+    #[arg(long)]
+    id: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct VouchArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The member that is waiting, such as shard-3-1
+    node: NodeId,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ProofCostArgs {
+    #[command(flatten)]
+    target: Target,
+    /// CPU time for each block, in milliseconds
+    #[arg(value_name = "MS")]
+    cpu_ms: u32,
+    /// More CPU time for each transfer in it, in microseconds
+    #[arg(long, value_name = "U", default_value_t = 0)]
+    us_per_transfer: u32,
+    /// Change only this shard [default: all]
+    #[arg(long)]
+    shard: Option<ShardId>,
+}
+
+/// Signs a token. No node is asked or told.
+pub(crate) fn token(args: TokenArgs) -> Result<()> {
+    let cluster = args.target.load()?;
+    let id = args.id.unwrap_or_else(|| rand::random::<u32>().into());
+    let grant = Grant { id, scope: args.scope };
+    let token = Token::issue(cluster.genesis.id(), operator_key(&cluster)?, grant);
+    let value = json!({ "token": token, "id": id, "scope": args.scope.to_string() });
+    output::print(args.target.json, &value, || &token)
+}
+
+pub(crate) fn vouch(args: VouchArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let node = args.node;
+        ensure!(connection.cluster.nodes.contains_key(&node), "this ledger has no node {node}");
+        let member = connection.client.node(node);
+        let status = member.status().await.with_context(|| format!("{node} must be running"))?;
+        let readiness = status.readiness;
+        ensure!(readiness == Readiness::Waiting, "{node} is {readiness}, and needs nobody's word");
+        status.waiting_for.iter().for_each(|what| eprintln!("{node} is waiting: {what}\n"));
+        eprintln!("{VOUCH_WARNING}\n");
+        if !args.yes {
+            confirm(node)?;
+        }
+        member.vouch().await?;
+        let for_people = || format!("{node} has your word; `kedge status` shows who still waits");
+        output::print(args.target.json, &json!({ "vouched": node }), for_people)
+    })
+}
+
+/// The cost holds until a member restarts, and then it reads its settings again.
+pub(crate) fn proof_cost(args: ProofCostArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let is_chosen = |node: &NodeId| {
+            matches!(*node, NodeId::Shard(shard, _) if args.shard.is_none_or(|it| it == shard))
+        };
+        let members: Vec<_> = connection.cluster.nodes.keys().copied().filter(is_chosen).collect();
+        ensure!(!members.is_empty(), "there is no such shard; `kedge status` lists them");
+        let tell = async |&node: &NodeId| {
+            connection.client.node(node).set_proof_cost(args.cpu_ms, args.us_per_transfer).await
+        };
+        let (mut changed, mut failed) = (Vec::new(), Vec::new());
+        for (node, answer) in members.iter().zip(join_all(members.iter().map(tell)).await) {
+            match answer {
+                Ok(()) => changed.push(node),
+                Err(error) => failed.push(format!("{node}: {error}")),
+            }
+        }
+        output::print(args.target.json, &json!({ "changed": changed, "failed": failed }), || {
+            let cost = format!("{} ms a block and {} us a transfer", args.cpu_ms, args.us_per_transfer);
+            format!("{} members now burn {cost}, until they restart", changed.len())
+        })?;
+        ensure!(failed.is_empty(), "some members keep their old cost:\n  {}", failed.join("\n  "));
+        Ok(())
+    })
+}
+
+fn confirm(node: NodeId) -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "nothing was done; add --yes if you are sure");
+    eprint!("Type the member's name to vouch for it: ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(answer.trim() == node.to_string(), "that is not {node}, so nothing was done");
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! What commands print: JSON or tables on stdout, progress on stderr, and the exit code.
+
+use std::{
+    fmt::Display,
+    io::{self, BufWriter, Write},
+    process::ExitCode,
+};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+/// The ways in which an order can fail that a script must tell apart. Each is an exit code, and a
+/// later one calls for more care. Any other error is 1, and a mistake in the arguments is 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub(crate) enum Unpaid {
+    #[error("declined or returned: the nonce is used, and the money is with the payer")]
+    Declined = 3,
+    #[error("refused: the order has had no effect, and never will")]
+    Refused = 4,
+    #[error("acknowledged, but it went no further in time; `kedge payment PAYER NONCE` follows it")]
+    Pending = 5,
+    #[error(
+        "unknown: the order may yet take effect; send the same again with --nonce, \
+         or `kedge cancel PAYER NONCE`"
+    )]
+    Unknown = 6,
+}
+
+/// Reports `error`, and gives the code that goes with it.
+pub(crate) fn exit_with(error: &anyhow::Error) -> ExitCode {
+    // A reader such as `head` has seen enough, and needs no message.
+    if error.downcast_ref().is_none_or(|it: &io::Error| it.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {error:#}");
+    }
+    error.downcast_ref().map_or(ExitCode::FAILURE, |&unpaid: &Unpaid| ExitCode::from(unpaid as u8))
+}
+
+/// Prints `value` on one line if `json`, and otherwise what `for_people` makes.
+pub(crate) fn print<T: Display>(
+    json: bool,
+    value: &impl Serialize,
+    for_people: impl FnOnce() -> T,
+) -> Result<()> {
+    if json { print_json(value) } else { print_line(for_people()) }
+}
+
+pub(crate) fn print_json(value: &impl Serialize) -> Result<()> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    serde_json::to_writer(&mut out, value).map_err(io::Error::from)?;
+    writeln!(out)?;
+    Ok(out.flush()?)
+}
+
+/// Unlike `println!`, it fails rather than panics if stdout is closed.
+pub(crate) fn print_line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Lines up `rows` under `header`. A column is set to the right if its name starts with `>`.
+pub(crate) fn table<const COLUMNS: usize>(
+    header: [&str; COLUMNS],
+    rows: impl IntoIterator<Item = [String; COLUMNS]>,
+) -> String {
+    let names = header.map(|name| name.trim_start_matches('>').to_owned());
+    let rows: Vec<_> = [names].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: [usize; COLUMNS] = std::array::from_fn(|column| width(column).unwrap_or(0));
+    let line = |row: &[String; COLUMNS]| {
+        let cells: [String; COLUMNS] = std::array::from_fn(|column| {
+            let (cell, width) = (&row[column], widths[column]);
+            let is_right = header[column].starts_with('>');
+            if is_right { format!("{cell:>width$}") } else { format!("{cell:<width$}") }
+        });
+        cells.join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// A whole number with its thousands set apart.
+pub(crate) fn grouped(number: impl Into<u128>) -> String {
+    let number = number.into();
+    match number / 1000 {
+        0 => number.to_string(),
+        thousands => format!("{},{:03}", grouped(thousands), number % 1000),
+    }
+}
+
+/// A bar that counts `things`. It shows only on a terminal, and leaves nothing behind.
+pub(crate) fn progress(things: &'static str, count: u64) -> ProgressBar {
+    let template = "{elapsed:>4} {bar:30} {human_pos}/{human_len} {prefix} {wide_msg}";
+    let style = ProgressStyle::with_template(template).expect("the template is well formed");
+    let bar = ProgressBar::new(count).with_style(style).with_prefix(things);
+    bar.enable_steady_tick(std::time::Duration::from_millis(200));
+    bar.with_finish(ProgressFinish::AndClear)
+}

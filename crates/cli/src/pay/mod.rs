@@ -1,0 +1,187 @@
+//! `kedge pay`, `kedge cancel` and `kedge payment`.
+//!
+//! Each stage is shown as it is reached. The exit code tells how the worst order ended: see
+//! [`Unpaid`].
+
+mod session;
+
+use std::{io, path::PathBuf, str::FromStr, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_client::{Progress, Stage};
+use kedge_ledger::{AccountId, Amount, Nonce, Order, OrderId, Reference, Transfer};
+use serde_json::json;
+use tokio::sync::mpsc;
+
+use crate::{
+    output::{self, Unpaid},
+    record::{RecordedView, parse_reference},
+    target::Target,
+};
+use session::Session;
+
+/// The most payments from stdin that are under way, and the most that are read ahead.
+const MAX_UNDER_WAY: usize = 256;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exit codes: 0 paid, 3 declined or returned, 4 refused (certainly no effect), \
+5 acknowledged but\nnot further in time, 6 unknown (it may yet take effect)."
+)]
+pub(crate) struct Args {
+    /// Who pays
+    #[arg(required_unless_present = "stdin", requires_all = ["payee", "amount"])]
+    payer: Option<AccountId>,
+    /// Who is paid
+    payee: Option<AccountId>,
+    /// How much, in minor units
+    amount: Option<Amount>,
+    /// Up to 16 bytes of text, or 32 hexadecimal digits, for both statements
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
+    reference: Option<Reference>,
+    /// Use this nonce. The same payment with the same nonce is made only once [default: the next]
+    #[arg(long)]
+    nonce: Option<Nonce>,
+    /// Read many payments, each a line of PAYER PAYEE AMOUNT and perhaps a REFERENCE
+    #[arg(long, conflicts_with_all = ["payer", "reference", "nonce"])]
+    stdin: bool,
+    /// acknowledged, final or credited
+    #[arg(long, value_name = "STAGE", default_value_t = Stage::Credited)]
+    wait: Stage,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct CancelArgs {
+    payer: AccountId,
+    nonce: Nonce,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct PaymentArgs {
+    payer: AccountId,
+    nonce: Nonce,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+struct Signer {
+    /// The file with the payer's secret key [default: its key from the trial seed]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// A payment that has no nonce yet.
+struct Request {
+    payer: AccountId,
+    payee: AccountId,
+    amount: Amount,
+    reference: Reference,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let Signer { key, target } = &args.signer;
+    target.run(async |connection| {
+        let mut session = Session::new(&connection, key.as_deref(), args.wait, target.json);
+        let (Some(payer), Some(payee), Some(amount)) = (args.payer, args.payee, args.amount) else {
+            let streamed = stream(&mut session).await;
+            let ended = session.finish(|payments| json!({ "payments": payments })).await;
+            return ended.and(streamed);
+        };
+        let request =
+            Request { payer, payee, amount, reference: args.reference.unwrap_or_default() };
+        request.send(&mut session, args.nonce).await?;
+        session.finish(|payments| json!(payments.first())).await
+    })
+}
+
+/// Either the cancellation takes the nonce, or the payment already has. Both answers are definite.
+pub(crate) fn cancel(args: CancelArgs) -> Result<()> {
+    let Signer { key, target } = &args.signer;
+    target.run(async |connection| {
+        let mut session =
+            Session::new(&connection, key.as_deref(), Stage::Acknowledged, target.json);
+        session.submit(Order::Cancel(OrderId { payer: args.payer, nonce: args.nonce }))?;
+        session.finish(|orders| json!(orders.first())).await
+    })
+}
+
+pub(crate) fn payment(args: PaymentArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let id = OrderId { payer: args.payer, nonce: args.nonce };
+        let Some(progress) = connection.client.payment(id).await? else {
+            let value = json!({ "payer": id.payer, "nonce": id.nonce, "outcome": "unused" });
+            return output::print(args.target.json, &value, || {
+                format!("no order has taken {id} yet; `kedge cancel` makes sure that none will")
+            });
+        };
+        let Progress { recorded, is_final, delivery } = progress;
+        let (recorded, delivery) =
+            (RecordedView::from(&recorded), delivery.as_ref().map(RecordedView::from));
+        let outcome = progress.outcome().to_string();
+        let value = json!({
+            "payer": id.payer, "nonce": id.nonce, "outcome": outcome,
+            "final": is_final, "record": recorded, "delivery": delivery,
+        });
+        output::print(args.target.json, &value, || {
+            let line = |it: &RecordedView| format!("{}  {}, at {}\n", it.time, it.record, it.place);
+            let lines: String = [&recorded].into_iter().chain(&delivery).map(line).collect();
+            format!("{lines}{outcome}; {}", if is_final { "final" } else { "not final yet" })
+        })
+    })
+}
+
+/// Sends the payments on stdin in order. It stops reading at a bad line, or at the first that is
+/// refused or unknown, since the nonces after that one would wait for it.
+async fn stream(session: &mut Session<'_>) -> Result<()> {
+    let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
+    thread::spawn(move || io::stdin().lines().try_for_each(|line| sender.blocking_send(line)));
+    let mut number = 0;
+    while session.worst() < Some(Unpaid::Refused) {
+        tokio::select! {
+            heard = session.hear() => heard?,
+            line = lines.recv(), if session.under_way() < MAX_UNDER_WAY => {
+                let Some(line) = line.transpose()? else { break };
+                number += 1;
+                if !line.trim().is_empty() {
+                    let sent = async { line.parse::<Request>()?.send(session, None).await }.await;
+                    sent.with_context(|| format!("line {number} and those after it were not sent"))?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Request {
+    async fn send(self, session: &mut Session<'_>, nonce: Option<Nonce>) -> Result<()> {
+        let Self { payer, payee, amount, reference } = self;
+        ensure!(amount > Amount::ZERO, "the amount must be above zero");
+        let nonce = match nonce {
+            Some(nonce) => nonce,
+            None => session.next_nonce(payer).await?,
+        };
+        session.submit(Order::Pay(Transfer { payer, nonce, payee, amount, reference }))
+    }
+}
+
+impl FromStr for Request {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        let words: Vec<_> = line.split([' ', '\t', ',']).filter(|word| !word.is_empty()).collect();
+        let (payer, payee, amount, reference) = match words[..] {
+            [payer, payee, amount] => (payer, payee, amount, ""),
+            [payer, payee, amount, reference] => (payer, payee, amount, reference),
+            _ => bail!("a line is PAYER PAYEE AMOUNT, and perhaps a REFERENCE"),
+        };
+        let (payer, payee, amount) = (payer.parse()?, payee.parse()?, amount.parse()?);
+        Ok(Self { payer, payee, amount, reference: parse_reference(reference)? })
+    }
+}

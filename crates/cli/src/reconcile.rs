@@ -1,0 +1,62 @@
+//! `kedge reconcile`: checks a ledger against an earlier export and the outcomes of the runs since.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use kedge_client::{Client, Cut};
+use kedge_load::{Expected, Reconciliation, Row, Standings};
+
+use crate::{
+    audit,
+    output::{self, grouped},
+    target::{LONG_TIMEOUT, Target},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// What `kedge export` printed before the runs, while the ledger was at rest
+    #[arg(long, value_name = "FILE")]
+    before: PathBuf,
+    /// The outcomes file of every run, or part, since then
+    #[arg(required = true)]
+    outcomes: Vec<PathBuf>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let before = Standings::read(&args.before)?;
+    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+        let cut = connection.cut(None).await?;
+        let found = compare(&connection.client, &cut, before, &args.outcomes).await?;
+        output::print(args.target.json, &found, || summary(&found))?;
+        ensure!(found.mismatches == 0, "the ledger is not what the outcomes imply");
+        Ok(())
+    })
+}
+
+pub(crate) async fn compare(
+    client: &Client,
+    cut: &Cut,
+    before: Standings,
+    outcomes: &[impl AsRef<Path>],
+) -> Result<Reconciliation> {
+    let mut expected = Expected::new(before);
+    for file in outcomes {
+        Row::read(file.as_ref())?.try_for_each(|row| row.map(|row| expected.add(&row)))?;
+    }
+    Ok(expected.compare(&audit::standings(client, cut).await?))
+}
+
+pub(crate) fn summary(found: &Reconciliation) -> String {
+    let [accounts, in_doubt, wrong] =
+        [found.accounts, found.in_doubt, found.mismatches].map(grouped);
+    match (found.mismatches, found.in_doubt) {
+        (0, 0) => format!("ok: all {accounts} balances and nonces are what the outcomes imply"),
+        (0, _) => format!(
+            "ok: all {accounts} balances and nonces agree with the outcomes, \
+             though unknown payments leave only a range for {in_doubt}"
+        ),
+        _ => format!("FAILED for {wrong} accounts:\n  {}", found.examples.join("\n  ")),
+    }
+}

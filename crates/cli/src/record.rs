@@ -1,0 +1,152 @@
+//! Records as the commands show them.
+
+use std::fmt;
+
+use kedge_ledger::{
+    AccountId, Amount, Delivery, MainHeight, Nonce, Order, Place, Receipt, Record, Reference,
+    Timestamp,
+};
+use kedge_service::Recorded;
+use serde::Serialize;
+
+/// The fields that a record has, under the names that every command uses.
+#[derive(Serialize)]
+pub(crate) struct RecordView {
+    what: String,
+    #[serde(flatten)]
+    opening: Option<OpeningView>,
+    #[serde(flatten)]
+    order: Option<OrderView>,
+}
+
+#[derive(Serialize)]
+struct OpeningView {
+    account: AccountId,
+    owner: String,
+}
+
+#[derive(Serialize)]
+struct OrderView {
+    payer: AccountId,
+    nonce: Nonce,
+    #[serde(flatten)]
+    transfer: Option<TransferView>,
+}
+
+#[derive(Serialize)]
+struct TransferView {
+    payee: AccountId,
+    amount: Amount,
+    reference: String,
+    #[serde(skip)]
+    note: Option<String>,
+}
+
+/// A record, with where and when it was written.
+#[derive(Serialize)]
+pub(crate) struct RecordedView {
+    pub(crate) place: String,
+    pub(crate) time: String,
+    pub(crate) anchored: Option<MainHeight>,
+    #[serde(flatten)]
+    pub(crate) record: RecordView,
+}
+
+impl From<&Record> for RecordView {
+    fn from(record: &Record) -> Self {
+        let what = match record {
+            Record::Opened(_) => "opened",
+            Record::Cancelled(_) => "cancelled",
+            Record::Declined(_, why) => &format!("declined ({why})"),
+            Record::Paid(_) => "paid",
+            Record::Sent(..) => "sent",
+            Record::Received(Receipt::Credit(_), _, Delivery::Credited) => "received",
+            Record::Received(_, _, Delivery::Credited | Delivery::Refunded) => "returned",
+            Record::Received(_, _, Delivery::Returned(_)) => "sent back",
+            Record::Received(_, _, Delivery::Forwarded(_)) => "forwarded",
+        };
+        let (opening, order) = match record {
+            Record::Opened(it) => {
+                (Some(OpeningView { account: it.account, owner: it.owner.to_string() }), None)
+            }
+            Record::Received(receipt, ..) => (None, Some(Order::Pay(*receipt.transfer()))),
+            _ => (None, record.order()),
+        };
+        Self { what: what.to_owned(), opening, order: order.map(OrderView::from) }
+    }
+}
+
+impl From<Order> for OrderView {
+    fn from(order: Order) -> Self {
+        let transfer = match order {
+            Order::Cancel(_) => None,
+            Order::Pay(it) => Some(TransferView {
+                payee: it.payee,
+                amount: it.amount,
+                reference: it.reference.to_string(),
+                note: note(it.reference),
+            }),
+        };
+        Self { payer: order.id().payer, nonce: order.id().nonce, transfer }
+    }
+}
+
+impl From<&Recorded> for RecordedView {
+    fn from(Recorded { record, place, time, anchored }: &Recorded) -> Self {
+        Self {
+            place: place.to_string(),
+            time: utc(*time),
+            anchored: *anchored,
+            record: record.into(),
+        }
+    }
+}
+
+impl fmt::Display for RecordView {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&self.what)?;
+        if let Some(OpeningView { account, owner }) = &self.opening {
+            write!(out, " account {account} for {owner}")?;
+        }
+        let Some(OrderView { payer, nonce, transfer }) = &self.order else { return Ok(()) };
+        write!(out, " {payer}/{nonce}")?;
+        let Some(TransferView { payee, amount, note, .. }) = transfer else { return Ok(()) };
+        write!(out, ": {amount} from {payer} to {payee}")?;
+        note.iter().try_for_each(|note| write!(out, " ({note})"))
+    }
+}
+
+/// Reads a reference: 32 hexadecimal digits, or up to 16 bytes of text.
+pub(crate) fn parse_reference(text: &str) -> anyhow::Result<Reference> {
+    let mut bytes = [0; 16];
+    if hex::decode_to_slice(text, &mut bytes).is_err() {
+        anyhow::ensure!(
+            text.len() <= 16,
+            "a reference is up to 16 bytes, or 32 hexadecimal digits"
+        );
+        bytes[..text.len()].copy_from_slice(text.as_bytes());
+    }
+    Ok(Reference(bytes))
+}
+
+/// Reads a place as it is shown: a block's height, a dot, and a record's index.
+pub(crate) fn parse_place(text: &str) -> anyhow::Result<Place> {
+    let (height, index) = text.split_once('.').unwrap_or((text, "0"));
+    Ok(Place { height: height.parse()?, index: index.parse()? })
+}
+
+/// A reference that is not blank: as text if that is safe to print, and otherwise in hexadecimal.
+fn note(reference: Reference) -> Option<String> {
+    let text = str::from_utf8(&reference.0).map(|text| text.trim_end_matches('\0'));
+    match text {
+        Ok("") => None,
+        Ok(text) if !text.contains(char::is_control) => Some(text.to_owned()),
+        _ => Some(reference.to_string()),
+    }
+}
+
+fn utc(time: Timestamp) -> String {
+    let known =
+        i64::try_from(time.0).ok().and_then(|it| jiff::Timestamp::from_microsecond(it).ok());
+    known.map_or_else(|| time.to_string(), |time| format!("{time:.3}"))
+}

@@ -1,0 +1,163 @@
+//! `kedge status`: what every node says of itself. It asks them all at once and waits about a
+//! second, so it answers whatever is down.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, ensure};
+use kedge_ledger::{Height, MainHeight, NodeId, ShardId};
+use kedge_service::{Readiness, Status};
+use serde::Serialize;
+
+use crate::{
+    output::{self, table},
+    target::Target,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const LEGEND: &str = "L leads, + healthy, h filling history, c catching up, w waiting, - down";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Overview {
+    /// The highest that any node knows of.
+    anchored_height: Option<MainHeight>,
+    shards: Vec<Shard>,
+    main: Committee,
+    verifiers: Vec<Node>,
+}
+
+#[derive(Serialize)]
+struct Shard {
+    shard: ShardId,
+    sealed: Option<Height>,
+    anchored: Option<Height>,
+    #[serde(flatten)]
+    committee: Committee,
+}
+
+#[derive(Serialize)]
+struct Committee {
+    leader: Option<NodeId>,
+    term: Option<u64>,
+    members: Vec<Node>,
+}
+
+#[derive(Serialize)]
+struct Node {
+    name: NodeId,
+    /// What it said, if it answered.
+    status: Option<Status>,
+    /// Why not, otherwise.
+    error: Option<String>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.target.run_with_timeout(TIMEOUT, async |connection| {
+        let answers = connection.client.status().await.into_iter();
+        let overview = Overview::new(answers.map(|(name, answer)| Node {
+            name,
+            error: answer.as_ref().err().map(ToString::to_string),
+            status: answer.ok(),
+        }));
+        output::print(args.target.json, &overview, || overview.for_people())?;
+        let why = overview.nodes().find_map(|node| node.error.as_deref()).unwrap_or_default();
+        ensure!(
+            overview.anchored_height.is_some(),
+            "no node answered ({why}); is the ledger running?"
+        );
+        Ok(())
+    })
+}
+
+impl Overview {
+    fn new(nodes: impl Iterator<Item = Node>) -> Self {
+        let (mut main, mut verifiers) = (Vec::new(), Vec::new());
+        let mut shards = BTreeMap::<ShardId, Vec<Node>>::new();
+        let mut anchored_height = None;
+        for node in nodes {
+            anchored_height = anchored_height.max(node.status.as_ref().map(|it| it.main_height));
+            match node.name {
+                NodeId::Main(_) => main.push(node),
+                NodeId::Shard(shard, _) => shards.entry(shard).or_default().push(node),
+                NodeId::Verifier(_) => verifiers.push(node),
+            }
+        }
+        let shard = |(shard, members): (_, Vec<Node>)| Shard {
+            shard,
+            sealed: statuses(&members).map(|it| it.sealed).max(),
+            anchored: statuses(&members).map(|it| it.anchored).max(),
+            committee: Committee::new(members),
+        };
+        let shards = shards.into_iter().map(shard).collect();
+        Self { anchored_height, shards, main: Committee::new(main), verifiers }
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Node> {
+        let members = self.shards.iter().flat_map(|shard| &shard.committee.members);
+        self.main.members.iter().chain(members).chain(&self.verifiers)
+    }
+
+    /// A line for each committee, and then one for each thing that needs a look.
+    fn for_people(&self) -> String {
+        let row = |name: String, it: &Committee, sealed, anchored| {
+            let members: String = it.members.iter().map(|node| it.mark(node)).collect();
+            let leader = it.leader.map_or("NONE".into(), |leader| leader.to_string());
+            [name, members, leader, or_dash(it.term), sealed, anchored]
+        };
+        let main = row("main".into(), &self.main, String::new(), or_dash(self.anchored_height));
+        let shards = self.shards.iter().map(|it| {
+            row(it.shard.to_string(), &it.committee, or_dash(it.sealed), or_dash(it.anchored))
+        });
+        let header = ["shard", "seats", "leader", ">term", ">sealed", ">anchored"];
+        let mut lines =
+            vec![table(header, [main].into_iter().chain(shards)), format!("({LEGEND})\n")];
+
+        let is_down = |node: &&Node| node.status.is_none();
+        let down: Vec<_> = self.nodes().filter(is_down).map(|node| node.name.to_string()).collect();
+        let all = self.nodes().count();
+        lines.push(match all - down.len() {
+            0 => "no node is up".into(),
+            up if up == all => format!("all {all} nodes are up"),
+            up => format!("{up} of {all} nodes are up; down: {}", down.join(", ")),
+        });
+        for Status { node, readiness, waiting_for, alarms, .. } in statuses(self.nodes()) {
+            lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
+            lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
+        }
+        lines.join("\n")
+    }
+}
+
+impl Committee {
+    /// A member that was cut off may still believe that it leads. A colleague's later term shows it
+    /// to be wrong.
+    fn new(members: Vec<Node>) -> Self {
+        let term = statuses(&members).map(|it| it.term).max();
+        let leader = statuses(&members).find(|it| it.leading && Some(it.term) == term);
+        Self { leader: leader.map(|it| it.node), term, members }
+    }
+
+    fn mark(&self, node: &Node) -> char {
+        match node.status.as_ref().map(|status| status.readiness) {
+            _ if self.leader == Some(node.name) => 'L',
+            Some(Readiness::Healthy) => '+',
+            Some(Readiness::FillingHistory) => 'h',
+            Some(Readiness::CatchingUp) => 'c',
+            Some(Readiness::Waiting) => 'w',
+            None => '-',
+        }
+    }
+}
+
+fn statuses<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> impl Iterator<Item = &'a Status> {
+    nodes.into_iter().filter_map(|node| node.status.as_ref())
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
