@@ -1,0 +1,241 @@
+//! After `kedge bench`, the ledger is exactly what its outcomes file says. No test here asks for
+//! any speed.
+
+mod common;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use common::{ACCOUNTS, BALANCE, Dev, kedge, refuse, succeed};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+/// Each account's balance and nonce, worked out with none of the bench's own code.
+#[derive(Debug, PartialEq)]
+struct Books(BTreeMap<u64, (i128, u64)>);
+
+impl Books {
+    fn export(dev: &Dev, flags: &[&str]) -> Self {
+        let text = succeed(dev.kedge(&["export"]).args(flags));
+        let rows = rows(&text, "account,balance,nonce");
+        let entry =
+            |row: &Vec<String>| (number(&row[0]), (number(&row[1]).into(), number(&row[2])));
+        assert!(rows.is_sorted_by_key(|row| number(&row[0])));
+        Self(rows.iter().map(entry).collect())
+    }
+
+    fn apply(&mut self, outcomes: &[Vec<String>]) {
+        for row in outcomes {
+            let (payer, payee, amount) = (number(&row[1]), number(&row[2]), number(&row[3]));
+            assert_ne!(row[4], "unknown");
+            self.0.get_mut(&payer).unwrap().1 += u64::from(row[4] != "refused");
+            if row[4] == "credited" {
+                self.0.get_mut(&payer).unwrap().0 -= i128::from(amount);
+                self.0.get_mut(&payee).unwrap().0 += i128::from(amount);
+            }
+        }
+    }
+}
+
+fn number(text: &str) -> u64 {
+    text.parse().unwrap()
+}
+
+fn rows(text: &str, header: &str) -> Vec<Vec<String>> {
+    assert_eq!(text.lines().next(), Some(header));
+    text.lines().skip(1).map(|line| line.split(',').map(String::from).collect()).collect()
+}
+
+fn ask(dev: &Dev, line: &str) -> Value {
+    let mut command = dev.kedge(&line.split(' ').collect::<Vec<_>>());
+    serde_json::from_str(&succeed(command.arg("--json").current_dir(dev.path()))).unwrap()
+}
+
+fn read_outcomes(dev: &Dev, name: &str) -> Vec<Vec<String>> {
+    let text = fs::read_to_string(dev.path().join(name)).unwrap();
+    rows(&text, "at_us,from,to,amount,outcome,acked_us,final_us,credited_us")
+}
+
+/// Runs a bench, and checks an export that is taken straight afterwards against its outcomes.
+fn bench(dev: &Dev, flags: &str) -> (Value, Vec<Vec<String>>) {
+    let mut books = Books::export(dev, &[]);
+    let report = ask(dev, &format!("bench --outcomes outcomes.csv {flags}"));
+    let (after, outcomes) = (Books::export(dev, &[]), read_outcomes(dev, "outcomes.csv"));
+    books.apply(&outcomes);
+    assert_eq!(after, books);
+
+    assert_eq!(report["offered"], outcomes.len());
+    assert!(outcomes.is_sorted_by_key(|row| number(&row[0])));
+    for outcome in ["credited", "declined", "busy", "returned", "refused", "unknown"] {
+        assert_eq!(report[outcome], outcomes.iter().filter(|row| row[4] == outcome).count());
+    }
+    (report, outcomes)
+}
+
+fn write_trace(dev: &Dev, lines: impl IntoIterator<Item = impl ToString>) {
+    let lines: Vec<_> = lines.into_iter().map(|line| line.to_string()).collect();
+    let text = format!("at_us,from,to,amount\n{}\n", lines.join("\n"));
+    fs::write(dev.path().join("trace.csv"), text).unwrap();
+}
+
+fn audit_every_height(dev: &Dev) {
+    let newest = ask(dev, "audit")["height"].as_u64().unwrap();
+    let mut in_flight = 0;
+    for height in (0..=newest).step_by(newest as usize / 30 + 1) {
+        let audit = ask(dev, &format!("audit --at {height}"));
+        let figure = |name: &str| audit[name].as_u64().unwrap();
+        assert_eq!((&audit["ok"], figure("height")), (&json!(true), height));
+        assert_eq!(figure("balances") + figure("in_flight"), figure("supply"));
+        let books = Books::export(dev, &["--at", &height.to_string()]);
+        assert_eq!(books.0.values().map(|it| it.0).sum::<i128>(), figure("balances").into());
+        in_flight += figure("in_flight");
+    }
+    assert!(in_flight > 0, "no height in the middle of the run was audited");
+}
+
+#[test]
+fn every_payment_completes_and_the_books_balance_at_every_height_also_after_a_restart() {
+    let mut dev = Dev::start(&[]);
+    let (report, outcomes) = bench(&dev, "--workload peak --rate 300 --seconds 2 --seed 1");
+    assert_eq!(report["credited"], report["offered"]);
+    for stage in ["ack_ms", "final_ms", "credit_ms"] {
+        let figures = ["p50", "p99", "p999", "max", "worst_shard_p99"];
+        assert!(figures.iter().all(|figure| report[stage][figure].is_f64()), "{report}");
+    }
+    assert!(report["proof_cpu_ms_per_block"].as_f64().unwrap() >= 5.0);
+    assert!(report["blocks_per_shard_per_s"].is_f64() && report["refusals"].is_u64());
+    for row in outcomes {
+        let [due, payer, payee, acked, finalized, credited] =
+            [0, 1, 2, 5, 6, 7].map(|at| number(&row[at]));
+        assert!(due <= acked && acked <= finalized, "{row:?}");
+        assert!(if payer % 2 == payee % 2 { credited == acked } else { credited >= finalized });
+    }
+    audit_every_height(&dev);
+
+    let before = Books::export(&dev, &[]);
+    assert!(dev.stop(Signal::TERM).success());
+    dev.resume(&[]);
+    assert_eq!(Books::export(&dev, &[]), before);
+    audit_every_height(&dev);
+    let (report, _) = bench(&dev, "--workload peak --rate 300 --seconds 1 --seed 1");
+    assert_eq!((&report["credited"], &report["conflicts"]), (&report["offered"], &json!(0)));
+}
+
+#[test]
+fn every_workload_runs_on_one_ledger_and_passes_its_own_check() {
+    let dev = Dev::start(&["--custodial", "--balance", "500"]);
+    for workload in ["scatter", "bulk", "hot-payer", "hot-merchant"] {
+        let (report, _) =
+            bench(&dev, &format!("--workload {workload} --rate 800 --seconds 0.5 --check"));
+        assert_eq!(report["credited"], report["offered"]);
+        assert_eq!(
+            (&report["check"]["ok"], &report["check"]["accounts"]),
+            (&json!(true), &json!(ACCOUNTS + 1))
+        );
+    }
+    let flags = ["bench", "--workload", "peak", "--rate", "100", "--seconds", "0.5", "--check"];
+    assert!(
+        succeed(&mut dev.kedge(&flags)).contains("balances and nonces are what the outcomes imply")
+    );
+}
+
+#[test]
+fn a_trace_gets_the_ledgers_own_answer_to_each_line() {
+    let dev = Dev::start(&[]);
+    let lines = [
+        (format!("0,1,3,{BALANCE}"), "credited"),
+        ("0,1,3,1".into(), "declined"),
+        ("10,0,5,7".into(), "credited"),
+        ("10,2,2,5".into(), "credited"),
+        ("20,2,1000,5".into(), "declined"),
+        ("20,2,1001,5".into(), "returned"),
+        (format!("30,4,5,{}", u64::MAX), "declined"),
+    ];
+    write_trace(&dev, lines.iter().map(|(line, _)| line));
+    let (report, outcomes) = bench(&dev, "--trace trace.csv --check");
+    for ((line, outcome), row) in lines.iter().zip(&outcomes) {
+        assert_eq!((&row[..4].join(","), row[4].as_str()), (line, *outcome));
+        assert_eq!((row[6].is_empty(), row[7].is_empty()), (false, *outcome != "credited"));
+    }
+    assert_eq!(report["credit_ms"]["count"], 1);
+
+    write_trace(&dev, ["0,7,8,1", "5,7,8,0"]);
+    refuse(dev.kedge(&["bench", "--trace", "trace.csv"]).current_dir(dev.path()), "line 3");
+    assert_eq!(ask(&dev, "balance 7")["accounts"][0]["nonce"], 0);
+    refuse(
+        &mut dev.kedge(&["bench", "--workload", "bulk", "--rate", "1", "--seconds", "1"]),
+        "--custodial",
+    );
+}
+
+#[test]
+fn nonces_that_are_acknowledged_and_not_anchored_are_not_used_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    ask(&dev, "proof-cost 3000");
+    write_trace(&dev, ["0,1,2,1", "0,1,2,1"]);
+    ask(&dev, "pay 1 2 1 --wait acknowledged");
+    ask(&dev, "proof-cost 5");
+    let report = ask(&dev, "bench --trace trace.csv");
+    assert_eq!((&report["credited"], &report["conflicts"]), (&json!(2), &json!(0)));
+    assert_eq!(Books::export(&dev, &[]).0[&1], (i128::from(BALANCE) - 3, 3));
+}
+
+#[test]
+fn payments_that_are_given_up_leave_no_trace_and_no_gap() {
+    let dev = Dev::start(&["--set", "limits.pending_orders=2"]);
+    write_trace(
+        &dev,
+        (0..3000).map(|at| {
+            format!("{},{},{},{}", at / 1000 * 200_000, 1 + at % 7, 20 + at % 3, 1 + at % 11)
+        }),
+    );
+    let (report, _) = bench(&dev, "--trace trace.csv --give-up-ms 300 --check");
+    assert!(report["refused"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["credit_ms"]["max"], Value::Null);
+}
+
+#[test]
+fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
+    let dev = Dev::start(&[]);
+    let plan = "--workload scatter --rate 300 --seconds 1 --seed 7";
+    let (whole, expected) = bench(&dev, plan);
+    fs::write(dev.path().join("before.csv"), succeed(&mut dev.kedge(&["export"]))).unwrap();
+
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + Duration::from_secs(3);
+    std::thread::scope(|scope| {
+        for part in 1..=3 {
+            let files = format!("--histograms {part}.json --outcomes {part}.csv");
+            let line =
+                format!("bench {plan} --part {part}/3 --start-at {} {files}", start.as_secs());
+            let mut command = dev.kedge(&line.split(' ').collect::<Vec<_>>());
+            command.current_dir(dev.path());
+            scope.spawn(move || succeed(&mut command));
+        }
+    });
+    let planned = |rows: Vec<Vec<String>>| {
+        let mut lines: Vec<_> = rows.iter().map(|row| row[..5].join(",")).collect();
+        lines.sort();
+        lines
+    };
+    let sent = ["1.csv", "2.csv", "3.csv"].map(|name| read_outcomes(&dev, name)).concat();
+    assert_eq!(planned(sent), planned(expected));
+
+    let merge = |files: &[&str]| {
+        let mut command = kedge(["bench-merge", "--json"]);
+        command.args(files).current_dir(dev.path());
+        command
+    };
+    let merged: Value =
+        serde_json::from_str(&succeed(&mut merge(&["3.json", "1.json", "2.json"]))).unwrap();
+    for figure in ["offered", "credited", "cross_shard_share"] {
+        assert_eq!(merged[figure], whole[figure]);
+    }
+    refuse(&mut merge(&["1.json", "2.json"]), "exactly once");
+
+    assert_eq!(ask(&dev, "reconcile --before before.csv 1.csv 2.csv 3.csv")["mismatches"], 0);
+    let mut one_short = dev.kedge(&["reconcile", "--before", "before.csv", "1.csv", "2.csv"]);
+    refuse(one_short.current_dir(dev.path()), "not what the outcomes imply");
+}
