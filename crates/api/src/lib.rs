@@ -9,7 +9,7 @@ mod error;
 mod progress;
 mod token;
 
-pub use convert::{AccountChunk, Malformed, list, number, required};
+pub use convert::{AccountChunk, Malformed, MaybeBalance, list, number, required};
 pub use error::Error;
 pub use progress::{Outcome, Progress, Stage};
 pub use token::{Grant, Scope, Token, TokenError};

@@ -57,7 +57,9 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_anchor::ArchivedRound>(),
     Decoder::of::<kedge_anchor::Chain>(),
     Decoder::of::<kedge_anchor::Entry>(),
+    Decoder::of::<kedge_api::AccountChunk>(),
     Decoder::of::<kedge_api::Grant>(),
+    Decoder::of::<kedge_api::MaybeBalance>(),
     Decoder::of::<kedge_api::Token>(),
 ];
 

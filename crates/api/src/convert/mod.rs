@@ -8,6 +8,7 @@ mod requests;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{Account, AccountId, BadNumber, DecodeError, at_most, formats};
+pub use replies::MaybeBalance;
 
 /// A message that follows the schema's syntax and not its rules.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

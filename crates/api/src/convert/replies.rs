@@ -17,8 +17,9 @@ use crate::proto::{
     statement_page,
 };
 
+/// An account's path to a header, if the account exists.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct MaybeBalance(Option<Box<Inclusion<Balance>>>);
+pub struct MaybeBalance(Option<Box<Inclusion<Balance>>>);
 
 formats!(MaybeBalance = "balance-inclusion");
 
