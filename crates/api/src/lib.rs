@@ -25,6 +25,8 @@ pub mod proto {
 
 /// The largest message that a node reads. The largest submission takes under half of it.
 pub const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// The most submissions and waits in one message of an exchange.
+pub const MAX_ASKS: usize = 4096;
 /// The largest message that the client reads.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How often a node that owes something on a stream shows that it is alive.

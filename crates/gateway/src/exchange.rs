@@ -10,7 +10,7 @@ use futures_util::{
     future::{BoxFuture, Fuse, FusedFuture},
 };
 use kedge_api::{
-    Error, HEARTBEAT, Scope,
+    Error, HEARTBEAT, MAX_ASKS, Malformed, Scope,
     proto::{
         self,
         answers::{Item, item::Kind},
@@ -105,7 +105,7 @@ impl<'a> Exchange<'a> {
                         heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
                     }
                     match message? {
-                        Some(message) => this.admit(message),
+                        Some(message) => this.admit(message)?,
                         None => is_reading = false,
                     }
                 }
@@ -142,7 +142,10 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn admit(&mut self, asks: proto::Asks) {
+    fn admit(&mut self, asks: proto::Asks) -> Result<(), Malformed> {
+        if asks.submissions.len() + asks.deliveries.len() > MAX_ASKS {
+            return Err(Malformed(format!("a message can ask at most {MAX_ASKS} things")));
+        }
         self.await_height = self.await_height.max(Height(asks.await_height));
         for proto::asks::Submit { id, orders } in asks.submissions {
             match self.admit_orders(id, orders) {
@@ -160,6 +163,7 @@ impl<'a> Exchange<'a> {
         if !calls.is_empty() {
             self.gateway.backend.ask(calls);
         }
+        Ok(())
     }
 
     fn admit_orders(
