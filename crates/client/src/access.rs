@@ -15,6 +15,8 @@ use crate::{Member, Network, network::Committee};
 const HEDGE: Duration = Duration::from_millis(300);
 /// The least rest after every member has been tried.
 const REST: Duration = Duration::from_millis(20);
+/// Longer timeouts are cut to a year, so that adding one to the time cannot overflow.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// The network, a token to show, and how long a call may take.
 #[derive(Clone, Debug)]
@@ -43,7 +45,7 @@ impl Access {
     }
 
     pub(crate) fn within(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout: timeout.min(LONGEST_TIMEOUT), ..self.clone() }
     }
 
     pub(crate) fn member(&self, node: NodeId) -> Member {

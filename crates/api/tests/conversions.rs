@@ -1,0 +1,265 @@
+//! Everything crosses the wire unchanged, and no bytes make a conversion panic.
+
+use std::{fmt::Debug, sync::LazyLock, time::Duration};
+
+use kedge_api::{Error, Grant, MAX_REQUEST_BYTES, Malformed, Scope, Token, TokenError, proto};
+use kedge_ledger::{testing::*, *};
+use kedge_service::*;
+use proptest::{collection::vec, prelude::*, sample::Index};
+use prost::Message;
+use tonic::Code;
+
+static LEDGER: LazyLock<Fixture> = LazyLock::new(|| Setup::new(2, [100, 0]).build());
+
+fn ticket(sequence: u64) -> Ticket {
+    Ticket { source: shard(1), destination: shard(1023), sequence: Sequence(sequence) }
+}
+
+fn records() -> Vec<Recorded> {
+    let pay = Transfer { reference: Reference([7; 16]), ..transfer(1, 2, (1 << 40) - 1, u64::MAX) };
+    let records = [
+        Record::Opened(Opening { account: account(5), owner: PublicKey([9; 32]) }),
+        Record::Cancelled(pay.id()),
+        Record::Declined(pay, Decline::InsufficientFunds),
+        Record::Declined(pay, Decline::NoSuchPayee),
+        Record::Declined(pay, Decline::DestinationBusy),
+        Record::Paid(transfer(0, 0, 0, 0)),
+        Record::Sent(pay, ticket(3)),
+        Record::Received(Receipt::Credit(pay), ticket(3), Delivery::Credited),
+        Record::Received(Receipt::Credit(pay), ticket(3), Delivery::Returned(ticket(4))),
+        Record::Received(Receipt::Credit(pay), ticket(3), Delivery::Refunded),
+        Record::Received(Receipt::Return(pay), ticket(3), Delivery::Forwarded(ticket(5))),
+    ];
+    let recorded = |(index, record)| Recorded {
+        record,
+        place: Place { height: Height(8), index },
+        time: Timestamp(99),
+        anchored: index.checked_sub(1).map(|height| MainHeight(height.into())),
+    };
+    (0..).zip(records).map(recorded).collect()
+}
+
+fn requests() -> Vec<Request> {
+    let (from, height, account) = (Place { height: Height(3), index: 4 }, Height(6), account(9));
+    let queries = [
+        Query::Statement { account, from, limit: 7 },
+        Query::Feed { from, limit: MAX_PAGE },
+        Query::AccountsAt { height, accounts: vec![account, AccountId::TREASURY] },
+        Query::SnapshotAt(Height(0)),
+        Query::InFlightAt { height, received: vec![(shard(2), Sequence(11))] },
+        Query::RecordEvidence(from),
+        Query::BalanceInclusion { height, account },
+    ];
+    let others = [
+        Request::AwaitDelivery(ticket(1)),
+        Request::Account(AccountId::TREASURY),
+        Request::Order(OrderId { payer: account, nonce: Nonce(2) }),
+        Request::Delivery(ticket(0)),
+        Request::Cut(None),
+        Request::Cut(Some(MainHeight(0))),
+        Request::Status,
+        Request::Vouch,
+        Request::HandOver,
+        Request::SetProofCost { cpu_ms: 1, cpu_us_per_transfer: 2 },
+    ];
+    queries.into_iter().map(Request::Query).chain(others).collect()
+}
+
+fn replies() -> Vec<Reply> {
+    let mut ledger = LEDGER.clone();
+    let mut state = ledger.origin(shard(0));
+    let block = ledger.block(&mut state, [ledger.pay(transfer(0, 0, 1, 30))]).block;
+    let anchor = ledger.anchor_one(block.header);
+    let (records, next) = (records(), Place { height: Height(9), index: 1 });
+    let lines = records.iter().map(|&recorded| Line { recorded, balance: Amount(4) }).collect();
+    let status = Status {
+        node: NodeId::Shard(shard(3), Seat::ALL[4]),
+        readiness: Readiness::FillingHistory,
+        waiting_for: Some("block 3".into()),
+        alarms: vec!["a proof was rejected".into()],
+        leader: Some(Seat::ALL[0]),
+        leading: true,
+        term: 2,
+        sealed: Height(5),
+        anchored: Height(4),
+        main_height: MainHeight(7),
+        counters: Counters([("proofs_made".into(), 3)].into()),
+    };
+    vec![
+        Reply::Orders(vec![
+            Answer::Recorded(records[6]),
+            Answer::Conflict(records[1]),
+            Answer::Used,
+        ]),
+        Reply::Openings { results: vec![Opened::Open, Opened::Taken], height: Height(2) },
+        Reply::Account(None),
+        Reply::Account(state.account(account(0))),
+        Reply::Record(None),
+        Reply::Record(Some(records[0])),
+        Reply::Statement(Page { items: lines, next, more: true }),
+        Reply::Feed(Page { items: records, next: Place::default(), more: false }),
+        Reply::Standings(vec![
+            None,
+            Some(Standing::default()),
+            Some(Standing { balance: Amount(1), nonce: Nonce(2) }),
+        ]),
+        Reply::RecordEvidence(block.prove_record(0).unwrap().anchored(anchor.clone()).into()),
+        Reply::BalanceInclusion(None),
+        Reply::BalanceInclusion(state.sealed().prove_balance(account(0)).map(Box::new)),
+        Reply::Cut(vec![anchor]),
+        Reply::Status(status.into()),
+        Reply::Done,
+    ]
+}
+
+fn inputs() -> Vec<Input> {
+    let pay = Transfer { reference: Reference([1; 16]), ..transfer(0, 0, 1, 5) };
+    vec![LEDGER.orders([Order::Pay(pay), Order::Cancel(pay.id())]), LEDGER.open([account(7)])]
+}
+
+fn errors() -> Vec<Error> {
+    let retry_after = Duration::from_micros(1500);
+    let causes = [Overload::Queue, Overload::BlockFull, Overload::Unanchored, Overload::Disk];
+    let flaws = [Flaw::BatchSize, Flaw::Signature, Flaw::NotOperator, Flaw::WeakKey];
+    let refusals = [
+        Refusal::NotLeader(Seat::ALL[3]),
+        Refusal::NoMajority,
+        Refusal::CatchingUp,
+        Refusal::HistoryIncomplete,
+        Refusal::NonceGap(transfer(4, 5, 0, 0).id()),
+        Refusal::NotYet,
+        Refusal::Elsewhere(shard(6)),
+        Refusal::NoSuchAccount(account(7)),
+        Refusal::NotOwner(account(8)),
+        Refusal::ZeroAmount,
+        Refusal::TooLarge,
+        Refusal::NoSuchRecord,
+        Refusal::TooOld,
+        Refusal::WrongRole,
+    ];
+    let overloads = causes.map(|cause| Refusal::Overloaded { cause, retry_after });
+    let refusals = refusals.into_iter().chain(overloads).chain(flaws.map(Refusal::Flawed));
+    refusals
+        .map(Error::Refused)
+        .chain(
+            [TokenError::Missing, TokenError::Malformed, TokenError::NotIssued].map(Error::Token),
+        )
+        .chain([Scope::Read, Scope::Pay, Scope::Operate].map(Error::Forbidden))
+        .chain([Error::Unreachable("a".into()), Error::BadReply("b".into())])
+        .chain([Error::Unknown, Malformed("c".into()).into()])
+        .collect()
+}
+
+fn read<M: Message + Default, T: TryFrom<M>>(bytes: &[u8]) -> Option<T> {
+    M::decode(bytes).ok()?.try_into().ok()
+}
+
+/// Requests and replies have no `PartialEq`, and their `Debug` shows every field.
+fn assert_arrives<M: Message + Default, T: TryFrom<M> + Debug>(sent: &T, message: M) {
+    let arrived = read::<M, T>(&message.encode_to_vec());
+    assert_eq!(format!("{arrived:?}"), format!("{:?}", Some(sent)));
+}
+
+#[test]
+fn every_request_and_reply_arrives_as_it_was_sent() {
+    for request in requests() {
+        assert_arrives(&request, proto::Question::try_from(&request).unwrap());
+    }
+    for reply in replies() {
+        assert_arrives(&reply, proto::Reply::try_from(reply.clone()).unwrap());
+    }
+    for input in inputs() {
+        let bytes = proto::Submission::try_from(&input).unwrap().encode_to_vec();
+        assert_eq!(read::<proto::Submission, Input>(&bytes), Some(input));
+    }
+}
+
+#[test]
+fn every_error_survives_as_a_status() {
+    for error in errors() {
+        let status = tonic::Status::from(error.clone());
+        assert_eq!(status.code() == Code::Unknown, error == Error::Unknown);
+        assert_eq!(Error::in_status(&status), Some(error));
+    }
+}
+
+#[test]
+fn a_failure_that_is_not_understood_is_never_taken_for_a_refusal() {
+    assert_eq!(Error::from(proto::Failure { reason: 1000, ..Default::default() }), Error::Unknown);
+    assert_eq!(Error::in_status(&tonic::Status::unavailable("a proxy speaks")), None);
+}
+
+#[test]
+fn what_is_wrong_with_a_message_is_named() {
+    let Input::Orders(signed) = LEDGER.pay(transfer(0, 0, 1, 5)) else { unreachable!() };
+    let complaint = |spoil: fn(&mut proto::SignedOrders)| {
+        let mut message = proto::SignedOrders::from(&signed);
+        spoil(&mut message);
+        Signed::<Orders>::try_from(message).unwrap_err().to_string()
+    };
+    assert_eq!(complaint(|it| it.signer.truncate(31)), "`signer` must be 32 bytes, not 31");
+    assert_eq!(
+        complaint(|it| it.orders = vec![it.orders[0].clone(); MAX_BATCH + 1]),
+        "`orders` has 4097 items; the limit is 4096"
+    );
+    assert_eq!(
+        complaint(|it| {
+            let id = proto::OrderId { payer: 1 << 40, nonce: 0 };
+            it.orders[0].kind = Some(proto::order::Kind::Cancel(id));
+        }),
+        "an account must be below 1099511627776"
+    );
+}
+
+#[test]
+fn the_largest_submission_takes_under_half_a_message() {
+    let last = (1 << 40) - 1;
+    let pay =
+        Transfer { reference: Reference([1; 16]), ..transfer(last, u64::MAX, last, u64::MAX) };
+    let input = LEDGER.orders(vec![Order::Pay(pay); MAX_BATCH]);
+    assert!(proto::Submission::try_from(&input).unwrap().encoded_len() < MAX_REQUEST_BYTES / 2);
+}
+
+#[test]
+fn a_token_opens_one_ledger_and_cannot_be_widened() {
+    let (genesis, grant) = (&LEDGER.genesis, Grant { id: 7, scope: Scope::Read });
+    let token = Token::issue(genesis.id(), &LEDGER.keys.operator(), grant);
+    let text = token.to_string();
+    assert_eq!(text.parse::<Token>().unwrap().check(genesis), Ok(grant));
+    assert!(!format!("{token:?}").contains(&text[text.len() - 16..]));
+
+    let same_operator = Setup::new(2, [101, 0]).build().genesis;
+    assert_eq!(token.check(&same_operator), Err(TokenError::NotIssued));
+    let widened = text.replacen("070000000000000000", "070000000000000002", 1);
+    assert_eq!(widened.parse::<Token>().unwrap().check(genesis), Err(TokenError::NotIssued));
+    assert_eq!(text[..text.len() - 2].parse::<Token>(), Err(TokenError::Malformed));
+}
+
+static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+    let requests = requests().into_iter().map(|it| proto::Question::try_from(&it).unwrap());
+    let replies = replies().into_iter().map(|it| proto::Reply::try_from(it).unwrap());
+    let inputs = inputs().into_iter().map(|it| proto::Submission::try_from(&it).unwrap());
+    requests
+        .map(|it| it.encode_to_vec())
+        .chain(replies.map(|it| it.encode_to_vec()))
+        .chain(inputs.map(|it| it.encode_to_vec()))
+        .chain(errors().into_iter().map(|it| proto::Failure::from(it).encode_to_vec()))
+        .collect()
+});
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn damaged_messages_make_nothing_panic(sample: Index, damage in vec(any::<(Index, u8)>(), 1..4)) {
+        let mut bytes = sample.get(&SAMPLES).clone();
+        for (place, byte) in damage {
+            *place.get_mut(&mut bytes) = byte;
+        }
+        read::<proto::Question, Request>(&bytes);
+        read::<proto::Reply, Reply>(&bytes);
+        read::<proto::Submission, Input>(&bytes);
+        read::<proto::Failure, Error>(&bytes);
+        Error::in_status(&tonic::Status::with_details(Code::Internal, "", bytes.into()));
+    }
+}

@@ -1,0 +1,8 @@
+//! The client and real gateways, over TLS on loopback, in front of a ledger that the test steers.
+
+mod door;
+mod failover;
+mod fake;
+mod payments;
+mod reads;
+mod rig;
