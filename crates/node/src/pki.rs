@@ -60,7 +60,7 @@ pub struct Credentials {
 impl Authority {
     /// A new authority for `ledger`.
     pub fn generate(ledger: LedgerId) -> Result<Self, PkiError> {
-        let (params, key) = (authority_params(ledger), KeyPair::generate()?);
+        let (params, key) = (authority_params(ledger), new_key()?);
         let certificate = params.self_signed(&key)?.pem();
         Ok(Self { issuer: Issuer::new(params, key), certificate })
     }
@@ -91,13 +91,19 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer)?.pem(),
             key: key.serialize_pem(),
         })
     }
+}
+
+/// P-256 is what every client can check. With the library's default, P-384, a new leader's
+/// handshakes with all the other shards cost enough to lose it the lead.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params(ledger: LedgerId) -> CertificateParams {
