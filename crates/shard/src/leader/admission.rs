@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{Action, Chain, Recall, chain::Lookup, context::Context, settings::millis};
 
-/// The size at which a draft is full.
+/// A draft of this size is proposed without waiting for more.
 const PIECE_BYTES: u64 = 512 << 10;
 /// When to try again if too many orders are pending. They are usually gone in milliseconds.
 const QUEUE_RETRY: Duration = millis(50);
@@ -65,6 +65,7 @@ pub(crate) struct Admission {
     pending: u64,
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: FxHashMap<AccountId, Nonce>,
+    last_proposal: Moment,
 }
 
 impl Admission {
@@ -91,12 +92,24 @@ impl Admission {
         self.drafts.iter().map(|draft| draft.size).sum()
     }
 
-    pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        self.early.deadline(context).into_iter()
+    /// A lone order goes at once. Under load, orders gather so that many share one sync.
+    pub(crate) fn is_due(&self, context: &Context) -> bool {
+        self.drafts.len() > 1 || self.proposal_time(context).is_some_and(|at| at <= context.now)
     }
 
-    pub(crate) fn propose(&mut self, room: &mut Room, busy: &[ShardId], log: &mut Log) {
+    pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
+        self.proposal_time(context).into_iter().chain(self.early.deadline(context))
+    }
+
+    pub(crate) fn propose(
+        &mut self,
+        context: &Context,
+        room: &mut Room,
+        busy: &[ShardId],
+        log: &mut Log,
+    ) {
         while let Some(Draft { inputs, size, waiters }) = self.drafts.pop_front() {
+            self.last_proposal = context.now;
             match log.propose_piece(busy.to_vec(), inputs) {
                 Ok(index) => {
                     room.add_orders(size);
@@ -244,6 +257,11 @@ impl Admission {
         if self.next_nonces.get(&applied.payer) == Some(&applied.nonce.next()) {
             self.next_nonces.remove(&applied.payer);
         }
+    }
+
+    fn proposal_time(&self, context: &Context) -> Option<Moment> {
+        let interval = Duration::from_micros(context.settings.block.group_commit_us.into());
+        (!self.drafts.is_empty()).then(|| self.last_proposal + interval)
     }
 }
 

@@ -95,17 +95,9 @@ impl Inbox {
         }
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
-        self.sources.iter_mut().for_each(|source| source.pull(context, chain));
-    }
-
-    pub(crate) fn has_fetched(&self) -> bool {
-        self.sources.iter().any(|source| !source.fetched.is_empty())
-    }
-
-    pub(crate) fn propose(
+    pub(crate) fn advance(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         chain: &Chain,
         room: &mut Room,
         drafted: Size,
@@ -118,6 +110,7 @@ impl Inbox {
             }
             room.add_credits(size);
         }
+        self.sources.iter_mut().for_each(|source| source.pull(context, chain));
     }
 
     /// Takes a bundle from each source in turn, until one does not fit or none is left.

@@ -113,15 +113,14 @@ impl Leader {
         self.anchoring.advance(context, chain, prover, log);
         self.channels.advance(log);
         self.room.look_around(context, chain);
-        self.inbox.advance(context, chain);
+        self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
 
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
         self.turns.advance(context, chain, prover, &followers);
         let sealing = self.may_seal(context, chain, &followers);
-        if sealing {
-            self.inbox.propose(context, chain, &mut self.room, self.admission.drafted(), log);
+        if sealing || self.admission.is_due(context) {
             let busy = self.channels.busy(context, chain);
-            self.admission.propose(&mut self.room, &busy, log);
+            self.admission.propose(context, &mut self.room, &busy, log);
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
@@ -145,9 +144,8 @@ impl Leader {
 
     /// When provers are busy the open block stays open, and grows, instead of joining a queue.
     fn may_seal(&self, context: &Context, chain: &Chain, followers: &[Seat]) -> bool {
-        let has_gathered = self.admission.drafted().operations > 0 || self.inbox.has_fetched();
         context.now >= self.next_seal
-            && (has_gathered || !self.room.is_empty())
+            && !(self.room.is_empty() && self.admission.drafted().operations == 0)
             && chain.applied().index >= self.last_seal
             && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)
             && self.turns.has_free_prover(context, followers)
