@@ -106,7 +106,7 @@ pub(crate) fn proof_cost(args: ProofCostArgs) -> Result<()> {
         }
         output::print(args.target.json, &json!({ "changed": changed, "failed": failed }), || {
             let cost = format!("{} ms a block and {} us a transfer", args.cpu_ms, args.us_per_transfer);
-            format!("{} members now burn {cost}, until they restart", changed.len())
+            format!("{} of {} members now burn {cost}, until they restart", changed.len(), members.len())
         })?;
         ensure!(failed.is_empty(), "some members keep their old cost:\n  {}", failed.join("\n  "));
         Ok(())

@@ -6,10 +6,11 @@ mod common;
 use std::{
     collections::BTreeMap,
     fs,
+    process::Stdio,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use common::{ACCOUNTS, BALANCE, Dev, kedge, refuse, succeed};
+use common::{ACCOUNTS, BALANCE, Dev, Lines, Process, kedge, refuse, succeed};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -238,4 +239,25 @@ fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
     assert_eq!(ask(&dev, "reconcile --before before.csv 1.csv 2.csv 3.csv")["mismatches"], 0);
     let mut one_short = dev.kedge(&["reconcile", "--before", "before.csv", "1.csv", "2.csv"]);
     refuse(one_short.current_dir(dev.path()), "not what the outcomes imply");
+}
+
+#[test]
+fn a_shard_that_is_down_at_the_start_holds_up_only_its_own_payments() {
+    let dev = Dev::start(&[]);
+    write_trace(&dev, ["0,1,3,5", "0,2,4,5"]);
+    bench(&dev, "--trace trace.csv");
+    let members = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-1-{seat}")));
+    members.iter().for_each(|member| member.signal(Signal::STOP));
+    let report = ask(&dev, "bench --trace trace.csv --give-up-ms 5000 --outcomes down.csv");
+    assert_eq!(read_outcomes(&dev, "down.csv")[0][4], "refused");
+    assert_eq!((&report["credited"], &report["unknown"]), (&json!(1), &json!(0)));
+
+    let mut command = dev.kedge(&["bench", "--trace", "trace.csv"]);
+    let command = command.current_dir(dev.path()).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut held = Process(command.spawn().unwrap());
+    Lines::of(held.0.stderr.take().unwrap()).expect("shard 1 does not answer");
+    members.iter().for_each(|member| member.signal(Signal::CONT));
+    assert!(held.wait().success());
+    let books = Books::export(&dev, &[]);
+    assert_eq!([1, 2].map(|payer| books.0[&payer].1), [2, 3]);
 }

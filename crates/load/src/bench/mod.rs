@@ -74,7 +74,7 @@ pub enum BenchError {
     /// One signature cannot cover several accounts.
     #[error("`bulk` needs a ledger that was made with `--custodial`")]
     NotCustodial,
-    /// Getting ready took longer than was allowed for it.
+    /// The time to start is more than a drain ago.
     #[error("the time to start had passed {0:.1?} before all was ready; start later")]
     Late(Duration),
     /// The rows could not be written.
@@ -123,7 +123,7 @@ impl Bench {
         let Self { client, trial, plan, options, prepared } = self;
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let lead = if options.give_up.is_some() { SHORT_LEAD } else { LEAD };
-        let (clock, start_at) = set_clock(options.start_at, lead)?;
+        let (clock, start_at) = set_clock(&options, lead)?;
         let end = clock.instant(prepared.length_us);
         let deadline = end + options.drain.max(MIN_DRAIN);
         let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
@@ -169,15 +169,18 @@ impl Bench {
     }
 }
 
-/// The start by both clocks. It leaves `lead` for the first payments to be signed.
-fn set_clock(
-    start_at: Option<SystemTime>,
-    lead: Duration,
-) -> Result<(Clock, SystemTime), BenchError> {
+/// The start by both clocks. By default it leaves `lead` for the first payments to be signed. A
+/// generator that is ready late keeps the start of the other parts, and its lag shows that.
+fn set_clock(options: &Options, lead: Duration) -> Result<(Clock, SystemTime), BenchError> {
     let (instant, now) = (Instant::now(), SystemTime::now());
-    let start_at = start_at.unwrap_or(now + lead);
-    let wait = start_at.duration_since(now).map_err(|late| BenchError::Late(late.duration()))?;
-    Ok((Clock { start: instant + wait }, start_at))
+    let start_at = options.start_at.unwrap_or(now + lead);
+    let start = match start_at.duration_since(now).map_err(|late| late.duration()) {
+        Ok(wait) => instant + wait,
+        Err(late) => {
+            instant.checked_sub(late).filter(|_| late < options.drain).ok_or(BenchError::Late(late))?
+        }
+    };
+    Ok((Clock { start }, start_at))
 }
 
 fn describe(client: &Client, plan: &Plan, options: &Options, start_at: SystemTime) -> Run {
