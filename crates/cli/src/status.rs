@@ -161,3 +161,34 @@ fn statuses<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> impl Iterator<Item
 fn or_dash(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn member(name: &str, term: u64, leading: bool) -> Node {
+        let status = json!({
+            "node": name, "readiness": "healthy", "alarms": ["a proof was rejected"],
+            "leading": leading, "term": term,
+            "sealed": 2, "anchored": 1, "main_height": term, "counters": {},
+        });
+        let status: Status = serde_json::from_value(status).unwrap();
+        Node { name: status.node, status: Some(status), error: None }
+    }
+
+    #[test]
+    fn a_leader_of_an_earlier_term_is_not_shown_as_one() {
+        let nodes = [
+            member("shard-0-0", 1, true),
+            member("shard-0-1", 2, true),
+            member("shard-1-0", 1, true),
+            member("shard-1-1", 2, false),
+        ];
+        let overview = Overview::new(nodes.into_iter());
+        let leaders = overview.shards.iter().map(|shard| shard.committee.leader);
+        assert!(leaders.eq(["shard-0-1".parse().ok(), None]));
+        assert!(overview.for_people().contains("ALARM at shard-1-1: a proof was rejected"));
+    }
+}

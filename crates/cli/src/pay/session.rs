@@ -14,6 +14,9 @@ use crate::{
     target::Connection,
 };
 
+/// The share of the timeout after which an order that has only ever been refused is given up.
+const PATIENCE: f64 = 0.3;
+
 pub(super) struct Session<'a> {
     connection: &'a Connection,
     key: Option<&'a Path>,
@@ -92,13 +95,8 @@ impl<'a> Session<'a> {
             Signed::new(ledger, Orders(vec![order]), &self.connection.key(id.payer, self.key)?);
         let (tag, since) = (self.submitted, Instant::now());
         let deadline = since + self.connection.timeout;
-        self.pipeline.submit(Submission {
-            tag,
-            orders,
-            until: self.until,
-            give_up: None,
-            deadline,
-        });
+        let give_up = Some(since + self.connection.timeout.mul_f64(PATIENCE));
+        self.pipeline.submit(Submission { tag, orders, until: self.until, give_up, deadline });
         self.submitted += 1;
         let followed = Followed {
             payer: id.payer,
@@ -180,7 +178,7 @@ impl Followed {
                 ("conflict", format!("another order has the nonce: {other}"), Some(Unpaid::Refused))
             }
             EventKind::Refused(error) => ("refused", error.to_string(), Some(Unpaid::Refused)),
-            EventKind::InDoubt => return ("in doubt", String::new(), None),
+            EventKind::InDoubt => return ("in doubt", "still trying".into(), None),
             EventKind::Unknown => ("unknown", String::new(), Some(Unpaid::Unknown)),
         };
         self.outcome = if unpaid.is_some() && !detail.is_empty() {

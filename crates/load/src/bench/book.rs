@@ -303,3 +303,7 @@ fn outcome_of(record: &Record) -> Outcome {
         _ => Outcome::Unknown,
     }
 }
+
+#[cfg(test)]
+#[path = "book_tests.rs"]
+mod tests;

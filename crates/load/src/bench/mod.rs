@@ -176,9 +176,10 @@ fn set_clock(options: &Options, lead: Duration) -> Result<(Clock, SystemTime), B
     let start_at = options.start_at.unwrap_or(now + lead);
     let start = match start_at.duration_since(now).map_err(|late| late.duration()) {
         Ok(wait) => instant + wait,
-        Err(late) => {
-            instant.checked_sub(late).filter(|_| late < options.drain).ok_or(BenchError::Late(late))?
-        }
+        Err(late) => instant
+            .checked_sub(late)
+            .filter(|_| late < options.drain)
+            .ok_or(BenchError::Late(late))?,
     };
     Ok((Clock { start }, start_at))
 }
