@@ -3,6 +3,7 @@
 //! Each is a module with its own `Options`, and a `run` that gives a [`Findings`].
 
 mod findings;
+pub mod scenario;
 pub mod tamper;
 
 pub use findings::{Findings, progress_bar, publish};

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kedge_lab::{progress_bar, publish, tamper};
+use kedge_lab::{progress_bar, publish, scenario, tamper};
 
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
@@ -20,11 +20,14 @@ struct Arguments {
 enum Tool {
     /// Attack the verifier with tampered blocks.
     Tamper(tamper::Options),
+    /// Put a real ledger through one kind of trouble, and measure it against its targets.
+    Scenario(scenario::Options),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     let Arguments { json, tool } = Arguments::parse();
     match tool {
+        Tool::Scenario(options) => publish(&scenario::run(&options)?, json),
         Tool::Tamper(options) => {
             publish(&tamper::run(&options, &progress_bar(options.cases)), json)
         }

@@ -103,6 +103,13 @@ impl Bench {
         Ok(Self { client: client.clone(), trial, plan, options, prepared })
     }
 
+    /// Sets when to start, for a caller that could not know how long getting ready would take.
+    #[must_use]
+    pub fn starting_at(mut self, start: SystemTime) -> Self {
+        self.options.start_at = Some(start);
+        self
+    }
+
     /// How many payments it will offer.
     pub fn payments(&self) -> u64 {
         self.prepared.count

@@ -1,0 +1,102 @@
+//! What the nodes say of themselves during a run, and what the system says of them.
+
+use std::{convert::Infallible, fs, ops::Range, time::Duration};
+
+use futures_util::future::join_all;
+use kedge_ledger::NodeId;
+use kedge_service::Status;
+use parking_lot::Mutex;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use super::Ledger;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A node that takes longer is left out of the round.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// One look at one running node.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    /// Which.
+    pub node: NodeId,
+    /// What it has used.
+    pub usage: Usage,
+    /// What it said, if it answered.
+    pub status: Option<Status>,
+}
+
+/// What a process has used of the machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// CPU time since it started.
+    pub cpu_s: f64,
+    /// Resident memory.
+    pub memory_mb: f64,
+}
+
+/// Rounds of samples, each with its time in seconds from the start.
+#[derive(Debug, Default)]
+pub struct Samples(pub Vec<(f64, Vec<Sample>)>);
+
+impl Usage {
+    /// Of a running node, on a system that has `/proc`.
+    pub fn of(ledger: &Ledger, node: NodeId) -> Option<Self> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", ledger.pid(node)?)).ok()?;
+        // The fields are numbered as in proc(5), where the name is the second.
+        let after_name: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| after_name.get(number - 3)?.parse::<f64>().ok();
+        Some(Self {
+            cpu_s: (field(14)? + field(15)?) / rustix::param::clock_ticks_per_second() as f64,
+            memory_mb: field(24)? * rustix::param::page_size() as f64 / 1e6,
+        })
+    }
+}
+
+impl Samples {
+    /// Adds a round every half second from `start`, until it is dropped.
+    pub async fn gather(into: &Mutex<Self>, ledger: &Ledger, start: Instant) -> Infallible {
+        let look = async |node| {
+            ledger.pid(node)?;
+            let usage = Usage::of(ledger, node).unwrap_or_default();
+            let status = timeout(PATIENCE, ledger.client.node(node).status()).await;
+            Some(Sample { node, usage, status: status.ok().and_then(Result::ok) })
+        };
+        let mut ticks = interval_at(start, INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            ticks.tick().await;
+            let at_s = start.elapsed().as_secs_f64();
+            let round = join_all(ledger.nodes().into_iter().map(look)).await;
+            into.lock().0.push((at_s, round.into_iter().flatten().collect()));
+        }
+    }
+
+    /// For each round, the highest that `measure` gives for any node.
+    pub fn highest(&self, measure: impl Fn(&Sample) -> Option<f64>) -> Vec<(f64, f64)> {
+        let highest = |round: &[Sample]| round.iter().filter_map(&measure).reduce(f64::max);
+        self.0.iter().filter_map(|(at_s, round)| Some((*at_s, highest(round)?))).collect()
+    }
+
+    /// The highest that `measure` gives for any node within these seconds.
+    pub fn peak(&self, seconds: Range<f64>, measure: impl Fn(&Sample) -> Option<f64>) -> f64 {
+        let within = self.highest(measure).into_iter().filter(|(at_s, _)| seconds.contains(at_s));
+        within.map(|(_, value)| value).fold(f64::NAN, f64::max)
+    }
+
+    /// By how much the committees' terms rose in all, which is how many elections there were.
+    pub fn elections(&self) -> u64 {
+        let mut terms = std::collections::BTreeMap::<_, (u64, u64)>::new();
+        let samples = self.0.iter().flat_map(|(_, round)| round);
+        for status in samples.filter_map(|sample| sample.status.as_ref()) {
+            let shard = if let NodeId::Shard(shard, _) = status.node { Some(shard) } else { None };
+            let (_, last) = terms.entry(shard).or_insert((status.term, status.term));
+            *last = status.term.max(*last);
+        }
+        terms.values().map(|(first, last)| last - first).sum()
+    }
+}
+
+/// How many threads wanted a core over the last minute, on a system that has `/proc`.
+pub(super) fn load_average() -> Option<f64> {
+    fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().next()?.parse().ok()
+}

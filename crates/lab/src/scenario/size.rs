@@ -1,0 +1,101 @@
+//! How large a scenario is. Each has its own defaults, which any flag overrides.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// The flags that every scenario takes.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Flags {
+    /// Run small and short, to try the scenario out. The targets are meant for the full size.
+    #[arg(long, global = true)]
+    pub quick: bool,
+    /// How many shards.
+    #[arg(long, global = true)]
+    shards: Option<u16>,
+    /// How many verifiers to add to the main shard's five.
+    #[arg(long, global = true)]
+    verifiers: Option<u16>,
+    /// How many accounts.
+    #[arg(long, global = true)]
+    accounts: Option<u64>,
+    /// What a proof costs when all is well, in milliseconds of CPU time.
+    #[arg(long, global = true)]
+    proof_ms: Option<u32>,
+    /// Payments a second.
+    #[arg(long, global = true)]
+    rate: Option<f64>,
+    /// How long the trouble lasts.
+    #[arg(long, global = true)]
+    seconds: Option<f64>,
+    /// What the traffic follows from.
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+    /// Change a setting of every node.
+    #[arg(long, global = true, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+/// A ledger and its load. Each field is as its flag describes it.
+#[derive(Clone, Debug, Serialize)]
+#[expect(missing_docs, reason = "the flags say it")]
+pub struct Size {
+    pub shards: u16,
+    pub verifiers: u16,
+    pub accounts: u64,
+    pub proof_ms: u32,
+    pub rate: f64,
+    pub seconds: f64,
+    pub seed: u64,
+    pub settings: Vec<String>,
+}
+
+impl Size {
+    /// The load under which most targets are set.
+    pub fn peak(seconds: f64) -> Self {
+        Self {
+            shards: 4,
+            verifiers: 0,
+            accounts: 1_000_000,
+            proof_ms: 1000,
+            rate: 5000.0,
+            seconds,
+            seed: 1,
+            settings: Vec::new(),
+        }
+    }
+
+    /// What `--quick` usually means. It takes about five cores.
+    pub fn small(seconds: f64) -> Self {
+        Self { shards: 2, accounts: 20_000, rate: 1000.0, ..Self::peak(seconds) }
+    }
+}
+
+impl Flags {
+    /// The `full` size or the `quick` one, with whatever the flags change.
+    pub fn size(&self, full: Size, quick: Size) -> Size {
+        let size = if self.quick { quick } else { full };
+        Size {
+            shards: self.shards.unwrap_or(size.shards),
+            verifiers: self.verifiers.unwrap_or(size.verifiers),
+            accounts: self.accounts.unwrap_or(size.accounts),
+            proof_ms: self.proof_ms.unwrap_or(size.proof_ms),
+            rate: self.rate.unwrap_or(size.rate),
+            seconds: self.seconds.unwrap_or(size.seconds),
+            seed: self.seed.unwrap_or(size.seed),
+            settings: [size.settings, self.set.clone()].concat(),
+        }
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { shards, accounts, proof_ms, rate, seconds, .. } = self;
+        write!(out, "{shards} shards, {accounts} accounts, {proof_ms} ms proofs, ")?;
+        write!(out, "{rate}/s, {seconds} s")?;
+        if self.verifiers > 0 {
+            write!(out, ", {} added verifiers", self.verifiers)?;
+        }
+        self.settings.iter().try_for_each(|setting| write!(out, ", {setting}"))
+    }
+}
