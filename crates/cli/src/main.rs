@@ -117,6 +117,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    kedge_node::prefer_cheap_handshakes();
     match Cli::try_parse().map_or_else(|error| error.exit(), |cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output::exit_with(&error),

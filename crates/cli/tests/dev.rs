@@ -2,9 +2,15 @@
 
 mod common;
 
-use std::{fs, io::Write, net::TcpListener, net::TcpStream};
+use std::{
+    fs,
+    io::Write,
+    net::{SocketAddr, TcpListener, TcpStream},
+};
 
-use common::{Dev, Node, eventually, kedge, refuse};
+use common::{Dev, Node, eventually, kedge, refuse, succeed};
+use kedge_client::Client;
+use kedge_service::Readiness;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -101,4 +107,33 @@ fn rubbish_on_any_port_stops_no_node() {
         let _ = std::io::copy(&mut stream, &mut std::io::sink());
     }
     assert!(dev.nodes().iter().all(Node::is_alive));
+}
+
+#[test]
+fn a_member_replaced_at_a_new_address_is_found_by_colleagues_that_were_not_restarted() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let pay =
+        || succeed(&mut dev.kedge(&["pay", "1", "2", "5", "--wait", "final", "--timeout", "100"]));
+    pay();
+    let lost = dev.node("shard-0-0");
+    lost.kill();
+    fs::remove_dir_all(&lost.data_dir).unwrap();
+
+    // Ten nodes leave the end of their block of 64 ports unused.
+    let old: SocketAddr = dev.cluster().nodes[&lost.name.parse().unwrap()].parse().unwrap();
+    let new = format!("localhost:{}", old.port() / 64 * 64 + 62);
+    let replace = ["replace", "--node", &lost.name, "--address", &new, "--old-machine-is-off"];
+    succeed(kedge(replace).arg("--dir").arg(dev.path()));
+    let _replacement = lost.restart();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let member = client.node(lost.name.parse().unwrap());
+    let readiness = || Some(runtime.block_on(member.status()).ok()?.readiness);
+    eventually("it is healthy", || readiness().filter(|&it| it == Readiness::Healthy));
+
+    // Now there is no majority without it.
+    dev.node("shard-0-1").kill();
+    dev.node("shard-0-2").kill();
+    pay();
 }

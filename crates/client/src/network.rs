@@ -26,15 +26,26 @@ pub struct ConnectError {
 pub struct Network {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) map: BucketMap,
-    links: BTreeMap<NodeId, Link>,
+    authority: String,
+    links: BTreeMap<NodeId, Mutex<Link>>,
     /// Where each committee is asked first: whoever last answered, or was found to lead.
     favourites: Mutex<BTreeMap<Committee, Seat>>,
 }
 
 #[derive(Debug)]
 struct Link {
+    address: String,
     endpoint: Endpoint,
-    channel: Mutex<Option<Channel>>,
+    channel: Option<Channel>,
+}
+
+impl Link {
+    fn new(node: NodeId, address: &str, authority: &str) -> Result<Self, ConnectError> {
+        match endpoint(node, address, authority) {
+            Ok(endpoint) => Ok(Self { address: address.into(), endpoint, channel: None }),
+            Err(source) => Err(ConnectError { node, address: address.into(), source }),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, derive_more::Display, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,12 +77,20 @@ impl Network {
         authority: &str,
         nodes: &BTreeMap<NodeId, String>,
     ) -> Result<Arc<Self>, ConnectError> {
-        let link = |(&node, address): (&NodeId, &String)| match endpoint(node, address, authority) {
-            Ok(endpoint) => Ok((node, Link { endpoint, channel: Mutex::default() })),
-            Err(source) => Err(ConnectError { node, address: address.clone(), source }),
+        let link = |(&node, address): (&NodeId, &String)| {
+            Link::new(node, address, authority).map(|link| (node, Mutex::new(link)))
         };
         let links = nodes.iter().map(link).collect::<Result<_, _>>()?;
-        Ok(Arc::new(Self { map: genesis.map(), genesis, links, favourites: Mutex::default() }))
+        let (map, authority) = (genesis.map(), authority.to_owned());
+        Ok(Arc::new(Self { genesis, map, authority, links, favourites: Mutex::default() }))
+    }
+
+    /// Reaches `node` at `address` from now on, if it is one of the nodes that this was made with.
+    pub fn move_node(&self, node: NodeId, address: &str) -> Result<(), ConnectError> {
+        if let Some(link) = self.links.get(&node).filter(|link| link.lock().address != address) {
+            *link.lock() = Link::new(node, address, &self.authority)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -80,14 +99,15 @@ impl Network {
 
     pub(crate) fn channel(&self, node: NodeId) -> Result<Channel, Error> {
         let unlisted = || Error::Unreachable(format!("the cluster file has no address for {node}"));
-        let link = self.links.get(&node).ok_or_else(unlisted)?;
-        Ok(link.channel.lock().get_or_insert_with(|| link.endpoint.connect_lazy()).clone())
+        let Link { endpoint, channel, .. } =
+            &mut *self.links.get(&node).ok_or_else(unlisted)?.lock();
+        Ok(channel.get_or_insert_with(|| endpoint.connect_lazy()).clone())
     }
 
     /// Makes the next call connect afresh. After a cut, TCP can take minutes to try again.
     pub(crate) fn forget(&self, node: NodeId) {
         if let Some(link) = self.links.get(&node) {
-            link.channel.lock().take();
+            link.lock().channel.take();
         }
     }
 

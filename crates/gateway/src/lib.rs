@@ -16,7 +16,7 @@ mod limits;
 mod node;
 mod tokens;
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub use backend::{Answered, Backend, Call, Responder};
 use kedge_api::{
@@ -24,7 +24,7 @@ use kedge_api::{
     proto::{self, ledger_server, node_server},
 };
 use kedge_client::Network;
-use kedge_ledger::{Genesis, NodeId};
+use kedge_ledger::Genesis;
 pub use limits::Settings;
 use tokio::{net::TcpListener, sync::watch};
 use tonic::{
@@ -47,15 +47,14 @@ const CALLS_PER_CONNECTION: u32 = 1024;
 pub struct Config {
     /// What tokens and signatures are checked against.
     pub genesis: Arc<Genesis>,
-    /// The certificate of the ledger's authority, in PEM.
-    pub authority: String,
     /// This node's certificate, in PEM.
     pub certificate: String,
     /// That certificate's secret key, in PEM.
     #[debug(skip)]
     pub key: String,
-    /// The `host:port` at which each node serves clients.
-    pub nodes: BTreeMap<NodeId, String>,
+    /// The way to the other nodes, for the `Ledger` service.
+    #[debug(skip)]
+    pub network: Arc<Network>,
     /// The limits.
     pub settings: Settings,
 }
@@ -66,9 +65,6 @@ pub enum ServeError {
     /// The certificate or its key cannot be used.
     #[error("cannot serve TLS with this node's certificate and key")]
     Tls(#[from] tonic::transport::Error),
-    /// Another node's address cannot be used.
-    #[error(transparent)]
-    Network(#[from] kedge_client::ConnectError),
     /// The system refused a thread.
     #[error("cannot start the thread that checks signatures")]
     Thread(#[from] io::Error),
@@ -89,8 +85,8 @@ pub async fn serve(
     backend: Arc<dyn Backend>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
-    let Config { genesis, authority, certificate, key, nodes, settings } = config;
-    let tokens = Tokens::new(genesis.clone(), Network::new(genesis.clone(), &authority, &nodes)?);
+    let Config { genesis, certificate, key, network, settings } = config;
+    let tokens = Tokens::new(genesis.clone(), network);
     let ready = backend.ready();
     let checker = Checker::start(genesis.clone(), backend.clone())?;
     let gateway = Arc::new(Gateway { genesis, backend, checker, limits: Limits::new(settings) });

@@ -13,6 +13,7 @@
 //! A node may be killed at any moment, so stopping has nothing to save. A panic on any thread, or a
 //! disk that fails, ends the process.
 
+mod addresses;
 mod config;
 mod driver;
 mod inbox;
@@ -24,9 +25,10 @@ mod process;
 mod run;
 mod settings;
 
+pub use addresses::{Addresses, Directory};
 pub use config::{Config, Listen, NodeFile, file};
-pub use links::{Addresses, LinkSettings};
+pub use links::LinkSettings;
 pub use origin::{Holding, OriginWriter, origin_state, read_origin};
-pub use pki::{Authority, Credentials, PkiError};
+pub use pki::{Authority, Credentials, PkiError, prefer_cheap_handshakes};
 pub use run::{NodeError, StopSignals, run};
 pub use settings::{Assignment, BadSetting, RuntimeSettings, Settings};

@@ -14,6 +14,7 @@ use rcgen::{
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
+    crypto::{CryptoProvider, ring, ring::kx_group},
     pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject},
     server::{VerifierBuilderError, WebPkiClientVerifier},
     version::TLS13,
@@ -114,6 +115,19 @@ fn authority_params(ledger: LedgerId) -> CertificateParams {
     params
 }
 
+/// Makes X25519 the first choice of all TLS in this process, as it is of the links.
+pub fn prefer_cheap_handshakes() {
+    // It fails only if the process has chosen already, and then that choice stands.
+    let _ = provider().install_default();
+}
+
+/// The library would start with P-384, for key exchange too.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
+fn provider() -> CryptoProvider {
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
+}
+
 /// Both ends of mutual TLS.
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,
@@ -130,8 +144,7 @@ impl Tls {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
         let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(provider());
 
         let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let mut server = ServerConfig::builder_with_provider(provider.clone())

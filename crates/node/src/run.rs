@@ -2,7 +2,7 @@
 
 use std::{future::pending, io, net::SocketAddr, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use kedge_client::FileError;
+use kedge_client::{ConnectError, FileError, Network};
 use kedge_gateway::ServeError;
 use kedge_host::OpenError;
 use kedge_ledger::NodeId;
@@ -11,12 +11,13 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Handle},
     signal::unix::{Signal, SignalKind, signal},
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::timeout,
 };
 
 use crate::{
     BadSetting, Config, Credentials, PkiError,
+    addresses::follow,
     driver::{Door, Driver, Opener},
     file,
     inbox::{Arrivals, Inbox, inbox},
@@ -52,6 +53,8 @@ pub enum NodeError {
     Disk(StoreError),
     #[error(transparent)]
     Gateway(#[from] ServeError),
+    #[error(transparent)]
+    Address(#[from] ConnectError),
     #[error("the system refused a thread or a file descriptor")]
     System(#[source] io::Error),
 }
@@ -105,29 +108,32 @@ impl Start {
     /// changes nothing. They listen only once the host is open, so that nobody is kept waiting.
     fn run(self) -> Result<(), NodeError> {
         let Self { config, inbox, arrivals, report } = self;
-        let Config { node, genesis, credentials, listen, settings, .. } = &*config;
+        let Config { node, genesis, credentials, listen, settings, addresses, .. } = &*config;
         let tls = Tls::new(*node, credentials)?;
+        let network = Network::new(genesis.clone(), &credentials.authority, &addresses.clients)?;
         let (peers, clients) = (Port::claim(listen.peers)?, Port::claim(listen.clients)?);
         let opener = Opener::new(config.clone())?;
         let host = opener.open()?;
 
         let (peers, clients) = (peers.listen()?, clients.listen()?);
+        let (changes, directory) = watch::channel(addresses.peers.clone());
+        tokio::spawn(follow(config.folder.join(file::PEERS), changes, network.clone()));
         let door = Door::new(inbox.clone());
-        let gateway = kedge_gateway::serve(clients, gateway(&config), door.clone(), pending());
+        let gateway =
+            kedge_gateway::serve(clients, gateway(&config, network), door.clone(), pending());
         tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
-        let addresses = config.folder.join(file::PEERS);
-        let endpoint = Endpoint::new(*node, genesis.clone(), tls, addresses, settings.links, inbox);
+
+        let endpoint = Endpoint::new(*node, genesis.clone(), tls, directory, settings.links, inbox);
         let links = Links::start(endpoint, peers, Handle::current());
         tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
         Driver { opener, arrivals, links, door }.run(host)
     }
 }
 
-fn gateway(config: &Config) -> kedge_gateway::Config {
-    let Credentials { authority, certificate, key } = config.credentials.clone();
-    let (genesis, nodes) = (config.genesis.clone(), config.addresses.clients.clone());
-    let settings = config.settings.gateway;
-    kedge_gateway::Config { genesis, authority, certificate, key, nodes, settings }
+fn gateway(config: &Config, network: Arc<Network>) -> kedge_gateway::Config {
+    let Credentials { certificate, key, .. } = config.credentials.clone();
+    let (genesis, settings) = (config.genesis.clone(), config.settings.gateway);
+    kedge_gateway::Config { genesis, certificate, key, network, settings }
 }
 
 /// An address that is ours, and that refuses connections as yet.

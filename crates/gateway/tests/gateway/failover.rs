@@ -150,3 +150,17 @@ async fn a_single_attempt_tells_a_node_that_is_down_from_one_that_is_silent() {
     let silent = rig.client.with_timeout(SHORT).node(member(0, 0)).submit(&input).await;
     assert_eq!(silent.unwrap_err(), Error::Unknown);
 }
+
+#[tokio::test]
+async fn a_node_that_has_moved_is_reached_at_its_new_address() {
+    let rig = Rig::new();
+    let Cluster { genesis, authority, nodes, token, .. } = &rig.cluster;
+    let (&node, address) = nodes.last_key_value().unwrap();
+    let network = Network::new(genesis.clone(), authority, &[(node, "127.0.0.1:1".into())].into());
+    let network = network.unwrap();
+    let member = Client::new(network.clone(), token).with_timeout(LONG).node(node);
+    assert!(member.status().await.is_err());
+
+    network.move_node(node, address).unwrap();
+    assert_eq!(member.status().await.unwrap().node, node);
+}

@@ -75,10 +75,9 @@ impl Rig {
             let params = CertificateParams::new([node.to_string()]).unwrap();
             let config = Config {
                 genesis: genesis.clone(),
-                authority: issuer.pem(),
                 certificate: params.signed_by(&key, &issuer).unwrap().pem(),
                 key: key.serialize_pem(),
-                nodes: cluster.nodes.clone(),
+                network: Network::new(genesis.clone(), &cluster.authority, &cluster.nodes).unwrap(),
                 settings,
             };
             (node, Process::start(listener, config, Fake(node, world.clone())))

@@ -16,7 +16,6 @@
 //!   wake no process.
 //! - **Bad bytes cost their connection,** and nothing else.
 
-mod addresses;
 mod connection;
 mod error;
 mod inbound;
@@ -24,7 +23,7 @@ mod outbound;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
 use kedge_ledger::{Genesis, NodeId, Seat};
 use kedge_wire::{Message, Traffic};
@@ -32,9 +31,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
-pub use self::addresses::Addresses;
-use self::{addresses::AddressBook, connection::Instance, outbound::Outbound};
-use crate::{inbox::Inbox, pki::Tls};
+use self::{connection::Instance, outbound::Outbound};
+use crate::{Directory, inbox::Inbox, pki::Tls};
 
 /// Every kind of traffic, the most urgent first.
 pub(crate) const TRAFFIC: [Traffic; 3] = [Traffic::Consensus, Traffic::Control, Traffic::Bulk];
@@ -76,7 +74,7 @@ pub(crate) struct Endpoint {
     tls: Tls,
     settings: LinkSettings,
     inbox: Arc<Inbox>,
-    addresses: AddressBook,
+    addresses: watch::Receiver<Directory>,
     instance: Instance,
     /// For each peer, the process that last dialled us.
     callers: Mutex<BTreeMap<NodeId, watch::Sender<Option<Instance>>>>,
@@ -87,12 +85,11 @@ impl Endpoint {
         node: NodeId,
         genesis: Arc<Genesis>,
         tls: Tls,
-        addresses: PathBuf,
+        addresses: watch::Receiver<Directory>,
         settings: LinkSettings,
         inbox: Arc<Inbox>,
     ) -> Arc<Self> {
-        let (addresses, instance) = (AddressBook::new(addresses), Instance(rand::random()));
-        let callers = Mutex::default();
+        let (instance, callers) = (Instance(rand::random()), Mutex::default());
         Arc::new(Self { node, genesis, tls, settings, inbox, addresses, instance, callers })
     }
 

@@ -2,7 +2,6 @@
 
 use std::{
     convert::Infallible,
-    io,
     net::SocketAddr,
     sync::{
         Arc,
@@ -17,7 +16,7 @@ use kedge_wire::{Message, Traffic};
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     runtime::Handle,
     sync::{mpsc, watch},
     task,
@@ -196,9 +195,7 @@ impl Link {
 
     async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Instance), LinkError> {
         self.caller.mark_unchanged();
-        let (endpoint, peer) = (self.endpoint.clone(), self.peer);
-        let resolving = task::spawn_blocking(move || endpoint.addresses.resolve(peer));
-        let addresses = resolving.await.map_err(io::Error::from)??;
+        let addresses = self.resolve().await?;
 
         let stall = self.endpoint.settings.stall();
         let stream = loop {
@@ -215,12 +212,20 @@ impl Link {
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(stall * 3 / 2))?;
 
         let greet = async {
-            let name = ServerName::try_from(peer.to_string()).expect("a node's name is a DNS name");
+            let name =
+                ServerName::try_from(self.peer.to_string()).expect("a node's name is a DNS name");
             let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
             let hello = Hello::of(&self.endpoint, self.traffic).exchange(&mut stream).await?;
             Ok((stream, hello.instance))
         };
         timeout(stall * HANDSHAKE_STALLS, greet).await?
+    }
+
+    async fn resolve(&self) -> Result<Vec<SocketAddr>, LinkError> {
+        let address = self.endpoint.addresses.borrow().get(&self.peer).cloned();
+        let address = address.ok_or_else(|| LinkError::Address("none is listed".into()))?;
+        let found = lookup_host(&address).await;
+        Ok(found.map_err(|error| LinkError::Address(format!("{address}: {error}")))?.collect())
     }
 
     async fn report(&mut self, error: &LinkError) {

@@ -1,13 +1,12 @@
 //! Links over real TLS on loopback.
 
-use std::{fs, net::SocketAddr, time::Instant};
+use std::{net::SocketAddr, time::Instant};
 
 use bytes::Bytes;
 use kedge_host::Event;
 use kedge_ledger::{Format, Height, testing::Setup};
 use kedge_wire::{ToShard, ToVerifier};
 use rustls::pki_types::ServerName;
-use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -45,13 +44,12 @@ fn frame(bytes: &[u8]) -> Vec<u8> {
     [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
 }
 
-/// A ledger of two shards, whose nodes share one file of addresses.
+/// A ledger of two shards, whose nodes share one directory.
 struct Network {
     genesis: Arc<Genesis>,
     authority: Authority,
     settings: LinkSettings,
-    folder: TempDir,
-    addresses: Addresses,
+    addresses: watch::Sender<Directory>,
     /// Bound without listening, so that a dead node's port refuses and no other test gets it.
     reserved: Vec<TcpSocket>,
 }
@@ -64,23 +62,20 @@ impl Network {
             genesis,
             // So patient that a slow machine loses no message.
             settings: LinkSettings { stall_ms: 600_000.try_into().unwrap(), ..Default::default() },
-            folder: TempDir::new().unwrap(),
-            addresses: Addresses::default(),
+            addresses: Default::default(),
             reserved: Vec::new(),
         }
     }
 
     fn publish(&mut self, node: &str, address: SocketAddr) {
-        self.addresses.peers.insert(name(node), address.to_string());
-        let text = toml::to_string(&self.addresses).unwrap();
-        fs::write(self.folder.path().join("peers.toml"), text).unwrap();
+        self.addresses.send_modify(|all| drop(all.insert(name(node), address.to_string())));
     }
 
     fn endpoint(&self, node: &str, authority: &Authority) -> (Arc<Endpoint>, Arrivals) {
         let (node, genesis) = (name(node), self.genesis.clone());
         let tls = Tls::new(node, &authority.issue(node).unwrap()).unwrap();
         let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get());
-        let addresses = self.folder.path().join("peers.toml");
+        let addresses = self.addresses.subscribe();
         (Endpoint::new(node, genesis, tls, addresses, self.settings, inbox), arrivals)
     }
 
@@ -261,7 +256,8 @@ fn a_certificate_from_another_authority_is_turned_away() {
         let mut forged = Authority::generate(genesis.id()).unwrap().issue(node).unwrap();
         forged.authority = network.authority.certificate().into();
         let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1));
-        let caller = Endpoint::new(node, genesis, tls, PathBuf::new(), network.settings, inbox);
+        let addresses = network.addresses.subscribe();
+        let caller = Endpoint::new(node, genesis, tls, addresses, network.settings, inbox);
         (caller.clone(), greeting(&caller, &[]))
     });
 }
