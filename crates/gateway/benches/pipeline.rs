@@ -115,10 +115,10 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
         let params = CertificateParams::new([node.to_string()]).unwrap();
         let config = Config {
             genesis: genesis.clone(),
-            authority: issuer.pem(),
             certificate: params.signed_by(&key, &issuer).unwrap().pem(),
             key: key.serialize_pem(),
-            nodes: BTreeMap::new(),
+            network: kedge_client::Network::new(genesis.clone(), &issuer.pem(), &BTreeMap::new())
+                .unwrap(),
             settings: Settings::default(),
         };
         let rhythm = Arc::new(Rhythm { node, calls: <_>::default(), finality: <_>::default() });
