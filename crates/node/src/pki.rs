@@ -115,16 +115,16 @@ fn authority_params(ledger: LedgerId) -> CertificateParams {
     params
 }
 
-/// Makes X25519 the first choice of all TLS in this process, as it is of the links.
+/// Keeps all TLS in this process to the key exchanges that the links use.
 pub fn prefer_cheap_handshakes() {
     // It fails only if the process has chosen already, and then that choice stands.
     let _ = provider().install_default();
 }
 
-/// The library would start with P-384, for key exchange too.
+/// P-384 is left out, because a server picks it whenever both ends have it.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
 fn provider() -> CryptoProvider {
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { kx_groups, ..ring::default_provider() }
 }
 

@@ -395,3 +395,17 @@ fn silent_connections_cannot_keep_a_peer_out() {
     silent[0].set_read_timeout(Some(PATIENCE)).unwrap();
     assert_eq!(std::io::Read::read(&mut &silent[0], &mut [0]).unwrap(), 0);
 }
+
+#[test]
+fn a_handshake_is_of_the_cheap_kind_and_takes_no_second_try() {
+    let mut network = Network::new();
+    let node = network.start("shard-0-0");
+    let (caller, _) = network.endpoint("main-0", &network.authority);
+    let stream = node.runtime.block_on(async {
+        let stream = TcpStream::connect(node.address).await?;
+        caller.tls.connector.connect("shard-0-0".try_into().unwrap(), stream).await
+    });
+    let (_, session) = stream.unwrap().into_inner();
+    assert_eq!(session.handshake_kind(), Some(rustls::HandshakeKind::Full));
+    assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+}
