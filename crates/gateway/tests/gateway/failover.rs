@@ -164,3 +164,27 @@ async fn a_node_that_has_moved_is_reached_at_its_new_address() {
     network.move_node(node, address).unwrap();
     assert_eq!(member.status().await.unwrap().node, node);
 }
+
+#[tokio::test]
+async fn a_recalled_order_is_refused_at_once_unless_it_is_in_doubt() {
+    for failure in [BEHIND.into(), Failure::Unknown] {
+        let rig = Rig::new();
+        rig.set_mood(member(0, 0), Mood::Fails(failure));
+        let (pipeline, mut events) = rig.client.pipeline();
+        let (order, deadline) = (transfer(0, 0, 2, 1), Instant::now() + LONG);
+        let (orders, until) = (rig.signed(order), Stage::Acknowledged);
+        pipeline.submit(Submission { tag: 0, orders, until, give_up: Some(deadline), deadline });
+        rig.until(|world| !world.attempts.is_empty()).await;
+        pipeline.recall(order.id());
+
+        let event = events.recv().await.unwrap().remove(0);
+        assert!(event.at < deadline);
+        if failure == Failure::Unknown {
+            assert_eq!((event.kind, event.last), (InDoubt, false));
+            rig.world().relent();
+            assert!(matches!(events.recv().await.unwrap()[0].kind, Acknowledged(_)));
+        } else {
+            assert!(matches!((event.kind, event.last), (Refused(_), true)));
+        }
+    }
+}
