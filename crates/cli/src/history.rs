@@ -25,7 +25,8 @@ pub(crate) struct StatementArgs {
     #[arg(long, value_name = "PLACE", default_value = "0.0", value_parser = parse_place)]
     from: Place,
     /// The most lines to show
-    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
 }
 

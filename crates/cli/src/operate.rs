@@ -104,10 +104,13 @@ pub(crate) fn proof_cost(args: ProofCostArgs) -> Result<()> {
                 Err(error) => failed.push(format!("{node}: {error}")),
             }
         }
-        output::print(args.target.json, &json!({ "changed": changed, "failed": failed }), || {
-            let cost = format!("{} ms a block and {} us a transfer", args.cpu_ms, args.us_per_transfer);
-            format!("{} of {} members now burn {cost}, until they restart", changed.len(), members.len())
-        })?;
+        let for_people = || {
+            let (ms, us) = (args.cpu_ms, args.us_per_transfer);
+            let who = format!("{} of {} members", changed.len(), members.len());
+            format!("{who} burn {ms} ms a block and {us} us a transfer, until they restart")
+        };
+        let value = json!({ "changed": changed, "failed": failed });
+        output::print(args.target.json, &value, for_people)?;
         ensure!(failed.is_empty(), "some members keep their old cost:\n  {}", failed.join("\n  "));
         Ok(())
     })

@@ -64,7 +64,8 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with = "part")]
     check: bool,
     /// The length of a step of the JSON's timeline
-    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
+    #[arg(long, value_name = "MS", default_value_t = 1000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(10..))]
     timeline_ms: u32,
     /// Send only this share of a run that is split over N generators
     #[arg(long, value_name = "I/N", requires = "start_at")]

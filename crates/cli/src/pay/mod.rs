@@ -151,7 +151,7 @@ async fn stream(session: &mut Session<'_>) -> Result<()> {
                 number += 1;
                 if !line.trim().is_empty() {
                     let sent = async { line.parse::<Request>()?.send(session, None).await }.await;
-                    sent.with_context(|| format!("line {number} and those after it were not sent"))?;
+                    sent.with_context(|| format!("nothing was sent from line {number} on"))?;
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! Reading a whole ledger at an anchored height: the audit, and the export.
 //!
-//! The audit fetches every account and every undelivered receipt, hashes them up to roots that three
-//! main members signed, and adds them up itself. No total that a node reports is used.
+//! The audit fetches every account and every undelivered receipt, hashes them up to roots that
+//! three main members signed, and adds them up itself. No total that a node reports is used.
 
 mod tally;
 

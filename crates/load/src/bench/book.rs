@@ -1,5 +1,5 @@
-//! The payments of a run that are under way. It does no I/O: payments and the client's events go in,
-//! and drafts to sign, recalls and finished rows come out.
+//! The payments of a run that are under way. It does no I/O: payments and the client's events go
+//! in, and drafts to sign, recalls and finished rows come out.
 
 use std::{collections::VecDeque, mem};
 
@@ -225,7 +225,8 @@ impl Book {
         (drafts, recalls)
     }
 
-    /// The rows that are finished and have none unfinished before them, or else `all` as they stand.
+    /// The rows that are finished and have none unfinished before them, or else `all` as they
+    /// stand.
     pub(super) fn take_rows(&mut self, all: bool) -> Vec<Row> {
         let count = self.open.iter().take_while(|entry| all || entry.finished).count();
         let rows: Vec<_> = self.open.drain(..count).map(|entry| entry.row).collect();

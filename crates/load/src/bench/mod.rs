@@ -1,6 +1,6 @@
 //! The load generator. It is an open loop: a payment is sent when it is due, however the earlier
-//! ones are doing, and every wait is timed from then. So a ledger that stalls is charged for all the
-//! payments that the stall held up, and so is a generator that stalls.
+//! ones are doing, and every wait is timed from then. So a ledger that stalls is charged for all
+//! the payments that the stall held up, and so is a generator that stalls.
 //!
 //! ```text
 //! plan -> book (nonces) -> signers -> pacer -> the client's pipeline -> ledger
@@ -120,8 +120,8 @@ impl Bench {
         &self.prepared.learning.down
     }
 
-    /// Sends the payments, and writes a row to `outcomes` for each. `progress` is told of those that
-    /// have ended. It returns once all their effects are anchored, or the drain is over.
+    /// Sends the payments, and writes a row to `outcomes` for each. `progress` is told of those
+    /// that have ended. It returns once all their effects are anchored, or the drain is over.
     pub async fn run(
         self,
         outcomes: impl Write + Send + 'static,

@@ -1,15 +1,15 @@
 //! Which payment holds which nonce, when payments can be given up.
 //!
-//! A payment that is given up leaves a **hole**: a free nonce, below others that are already signed.
-//! Those cannot apply until it is filled, and the first of these to happen fills it:
+//! A payment that is given up leaves a **hole**: a free nonce, below others that are already
+//! signed. Those cannot apply until it is filled, and the first of these to happen fills it:
 //!
 //! - the payer's next payment falls due, and takes the lowest hole;
 //! - the payer's highest order is **recalled**, comes back refused, and takes the lowest hole;
 //! - an order above the hole turns out to be **in doubt**. It may be in the ledger's hands, so it
 //!   can never move, and the payment that was given up is sent again to clear its way.
 //!
-//! A payment changes its nonce only once it is certainly not in the ledger under the old one, so none
-//! applies twice. It is dropped only once its hole is gone, so no nonce is ever left unused.
+//! A payment changes its nonce only once it is certainly not in the ledger under the old one, so
+//! none applies twice. It is dropped only once its hole is gone, so no nonce is ever left unused.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
