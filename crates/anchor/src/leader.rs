@@ -12,7 +12,7 @@ use crate::{Chain, Entry};
 /// The least time between two main blocks. A lone header does not wait, and a crowd shares a block.
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The most main blocks that may wait for signatures. No more are made until some have them.
-const MAX_UNCERTIFIED: u64 = 32;
+pub(crate) const MAX_UNCERTIFIED: u64 = 32;
 
 pub(crate) struct Leader {
     pub(crate) term: Term,

@@ -4,11 +4,14 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{self as committee, Committee, Moment};
 use kedge_ledger::{Anchor, Format, Genesis, MainHeight, NodeId, Seat, SecretKey};
-use kedge_service::{Counters, Failure, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Counters, Failure, Gauges, Overload, Refusal, Reply, RequestId};
 use kedge_wire::{Message, ToMain, ToShard};
 
 use crate::{
-    ArchivedRound, Chain, Checkpoint, Entry, chain::CutLookup, leader::Leader, pool::Pool,
+    ArchivedRound, Chain, Checkpoint, Entry,
+    chain::CutLookup,
+    leader::{Leader, MAX_UNCERTIFIED},
+    pool::Pool,
 };
 
 /// How often signatures are sent again while their main blocks are not certified.
@@ -193,6 +196,16 @@ impl Member {
     /// The last candidate that had to be turned down, and when.
     pub fn last_alarm(&self) -> Option<&(Moment, String)> {
         self.last_alarm.as_ref()
+    }
+
+    /// Adds how close it is to each of its limits.
+    pub fn gauge(&self, gauges: &mut Gauges) {
+        gauges.set(
+            "main.uncertified_blocks",
+            self.chain.uncertified().count() as u64,
+            MAX_UNCERTIFIED,
+        );
+        gauges.set("main.waiting_cuts", self.waiting_cuts.len() as u64, MAX_WAITING_CUTS as u64);
     }
 
     /// How often things have happened.

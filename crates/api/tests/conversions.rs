@@ -84,6 +84,7 @@ fn replies() -> Vec<Reply> {
         anchored: Height(4),
         main_height: MainHeight(7),
         counters: Counters([("proofs_made".into(), 3)].into()),
+        gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),
     };
     vec![
         Reply::Orders(vec![

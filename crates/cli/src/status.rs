@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use kedge_ledger::{Height, MainHeight, NodeId, ShardId};
-use kedge_service::{Readiness, Status};
+use kedge_service::{Gauge, Readiness, Status};
 use serde::Serialize;
 
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// How many of the fullest limits are shown.
+const TIGHTEST: usize = 3;
 const LEGEND: &str = "L leads, + healthy, h filling history, c catching up, w waiting, - down";
 
 #[derive(clap::Args)]
@@ -129,7 +131,30 @@ impl Overview {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
         }
+        for (name, (node, gauge @ Gauge { used, limit })) in self.tightest() {
+            lines.push(format!(
+                "{name} is {:.0}% full at {node}: {used} of {limit}",
+                gauge.percent()
+            ));
+        }
         lines.join("\n")
+    }
+
+    /// The limits that are closest to being reached, each where it is closest.
+    fn tightest(&self) -> Vec<(&str, (NodeId, Gauge))> {
+        let mut fullest = BTreeMap::<&str, (NodeId, Gauge)>::new();
+        for status in statuses(self.nodes()) {
+            for (name, &gauge) in status.gauges.0.iter().filter(|(_, it)| it.percent() >= 1.0) {
+                if fullest.get(&**name).is_none_or(|(_, it)| it.percent() < gauge.percent()) {
+                    fullest.insert(name, (status.node, gauge));
+                }
+            }
+        }
+        let mut tightest = Vec::from_iter(fullest);
+        tightest
+            .sort_by(|(_, (_, one)), (_, (_, other))| other.percent().total_cmp(&one.percent()));
+        tightest.truncate(TIGHTEST);
+        tightest
     }
 }
 

@@ -89,6 +89,7 @@ impl Rhythm {
             anchored: Height(0),
             main_height: MainHeight(0),
             counters: Counters::default(),
+            gauges: Default::default(),
         }
     }
 }

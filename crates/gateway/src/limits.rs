@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_api::Error;
-use kedge_service::{Overload, Refusal};
+use kedge_service::{Gauges, Overload, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
@@ -95,6 +95,21 @@ impl Limits {
             downloads: Room::new(settings.downloads),
             forwarded_orders: Room::new(settings.forwarded_orders),
             forwarded_calls: Room::new(settings.forwarded_calls),
+        }
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        let settings = &self.settings;
+        for (name, room, size) in [
+            ("gateway.streams", &self.streams, settings.streams),
+            ("gateway.orders", &self.orders, settings.orders),
+            ("gateway.deliveries", &self.deliveries, settings.deliveries),
+            ("gateway.reads", &self.reads, settings.reads),
+            ("gateway.downloads", &self.downloads, settings.downloads),
+            ("gateway.forwarded_orders", &self.forwarded_orders, settings.forwarded_orders),
+            ("gateway.forwarded_calls", &self.forwarded_calls, settings.forwarded_calls),
+        ] {
+            gauges.set(name, u64::from(size) - room.0.available_permits() as u64, size.into());
         }
     }
 

@@ -73,7 +73,11 @@ impl Node for Service {
         };
         let (responder, answer) = once(room.take(1)?);
         self.0.backend.ask(vec![Call { request, responder }]);
-        Ok(Response::new(answer.await?.try_into()?))
+        let mut reply = answer.await?;
+        if let Reply::Status(status) = &mut reply {
+            limits.gauge(&mut status.gauges);
+        }
+        Ok(Response::new(reply.try_into()?))
     }
 
     async fn download(

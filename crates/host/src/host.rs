@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use kedge_anchor::Verifier;
 use kedge_committee::{BootId, Moment};
 use kedge_ledger::{Genesis, Height, MainHeight, NodeId, SecretKey, State};
-use kedge_service::{Readiness, Refusal, Reply, Request, RequestId, Status};
+use kedge_service::{Gauges, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Disk, Index, StoreError};
 use kedge_wire::Message;
 
@@ -188,7 +188,11 @@ impl Host {
             anchored: Height(0),
             main_height: MainHeight(0),
             counters: self.outlet.counters.clone(),
+            gauges: Gauges::default(),
         };
+        if let Some(verifying) = &self.verifying {
+            verifying.gauge(&mut status.gauges);
+        }
         if let Some(role) = &mut self.role {
             role.replica().report(&mut status);
         }

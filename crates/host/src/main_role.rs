@@ -142,6 +142,9 @@ impl Role for MainRole {
         status.leading = self.member.is_leading();
         status.main_height = self.member.chain().certified().unwrap_or_default();
         status.counters.merge(self.member.counters());
+        self.member.gauge(&mut status.gauges);
+        self.cuts.gauge(&mut status.gauges);
+        self.queries.gauge(&mut status.gauges);
         self.member.last_alarm()
     }
 }

@@ -215,6 +215,9 @@ impl Role for ShardRole {
         status.sealed = chain.sealed();
         (status.anchored, status.main_height) = (finality.height, finality.main_height);
         status.counters.merge(self.member.counters());
+        self.member.gauge(&mut status.gauges);
+        self.reads.gauge(&mut status.gauges);
+        self.queries.gauge(&mut status.gauges);
         self.member.last_rejection()
     }
 }

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use kedge_anchor::{Judged, Verifier};
 use kedge_committee::Moment;
 use kedge_ledger::{Height, NodeId, Seat, ShardId};
+use kedge_service::Gauges;
 use kedge_wire::ToVerifier;
 
 use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome};
@@ -57,6 +58,10 @@ impl Verifying {
         }
         judged.messages.into_iter().for_each(|(to, message)| outlet.send(to, message));
         self.start(outlet);
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        gauges.set("verifier.queue_bytes", self.queued_bytes, self.max_queued_bytes);
     }
 
     fn start(&mut self, outlet: &mut Outlet) {

@@ -17,4 +17,4 @@ mod status;
 pub use failure::{Failure, Overload, Refusal};
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
-pub use status::{Counters, Readiness, Status};
+pub use status::{Counters, Gauge, Gauges, Readiness, Status};

@@ -31,6 +31,8 @@ pub struct Status {
     pub main_height: MainHeight,
     /// How often things have happened since it started.
     pub counters: Counters,
+    /// How close it is to each of its limits.
+    pub gauges: Gauges,
 }
 
 /// The stages of a start.
@@ -77,5 +79,37 @@ impl Counters {
     /// Adds all of `other`.
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(name, &times)| self.add(name, times));
+    }
+}
+
+/// Gauges by name. One whose limit is a setting has that setting's name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauges(pub BTreeMap<String, Gauge>);
+
+/// How much of something is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauge {
+    /// It may run past the limit by whatever was already under way.
+    pub used: u64,
+    /// Where the node starts to refuse, wait or drop.
+    pub limit: u64,
+}
+
+impl Gauges {
+    /// Gives `name` its reading.
+    pub fn set(&mut self, name: &str, used: u64, limit: u64) {
+        self.0.insert(name.to_owned(), Gauge { used, limit });
+    }
+
+    /// The reading of `name`, if this node has that limit.
+    pub fn get(&self, name: &str) -> Option<Gauge> {
+        self.0.get(name).copied()
+    }
+}
+
+impl Gauge {
+    /// How full it is.
+    pub fn percent(self) -> f64 {
+        100.0 * self.used as f64 / self.limit.max(1) as f64
     }
 }

@@ -7,7 +7,7 @@ use kedge_ledger::{
     Checked, Genesis, Height, NodeId, OrderId, Seat, SecretKey, ShardId, Ticket, Timestamp, Verdict,
 };
 use kedge_proof::Cost;
-use kedge_service::{Counters, Refusal, Reply, RequestId};
+use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
 use kedge_wire::{Pulse, ToShard};
 
 use crate::{
@@ -262,6 +262,17 @@ impl Member {
     /// How often things have happened.
     pub fn counters(&self) -> &Counters {
         &self.context.counters
+    }
+
+    /// Adds how close it is to each of its limits.
+    pub fn gauge(&self, gauges: &mut Gauges) {
+        let Self { context, chain, backlog, leader, .. } = self;
+        let limits = &context.settings.limits;
+        let blocks = chain.unanchored().len() as u64;
+        gauges.set("limits.unanchored_blocks", blocks, limits.unanchored_blocks);
+        gauges.set("limits.unanchored_bytes", chain.recent_bytes(), limits.unanchored_bytes);
+        gauges.set("limits.backlog_bytes", backlog.bytes(), limits.backlog_bytes);
+        leader.iter().for_each(|leader| leader.gauge(context, chain, gauges));
     }
 
     fn handle_colleague(&mut self, seat: Seat, message: ToShard) {

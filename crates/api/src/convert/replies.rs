@@ -6,8 +6,8 @@ use kedge_ledger::{
     MainHeight, formats,
 };
 use kedge_service::{
-    Answer, Counters, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page, Readiness, Recorded, Reply,
-    Status,
+    Answer, Counters, Gauge, Gauges, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page, Readiness,
+    Recorded, Reply, Status,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -176,6 +176,7 @@ impl From<Status> for proto::NodeStatus {
             Readiness::FillingHistory => node_status::Readiness::FillingHistory,
             Readiness::Healthy => node_status::Readiness::Healthy,
         };
+        let gauge = |(name, Gauge { used, limit })| (name, node_status::Gauge { used, limit });
         Self {
             node: status.node.to_string(),
             readiness: readiness.into(),
@@ -188,6 +189,7 @@ impl From<Status> for proto::NodeStatus {
             final_height: status.anchored.0,
             anchored_height: status.main_height.0,
             counters: status.counters.0,
+            gauges: status.gauges.0.into_iter().map(gauge).collect(),
         }
     }
 }
@@ -196,6 +198,7 @@ impl TryFrom<proto::NodeStatus> for Status {
     type Error = Malformed;
 
     fn try_from(status: proto::NodeStatus) -> Result<Self, Malformed> {
+        let gauge = |(name, node_status::Gauge { used, limit })| (name, Gauge { used, limit });
         Ok(Self {
             node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
             readiness: match status.readiness() {
@@ -213,6 +216,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             anchored: Height(status.final_height),
             main_height: MainHeight(status.anchored_height),
             counters: Counters(status.counters),
+            gauges: Gauges(status.gauges.into_iter().map(gauge).collect()),
         })
     }
 }

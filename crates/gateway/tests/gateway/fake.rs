@@ -182,6 +182,7 @@ impl World {
             anchored: finality.height,
             main_height: finality.main_height,
             counters: Counters::default(),
+            gauges: Default::default(),
         }
     }
 

@@ -95,6 +95,7 @@ pub(crate) struct Replica {
     serving: [u8; SEATS],
     reserve_bytes: u64,
     disk_low: bool,
+    free_bytes: Option<u64>,
     notices: VecDeque<Notice>,
     now: Moment,
 }
@@ -137,6 +138,7 @@ impl Replica {
             serving: [0; SEATS],
             reserve_bytes: settings.disk.reserve_bytes,
             disk_low: false,
+            free_bytes: None,
             notices: VecDeque::new(),
             now: now.moment,
         };
@@ -213,6 +215,7 @@ impl Replica {
             DiskOutcome::Upkeep(result) => {
                 let upkeep = unless_full(outlet, result);
                 self.archivist.handle_upkeep(upkeep.as_ref());
+                self.free_bytes = upkeep.as_ref().map(|upkeep| upkeep.free_bytes);
                 self.disk_low = upkeep.is_none_or(|upkeep| upkeep.free_bytes < self.reserve_bytes);
                 self.notices.push_back(Notice::DiskLow(self.disk_low));
             }
@@ -264,6 +267,10 @@ impl Replica {
             status.alarms.push(format!("two processes hold seat {seat}; stop the old one at once"));
         }
         status.alarms.extend(self.disk_low.then(|| "the disk is nearly full".to_owned()));
+        if let Some(free_bytes) = self.free_bytes {
+            // The reserve is the part of the free space that is spoken for.
+            status.gauges.set("disk.reserve_bytes", self.reserve_bytes, free_bytes);
+        }
 
         let counters = committee.counters;
         for (name, count) in [

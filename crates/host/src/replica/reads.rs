@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_committee::{Committee, LogIndex, Moment, ReadId};
-use kedge_service::{Overload, Refusal, Reply, RequestId};
+use kedge_service::{Gauges, Overload, Refusal, Reply, RequestId};
 
 use crate::{Lane, effect::Outlet, job::Outcome};
 
@@ -45,6 +45,11 @@ impl<T> Reads<T> {
         }
         self.unconfirmed.insert(id, read);
         committee.read(outlet.now.moment, ReadId(id.0));
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        let waiting = self.unconfirmed.len() + self.confirmed.len();
+        gauges.set("reads", waiting as u64, MAX_READS as u64);
     }
 
     /// The committee has said how far the log was committed, or that it cannot tell.
@@ -92,6 +97,10 @@ impl Queries {
 
     pub(crate) fn is_full(&self) -> bool {
         self.0 >= MAX_QUERIES
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        gauges.set("queries", self.0 as u64, MAX_QUERIES as u64);
     }
 
     pub(crate) fn run(

@@ -1,5 +1,7 @@
 //! Plots over time: panels one above the other, with a line wherever the script did something.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use kedge_ledger::NodeId;
 use kedge_load::Row;
@@ -24,6 +26,8 @@ const COLOURS: [RGBColor; 6] = [
     RGBColor(86, 180, 233),
 ];
 const GREY: RGBColor = RGBColor(150, 150, 150);
+/// How many limits the panel of backlogs shows.
+const BACKLOGS: usize = 4;
 /// With more marks than this, their words would run together and are left out.
 const MAX_NAMED_MARKS: usize = 4;
 
@@ -70,7 +74,7 @@ impl Series {
     /// What `measure` gives for the payments that fell due in each second.
     pub fn by_due(name: &str, payments: &Payments, measure: impl Fn(&Payments) -> f64) -> Self {
         let last = payments.rows().last().map_or(0.0, |row| to_seconds(row.payment.due_us));
-        let seconds = (0..last.ceil() as u32).map(f64::from);
+        let seconds = (0..=last as u32).map(f64::from);
         Self::new(
             name,
             seconds.map(|at| (at + 0.5, measure(&payments.due(at..at + 1.0)))).collect(),
@@ -113,9 +117,9 @@ impl Plot {
         }
         let panels = vec![
             Panel { title: "payments a second", series: rates },
-            Panel { title: "p99 wait of admitted payments, ms", series: waits },
+            Panel { title: "p99 wait if admitted, ms", series: waits },
             backlog(run),
-            Panel { title: "memory of the largest node, MB", series: memory },
+            Panel { title: "largest memory, MB", series: memory },
         ];
         Self { panels, marks: run.marks.clone() }
     }
@@ -187,13 +191,18 @@ impl Panel {
     }
 }
 
+/// The limits that came closest to being reached, each at the node where it was closest.
 fn backlog(run: &Run) -> Panel {
-    let blocks = |sample: &Sample| {
-        let status = sample.status.as_ref().filter(|it| matches!(it.node, NodeId::Shard(..)))?;
-        Some(status.sealed.0.saturating_sub(status.anchored.0) as f64)
+    let statuses = run.samples.0.iter().flat_map(|(_, it)| it).filter_map(|it| it.status.as_ref());
+    let names: BTreeSet<_> = statuses.flat_map(|status| status.gauges.0.keys()).collect();
+    let line = |name: &String| {
+        let points = run.samples.highest(|sample| Some(sample.gauge(name)?.percent()));
+        (points.iter().map(|it| it.1).fold(0.0, f64::max), Series::new(name, points))
     };
-    let series = vec![Series::new("unanchored blocks", run.samples.highest(blocks))];
-    Panel { title: "backlog of the worst shard", series }
+    let mut lines: Vec<_> = names.into_iter().map(line).collect();
+    lines.sort_by(|one, other| other.0.total_cmp(&one.0));
+    let series = lines.into_iter().take(BACKLOGS).map(|(_, series)| series).collect();
+    Panel { title: "backlog, % of its limit", series }
 }
 
 pub(super) fn member_memory(sample: &Sample) -> Option<f64> {

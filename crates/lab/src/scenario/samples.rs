@@ -4,7 +4,7 @@ use std::{convert::Infallible, fs, ops::Range, time::Duration};
 
 use futures_util::future::join_all;
 use kedge_ledger::NodeId;
-use kedge_service::Status;
+use kedge_service::{Gauge, Status};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
@@ -37,6 +37,13 @@ pub struct Usage {
 /// Rounds of samples, each with its time in seconds from the start.
 #[derive(Debug, Default)]
 pub struct Samples(pub Vec<(f64, Vec<Sample>)>);
+
+impl Sample {
+    /// The reading of one of its gauges.
+    pub fn gauge(&self, name: &str) -> Option<Gauge> {
+        self.status.as_ref()?.gauges.get(name)
+    }
+}
 
 impl Usage {
     /// Of a running node, on a system that has `/proc`.

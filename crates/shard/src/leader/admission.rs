@@ -92,6 +92,16 @@ impl Admission {
         self.drafts.iter().map(|draft| draft.size).sum()
     }
 
+    /// How many orders are admitted and not yet acknowledged.
+    pub(crate) fn pending(&self) -> u64 {
+        self.pending
+    }
+
+    /// How many wait for an earlier nonce.
+    pub(crate) fn early(&self) -> u64 {
+        self.early.operations()
+    }
+
     /// A lone order goes at once. Under load, orders gather so that many share one sync.
     pub(crate) fn is_due(&self, context: &Context) -> bool {
         self.drafts.len() > 1 || self.proposal_time(context).is_some_and(|at| at <= context.now)

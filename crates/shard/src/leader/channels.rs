@@ -55,17 +55,27 @@ impl Channels {
         }
     }
 
-    /// The destinations whose backlog is at its limit. Receipts that still wait for this shard's
-    /// own anchor are not the destination's fault, and do not count.
+    /// The destinations whose backlog is at its limit.
     pub(crate) fn busy(&self, context: &Context, chain: &Chain) -> Vec<ShardId> {
-        let is_busy = |&(destination, end): &(ShardId, Sequence)| {
-            let heard = self.credited.get(&destination).copied();
-            let credited = heard.unwrap_or_default().max(chain.outbox().settled(destination));
-            let factor =
-                if heard.is_none() && context.now < self.grace_until { GRACE_FACTOR } else { 1 };
-            let limit = context.settings.limits.channel_receipts.max(1).saturating_mul(factor);
-            end.0.saturating_sub(credited.0) >= limit
+        let is_busy = |&(destination, backlog): &(ShardId, u64)| {
+            let unheard = !self.credited.contains_key(&destination);
+            let factor = if unheard && context.now < self.grace_until { GRACE_FACTOR } else { 1 };
+            backlog >= context.settings.limits.channel_receipts.max(1).saturating_mul(factor)
         };
-        chain.outbox().ends().filter(is_busy).map(|(destination, _)| destination).collect()
+        self.backlogs(chain).filter(is_busy).map(|(destination, _)| destination).collect()
+    }
+
+    pub(crate) fn longest(&self, chain: &Chain) -> u64 {
+        self.backlogs(chain).map(|(_, backlog)| backlog).max().unwrap_or(0)
+    }
+
+    /// Receipts that still wait for this shard's own anchor are not the destination's fault, and do
+    /// not count.
+    fn backlogs(&self, chain: &Chain) -> impl Iterator<Item = (ShardId, u64)> {
+        chain.outbox().ends().map(|(destination, end)| {
+            let heard = self.credited.get(&destination).copied().unwrap_or_default();
+            let credited = heard.max(chain.outbox().settled(destination));
+            (destination, end.0.saturating_sub(credited.0))
+        })
     }
 }

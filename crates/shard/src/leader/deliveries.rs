@@ -26,12 +26,16 @@ pub(crate) struct Deliveries {
 
 impl Deliveries {
     pub(crate) fn wait(&mut self, context: &mut Context, id: RequestId, ticket: Ticket) {
-        if self.by_time.len() as u64 >= context.settings.limits.awaited_deliveries {
+        if self.count() >= context.settings.limits.awaited_deliveries {
             return context
                 .fail(id, Refusal::Overloaded { cause: Overload::Queue, retry_after: RETRY });
         }
         self.by_source.entry(ticket.source).or_default().insert((ticket.sequence, id));
         self.by_time.push_back((context.now + PATIENCE, ticket, id));
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.by_time.len() as u64
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {

@@ -49,6 +49,10 @@ impl Early {
         self.by_order.insert((gap.early, submission.id), (submission, gap));
     }
 
+    pub(super) fn operations(&self) -> u64 {
+        self.operations
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.by_order.is_empty()
     }

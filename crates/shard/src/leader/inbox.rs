@@ -113,6 +113,12 @@ impl Inbox {
         self.sources.iter_mut().for_each(|source| source.pull(context, chain));
     }
 
+    /// The most receipts from one source that are fetched and not credited.
+    pub(crate) fn fullest(&self, chain: &Chain) -> u64 {
+        let credited = |source: &Source| chain.books().channel(source.shard).received.count;
+        self.sources.iter().map(|it| it.next.0.saturating_sub(credited(it).0)).max().unwrap_or(0)
+    }
+
     /// Takes a bundle from each source in turn, until one does not fit or none is left.
     fn next_piece(
         &mut self,

@@ -11,7 +11,7 @@ mod turns;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{Checked, Piece, Seat, ShardId, Timestamp};
-use kedge_service::{Refusal, RequestId};
+use kedge_service::{Gauges, Refusal, RequestId};
 use kedge_wire::Pulse;
 
 use self::{
@@ -133,6 +133,20 @@ impl Leader {
     /// The times that must be kept to the millisecond. Some may be past.
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
         self.admission.deadlines(context).chain([self.next_seal])
+    }
+
+    pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
+        let limits = &context.settings.limits;
+        self.room.gauge(context, gauges);
+        for (name, used, limit) in [
+            ("limits.pending_orders", self.admission.pending(), limits.pending_orders),
+            ("limits.early_orders", self.admission.early(), limits.early_orders),
+            ("limits.channel_receipts", self.channels.longest(chain), limits.channel_receipts),
+            ("limits.window_receipts", self.inbox.fullest(chain), limits.window_receipts.into()),
+            ("limits.awaited_deliveries", self.deliveries.count(), limits.awaited_deliveries),
+        ] {
+            gauges.set(name, used, limit);
+        }
     }
 
     /// Answers everybody who is still waiting.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_committee::Moment;
 use kedge_ledger::{SEATS, Seat, Size};
-use kedge_service::{Overload, Refusal};
+use kedge_service::{Gauges, Overload, Refusal};
 
 use crate::{Chain, context::Context, settings::millis};
 
@@ -23,6 +23,8 @@ pub(crate) struct Room {
     disk_low_until: [Moment; SEATS],
     /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
     oldest_cost: Option<(kedge_ledger::Height, Duration)>,
+    /// How much longer than that it has been waiting.
+    lateness: Duration,
 }
 
 impl Room {
@@ -33,6 +35,7 @@ impl Room {
             obstacle: None,
             disk_low_until: Default::default(),
             oldest_cost: None,
+            lateness: Duration::ZERO,
         }
     }
 
@@ -59,12 +62,13 @@ impl Room {
     /// Brings the obstacles outside the open block up to date.
     pub(crate) fn look_around(&mut self, context: &Context, chain: &Chain) {
         let limits = &context.settings.limits;
-        let overdue = chain.unanchored().next().is_some_and(|oldest| {
+        self.lateness = chain.unanchored().next().map_or(Duration::ZERO, |oldest| {
             self.oldest_cost.take_if(|(height, _)| *height != oldest.height());
             let cost = || (oldest.height(), context.settings.proof.of(&oldest.block));
             let (_, cost) = *self.oldest_cost.get_or_insert_with(cost);
-            context.now.since(oldest.sealed_at) > cost + millis(limits.unanchored_ms)
+            context.now.since(oldest.sealed_at).saturating_sub(cost)
         });
+        let overdue = self.lateness > millis(limits.unanchored_ms);
         // One follower may fill up and stop. A second would leave the committee no slack.
         let low_disks = self.disk_low_until.iter().filter(|&&until| until > context.now).count();
         self.obstacle = if context.disk_low || low_disks >= 2 {
@@ -105,6 +109,21 @@ impl Room {
     /// Whether credits of `size` fit. They are already owed, so nothing but the block limits them.
     pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
         fits(context, self.credits + size, self.orders + drafted)
+    }
+
+    pub(crate) fn gauge(&self, context: &Context, gauges: &mut Gauges) {
+        let (limits, share) = (&context.settings.limits, share(context));
+        let per_order_us = u64::from(context.settings.proof.cpu_us_per_transfer);
+        let proof_ms = self.orders.operations * per_order_us / 1000;
+        for (name, used, limit) in [
+            ("block.orders", self.orders.operations, share.operations),
+            ("block.order_bytes", self.orders.bytes, share.bytes),
+            ("block.credits", self.credits.operations, share.operations),
+            ("limits.transfer_proof_ms", proof_ms, limits.transfer_proof_ms.into()),
+            ("limits.unanchored_ms", self.lateness.as_millis() as u64, limits.unanchored_ms.into()),
+        ] {
+            gauges.set(name, used, limit);
+        }
     }
 }
 
