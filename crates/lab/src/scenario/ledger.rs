@@ -47,6 +47,16 @@ struct Process {
 
 struct Dev(Child);
 
+/// A way to lose a node.
+#[derive(Clone, Copy, Debug, derive_more::Display, PartialEq, Eq)]
+#[display(rename_all = "lowercase")]
+pub enum Fault {
+    /// Its process ends, and its connections close.
+    Killed,
+    /// Its process is frozen, and its connections stay open and silent.
+    Paused,
+}
+
 impl Ledger {
     /// Makes a new ledger with the `kedge` that is beside this program, and waits until it is ready.
     pub async fn start(size: &Size) -> Result<Self> {
@@ -61,6 +71,7 @@ impl Ledger {
             format!("--balance={BALANCE}"),
             format!("--proof-ms={}", size.proof_ms),
         ]);
+        command.args(size.block_operations.map(|most| format!("--block-operations={most}")));
         command.args(size.settings.iter().map(|setting| format!("--set={setting}")));
         let started = command.stdout(Stdio::piped()).stderr(File::create(&log)?).spawn();
         let mut dev = Dev(started.with_context(|| format!("cannot run {}", program.display()))?);
@@ -94,6 +105,14 @@ impl Ledger {
     /// A node's process, unless it has been killed.
     pub fn pid(&self, node: NodeId) -> Option<i32> {
         self.nodes.lock().get(&node)?.pid
+    }
+
+    /// Loses a node, until it is [revived](Self::revive).
+    pub fn strike(&self, fault: Fault, node: NodeId) -> Result<()> {
+        match fault {
+            Fault::Killed => self.kill(node),
+            Fault::Paused => self.pause(node),
+        }
     }
 
     /// Ends a node at once. Its connections close.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use kedge_ledger::{Amount, BucketMap};
+use kedge_ledger::Amount;
 use kedge_load::{Payment, Recipe, Traffic, Workload};
 
 use super::Size;
@@ -80,12 +80,5 @@ impl FromIterator<Payment> for Load {
         let mut payments = Vec::from_iter(payments);
         payments.sort_by_key(|payment| payment.due_us);
         Self { payments, give_up: None }
-    }
-}
-
-impl Size {
-    /// Where the accounts of such a ledger live.
-    pub fn map(&self) -> BucketMap {
-        BucketMap::dealt(self.shards.into())
     }
 }

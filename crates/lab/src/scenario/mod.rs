@@ -7,8 +7,12 @@
 //! A target that is missed is reported as missed, and no more, since it may be the machine's fault.
 //! Only a wrong answer or a payment that never ended makes a scenario fail.
 
+mod failover;
+mod hot;
+mod lag;
 mod ledger;
 mod load;
+mod outage;
 mod payments;
 mod plot;
 mod quiet;
@@ -22,7 +26,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, bail};
 
 pub use self::{
-    ledger::Ledger,
+    ledger::{Fault, Ledger},
     load::Load,
     payments::{Payments, Waits},
     plot::{Mark, Panel, Plot, Series},
@@ -46,6 +50,30 @@ pub struct Options {
 
 #[derive(Debug, clap::Subcommand)]
 enum Scenario {
+    /// One follower of every committee is killed, and then a second.
+    FollowerDeath,
+    /// Ten shard leaders are killed, one after another.
+    LeaderKilled,
+    /// Ten shard leaders are paused, one after another.
+    LeaderPaused,
+    /// A leader, a prover, a verifier and the main leader are each killed, and each paused.
+    MachineDeath,
+    /// Three members of one shard are killed, and started again.
+    ShardDown,
+    /// Ten minutes of load, in which nobody should be elected.
+    Steady,
+    /// Proofs become four times dearer for two minutes.
+    DearProofs,
+    /// For two minutes, provers can do only half of the load.
+    DearTransfers,
+    /// The main shard is paused for a minute.
+    MainStopped,
+    /// Every shard pays one account, while leaders are killed.
+    HotMerchant,
+    /// One account is paid more than its shard can credit.
+    FloodedMerchant,
+    /// One account pays everybody, through a failover.
+    HotPayer,
     /// Lone payments between idle shards, and what idle nodes cost.
     Quiet,
 }
@@ -53,6 +81,18 @@ enum Scenario {
 impl Scenario {
     async fn play(&self, flags: &Flags) -> Result<Report> {
         match self {
+            Self::FollowerDeath => failover::followers(flags).await,
+            Self::LeaderKilled => failover::leaders(flags, Fault::Killed).await,
+            Self::LeaderPaused => failover::leaders(flags, Fault::Paused).await,
+            Self::MachineDeath => failover::machines(flags).await,
+            Self::ShardDown => outage::play(flags).await,
+            Self::Steady => failover::steady(flags).await,
+            Self::DearProofs => lag::play(flags, lag::Cause::DearProofs).await,
+            Self::DearTransfers => lag::play(flags, lag::Cause::DearTransfers).await,
+            Self::MainStopped => lag::play(flags, lag::Cause::MainStopped).await,
+            Self::HotMerchant => hot::merchant(flags).await,
+            Self::FloodedMerchant => hot::flooded(flags).await,
+            Self::HotPayer => hot::payer(flags).await,
             Self::Quiet => quiet::play(flags).await,
         }
     }

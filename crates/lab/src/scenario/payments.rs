@@ -1,7 +1,7 @@
 //! Choosing some of a run's payments, and measuring them. The waits are those of
 //! `docs/benchmarking.md`, but exact.
 
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 use kedge_ledger::{BucketMap, ShardId};
 use kedge_load::{Outcome, Row};
@@ -69,6 +69,15 @@ impl<'a> Payments<'a> {
         count as f64 / (seconds.end - seconds.start)
     }
 
+    /// The longest time within these seconds in which none was acknowledged.
+    pub fn longest_silence_ms(&self, seconds: Range<f64>) -> f64 {
+        let acks = self.rows().filter_map(|row| row.acked_us).map(to_seconds);
+        let mut times: Vec<_> = acks.filter(|at| seconds.contains(at)).collect();
+        times.extend([seconds.start, seconds.end]);
+        times.sort_unstable_by(f64::total_cmp);
+        times.windows(2).map(|pair| 1e3 * (pair[1] - pair[0])).fold(0.0, f64::max)
+    }
+
     /// From due to acknowledged.
     pub fn ack(&self) -> Waits {
         self.rows().map(|row| wait_ms(row.payment.due_us, row.acked_us)).collect()
@@ -90,6 +99,18 @@ impl<'a> Payments<'a> {
         let crossing = self.between(|source, destination| source != destination);
         let debited = crossing.rows().filter(|row| row.was_applied());
         debited.filter_map(|row| Some(wait_ms(row.acked_us?, row.credited_us))).collect()
+    }
+}
+
+impl fmt::Display for Payments<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "ack {}, credit {} ms (p50/p99/max)", self.ack(), self.credit())
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:.0}/{:.0}/{:.0}", self.p50(), self.p99(), self.max())
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 
-use super::{Plot, Run, Size};
+use super::{Plot, Run, Series, Size};
 use crate::Findings;
 
 /// A scenario's findings. As text they are short enough to be read alone.
@@ -48,6 +48,21 @@ impl Report {
     pub fn at_least(&mut self, what: impl Display, measured: f64, bound: f64, unit: &'static str) {
         let (what, met) = (what.to_string(), measured >= bound);
         self.targets.push(Target { what, unit, measured, relation: ">=", bound, met });
+    }
+
+    /// Adds a run and its calm twin, and draws them.
+    #[must_use]
+    pub fn comparing(mut self, run: Run, calm: Run) -> Self {
+        self.plot = Plot::of(&run, Some(&calm));
+        self.runs.extend([calm, run]);
+        self
+    }
+
+    /// Adds lines to the plot's panel of waits, which is its second.
+    #[must_use]
+    pub fn with_waits(mut self, lines: impl IntoIterator<Item = Series>) -> Self {
+        self.plot.panels[1].series.extend(lines);
+        self
     }
 
     /// Adds a line of figures that have no target.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Ledger, Load, Mark, Payments, Samples, Size, samples::load_average};
+use super::{Fault, Ledger, Load, Mark, Payments, Samples, Size, samples::load_average};
 
 /// From when all is ready to the first payment, in which time that is signed.
 const LEAD: Duration = Duration::from_millis(500);
@@ -183,6 +183,14 @@ impl Stage {
         at_s
     }
 
+    /// Loses a node for some `seconds`, and gives the time at which it was lost.
+    pub async fn outage(&self, fault: Fault, node: NodeId, seconds: f64) -> Result<f64> {
+        let at_s = self.mark(format!("{node} {fault}"));
+        self.ledger.strike(fault, node)?;
+        self.at(at_s + seconds).await;
+        self.ledger.revive(node).map(|()| at_s)
+    }
+
     /// The members of a shard, or of the main shard.
     pub fn members(shard: Option<ShardId>) -> [NodeId; 5] {
         Seat::ALL.map(|seat| shard.map_or(NodeId::Main(seat), |shard| NodeId::Shard(shard, seat)))
@@ -195,6 +203,13 @@ impl Stage {
         };
         let answers = futures_util::future::join_all(Self::members(shard).map(ask)).await;
         answers.into_iter().flatten().collect()
+    }
+
+    /// A running member of a shard, or of the main shard, that does not lead.
+    pub async fn follower(&self, shard: Option<ShardId>) -> Result<NodeId> {
+        let leader = self.leader(shard).await?;
+        let follows = |&node: &NodeId| node != leader && self.ledger.pid(node).is_some();
+        Self::members(shard).into_iter().find(follows).context("no follower is running")
     }
 
     /// Who leads a shard, or the main shard. It waits for someone to.

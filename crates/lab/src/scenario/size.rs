@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use kedge_ledger::{BucketMap, ShardId};
 use serde::Serialize;
 
 /// The flags that every scenario takes.
@@ -43,6 +44,7 @@ pub struct Size {
     pub shards: u16,
     pub verifiers: u16,
     pub accounts: u64,
+    pub block_operations: Option<u64>,
     pub proof_ms: u32,
     pub rate: f64,
     pub seconds: f64,
@@ -57,6 +59,7 @@ impl Size {
             shards: 4,
             verifiers: 0,
             accounts: 1_000_000,
+            block_operations: None,
             proof_ms: 1000,
             rate: 5000.0,
             seconds,
@@ -69,6 +72,16 @@ impl Size {
     pub fn small(seconds: f64) -> Self {
         Self { shards: 2, accounts: 20_000, rate: 1000.0, ..Self::peak(seconds) }
     }
+
+    /// Where the accounts of such a ledger live.
+    pub fn map(&self) -> BucketMap {
+        BucketMap::dealt(self.shards.into())
+    }
+
+    /// Its shards.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
+        ShardId::first(self.shards.into())
+    }
 }
 
 impl Flags {
@@ -79,6 +92,7 @@ impl Flags {
             shards: self.shards.unwrap_or(size.shards),
             verifiers: self.verifiers.unwrap_or(size.verifiers),
             accounts: self.accounts.unwrap_or(size.accounts),
+            block_operations: size.block_operations,
             proof_ms: self.proof_ms.unwrap_or(size.proof_ms),
             rate: self.rate.unwrap_or(size.rate),
             seconds: self.seconds.unwrap_or(size.seconds),
@@ -95,6 +109,9 @@ impl fmt::Display for Size {
         write!(out, "{rate}/s, {seconds} s")?;
         if self.verifiers > 0 {
             write!(out, ", {} added verifiers", self.verifiers)?;
+        }
+        if let Some(most) = self.block_operations {
+            write!(out, ", blocks of {most}")?;
         }
         self.settings.iter().try_for_each(|setting| write!(out, ", {setting}"))
     }

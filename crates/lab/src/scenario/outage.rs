@@ -1,0 +1,87 @@
+//! A shard loses its majority. It must say so, hold nobody else up, and lose no credit.
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use kedge_client::Error;
+use kedge_ledger::{
+    AccountId, Amount, Input, NodeId, Nonce, Order, Orders, Reference, ShardId, Signed, Transfer,
+};
+use kedge_load::Outcome;
+use kedge_service::Refusal;
+
+use super::{Fault, Flags, Load, Report, Run, Series, Size, Stage, failover::SAME};
+
+const WARM_UP: f64 = 5.0;
+const AFTERWARDS: f64 = 12.0;
+/// How long a silent leader may go unnoticed, and so how long this one may think that it leads.
+const PROMPTLY_MS: f64 = 1000.0;
+
+/// Three followers are killed. That is the hard case, because the leader has yet to find out.
+pub(super) async fn play(flags: &Flags) -> Result<Report> {
+    let size = flags.size(Size::peak(20.0), Size { shards: 3, ..Size::small(8.0) });
+    let (down, back) = (size.map().shard_of(AccountId::TREASURY), WARM_UP + size.seconds);
+    let load = Load::peak(&size, back + AFTERWARDS)?.impatient();
+    let calm = Run::calm(&size, &load).await?;
+    let (mut refusing_ms, mut answer_ms) = (f64::INFINITY, f64::INFINITY);
+    let run = Run::new("outage", &size, &load, async |stage| {
+        stage.at(WARM_UP).await;
+        let leader = stage.leader(Some(down)).await?;
+        let dead: Vec<_> =
+            Stage::members(Some(down)).into_iter().filter(|&it| it != leader).take(3).collect();
+        let killed = stage.mark("three killed");
+        dead.iter().try_for_each(|&node| stage.ledger.strike(Fault::Killed, node))?;
+        while stage.now() < back {
+            let asked = stage.now();
+            if survivors_refuse(stage, down, &dead).await? {
+                (refusing_ms, answer_ms) =
+                    (1e3 * (stage.now() - killed), 1e3 * (stage.now() - asked));
+                break;
+            }
+            stage.at(asked + 0.02).await;
+        }
+        stage.at(back).await;
+        stage.mark("started again");
+        dead.iter().try_for_each(|&node| stage.ledger.revive(node))
+    })
+    .await?;
+
+    let mut report = Report::new("shard-down", &size);
+    report.at_most("until both survivors say \"no majority\"", refusing_ms, PROMPTLY_MS, "ms");
+    let elsewhere = |source, destination| source != down && destination != down;
+    let [others, usual] =
+        [&run, &calm].map(|it| it.payments().due(WARM_UP..back).between(elsewhere));
+    report.at_most(
+        "the others' credit p99",
+        others.credit().p99(),
+        SAME * usual.credit().p99(),
+        "ms",
+    );
+    let owed = run.payments().between(|source, destination| source != down && destination == down);
+    let owed = owed.due(WARM_UP..back);
+    let missing = owed.count() - owed.ended(Outcome::Credited);
+    report.at_most(format!("of {} payments to it, not credited", owed.count()), missing, 0.0, "");
+    let last_s = owed.rows().filter_map(|row| row.credited_us).max().unwrap_or(0) as f64 / 1e6;
+    report.note(format!("the last of them came {:.2} s after the restart", last_s - back));
+    report.note(format!("a refusal took {answer_ms:.1} ms"));
+    report.note(format!("others: {others}\nthe same, calm: {usual}"));
+    let line = Series::by_due("the others' credit", &run.payments().between(elsewhere), |it| {
+        it.credit().p99()
+    });
+    Ok(report.comparing(run, calm).with_waits([line]))
+}
+
+/// Asks with a payment of nothing, which no leader would admit, so that asking changes nothing.
+async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Result<bool> {
+    let (cluster, payer) = (&stage.ledger.cluster, AccountId::TREASURY);
+    let (nonce, amount, reference) = (Nonce(0), Amount::ZERO, Reference::default());
+    let orders =
+        Orders(vec![Order::Pay(Transfer { payer, nonce, payee: payer, amount, reference })]);
+    let key = cluster.trial.context("`kedge dev` makes trial accounts")?.key(payer);
+    let input = Input::Orders(Signed::new(cluster.genesis.id(), orders, &key));
+    let refuses = async |node| {
+        let answer = stage.ledger.client.node(node).submit(&input).await;
+        matches!(answer, Err(Error::Refused(Refusal::NoMajority)))
+    };
+    let survivors = Stage::members(Some(shard)).into_iter().filter(|node| !dead.contains(node));
+    Ok(!join_all(survivors.map(refuses)).await.contains(&false))
+}
