@@ -2,7 +2,9 @@
 //! shards, each followed to its end. The gateways are real, over TLS on loopback. Behind them is no
 //! ledger, only the rhythm of one: answers every 2 ms, blocks every 0.5 s, and 1 s to finality.
 //!
-//!     cargo bench -p kedge-gateway --bench pipeline -- [shards] [payments a second]
+//!     cargo bench -p kedge-gateway --bench pipeline -- [shards] [payments a second] [forgeries a second]
+//!
+//! Forgeries come from a second client, and all go to shard 0.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kedge_client::{Client, Cluster, EventKind, Grant, Scope, Stage, Submission, Token};
+use kedge_client::{Client, Cluster, EventKind, Grant, Pipeline, Scope, Stage, Submission, Token};
 use kedge_gateway::{Backend, Call, Config, Settings, serve};
 use kedge_ledger::{testing::*, *};
 use kedge_service::*;
@@ -131,6 +133,19 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
     Cluster { genesis, authority: issuer.pem(), nodes, token, operator: None, trial: None }
 }
 
+fn forge(ledger: &Fixture, pipeline: &Pipeline, rate: u64) {
+    let stranger = ledger.keys.operator();
+    let genuine = ledger.sign(Orders(vec![Order::Pay(transfer(0, 0, 1, 1))]), &stranger);
+    let orders = Signed { body: Orders(vec![Order::Pay(transfer(0, 0, 1, 2))]), ..genuine };
+    for tag in 0..rate * SECONDS {
+        if tag % rate.div_ceil(100) == 0 {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let (orders, deadline) = (orders.clone(), Instant::now() + Duration::from_secs(1));
+        pipeline.submit(Submission { tag, orders, until: Stage::Final, give_up: None, deadline });
+    }
+}
+
 fn main() {
     static CLIENT_CPU_US: AtomicU64 = AtomicU64::new(0);
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
@@ -154,6 +169,9 @@ fn main() {
         ledger.sign(Orders(vec![Order::Pay(pay)]), &ledger.keys.owner(pay.payer))
     };
     let signed: Vec<_> = (0..shards * 200).map(sign).collect();
+    let forgeries = numbers.next().unwrap_or(0);
+    let (forger, _) = servers.block_on(async { Client::connect(&cluster).unwrap().pipeline() });
+    thread::spawn(move || forge(&ledger, &forger, forgeries));
     let start = Instant::now();
     let due = move |tag: u64| start + Duration::from_secs_f64(tag as f64 / rate as f64);
     thread::spawn(move || {

@@ -21,6 +21,9 @@ pub(crate) const FULL: Error = Error::Refused(Refusal::Overloaded {
 
 /// The most statuses and operator's instructions unanswered.
 const MAX_CONTROL: u32 = 1024;
+/// The most submissions outside streams that wait for the checker. A flood of them keeps a stream
+/// waiting for a few milliseconds at most.
+const MAX_LONE_SUBMISSIONS: u32 = 128;
 /// The most messages waiting to be written to one stream.
 const STREAM_MESSAGES: usize = 2;
 
@@ -75,6 +78,7 @@ pub(crate) struct Limits {
     pub(crate) settings: Settings,
     pub(crate) streams: Room,
     pub(crate) orders: Room,
+    pub(crate) lone_submissions: Room,
     pub(crate) deliveries: Room,
     pub(crate) reads: Room,
     pub(crate) control: Room,
@@ -89,6 +93,7 @@ impl Limits {
             settings,
             streams: Room::new(settings.streams),
             orders: Room::new(settings.orders),
+            lone_submissions: Room::new(MAX_LONE_SUBMISSIONS),
             deliveries: Room::new(settings.deliveries),
             reads: Room::new(settings.reads),
             control: Room::new(MAX_CONTROL),

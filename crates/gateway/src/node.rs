@@ -48,10 +48,12 @@ impl Node for Service {
         let (caller, submission) = Caller::of(request)?;
         let input = Input::try_from(submission)?;
         caller.may(if matches!(input, Input::Orders(_)) { Scope::Pay } else { Scope::Operate })?;
+        let turn = self.0.limits.lone_submissions.take(1)?;
         let (responder, answer) =
             once(self.0.limits.orders.take(input.size().operations as usize)?);
         // A lone call has no record that would earn it a place in the streams' batch.
-        drop(self.0.checker.check(vec![(input, responder)], true));
+        let checked = self.0.checker.check(vec![(input, responder)], true);
+        tokio::spawn(async move { (checked.await, drop(turn)) });
         Ok(Response::new(answer.await?.try_into().map_err(|_| Error::Unknown)?))
     }
 
