@@ -4,7 +4,7 @@ use derive_more::Debug;
 use kedge_anchor::Judged;
 use kedge_proof::Cpu;
 use kedge_service::{Refusal, Reply, RequestId};
-use kedge_shard::{CheckedEntries, Proved};
+use kedge_shard::{CheckedEntries, Hashed, Proved};
 
 use crate::replica::DiskOutcome;
 
@@ -15,6 +15,8 @@ pub enum Lane {
     Log,
     /// Checking the signatures in committed entries.
     Check,
+    /// Hashing blocks.
+    Seal,
     /// Proving, which should get the lowest priority.
     Prove,
     /// Verifying proofs. There are several of these.
@@ -59,6 +61,7 @@ pub struct Done(pub(crate) Outcome);
 pub(crate) enum Outcome {
     Disk(DiskOutcome),
     Checked(CheckedEntries),
+    Hashed(Box<Hashed>),
     Proved(Proved),
     Judged(u8, Judged),
     Queried(RequestId, Result<Reply, Refusal>),

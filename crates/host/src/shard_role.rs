@@ -32,6 +32,8 @@ pub(crate) struct ShardRole {
     replica: Replica,
     member: Member,
     reads: Reads<Read>,
+    /// Queries that are due, and wait for a block to be hashed.
+    due: Vec<(RequestId, Query)>,
     queries: Queries,
     history: Arc<History>,
 }
@@ -65,6 +67,7 @@ impl ShardRole {
             replica,
             member: Member::new(genesis, (shard, seat), key, settings, chain),
             reads: Reads::default(),
+            due: Vec::new(),
             queries: Queries::default(),
         })
     }
@@ -92,6 +95,7 @@ impl ShardRole {
                 self.start_read(outlet, id, Read::Absent(account))
             }
             Action::Check(job) => outlet.run(Lane::Check, |_| Outcome::Checked(job.run())),
+            Action::Seal(job) => outlet.run(Lane::Seal, |_| Outcome::Hashed(job.run())),
             Action::Prove(job) => outlet.run(Lane::Prove, |cpu| Outcome::Proved(job.run(cpu))),
             Action::Archive(block) => self.replica.archive(Record::Shard(block)),
             Action::Checkpoint(it) => self.replica.checkpoint(Checkpoint::Shard(it)),
@@ -114,9 +118,22 @@ impl ShardRole {
             },
             Read::Order(order) => self.member.read_order(id, order),
             Read::Delivery(ticket) => self.member.read_delivery(id, ticket),
-            Read::Query(_) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
-            Read::Query(query) => {
-                let (history, view) = (self.history.clone(), chain.view());
+            Read::Query(_) if self.due.len() >= Queries::MAX => outlet.refuse(id, Queries::REFUSAL),
+            Read::Query(query) => self.due.push((id, query)),
+        }
+    }
+
+    /// All the queries that are due share one view.
+    fn run_queries(&mut self, outlet: &mut Outlet) {
+        if self.due.is_empty() {
+            return;
+        }
+        let Some(view) = self.member.chain().view().map(Arc::new) else { return };
+        for (id, query) in self.due.drain(..) {
+            if self.queries.is_full() {
+                outlet.refuse(id, Queries::REFUSAL);
+            } else {
+                let (history, view) = (self.history.clone(), view.clone());
                 self.queries.run(outlet, id, move || history::answer(&history, &view, &query));
             }
         }
@@ -179,6 +196,10 @@ impl Role for ShardRole {
         match outcome {
             Outcome::Disk(outcome) => self.replica.handle_outcome(outlet, outcome),
             Outcome::Checked(entries) => self.member.handle_checked(entries),
+            Outcome::Hashed(hashed) => {
+                self.member.handle_hashed(*hashed);
+                self.run_queries(outlet);
+            }
             Outcome::Proved(proved) => self.member.handle_proved(proved),
             Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
             Outcome::Judged(..) => unreachable!("a shard's member judges nothing"),
@@ -202,6 +223,7 @@ impl Role for ShardRole {
             self.finish_read(outlet, id, read);
             again = true;
         }
+        self.run_queries(outlet);
         self.replica.advance(outlet) || again
     }
 

@@ -152,11 +152,12 @@ pub struct BucketWitness {
 }
 
 impl OpenBlock {
-    /// The header that this block has if sealed now, given the new root over the buckets.
-    pub fn header(&self, genesis: &Genesis, buckets: Hash) -> Header {
+    /// The header that this block has if sealed now, given the root before it and the new root over
+    /// the buckets.
+    pub fn header(&self, genesis: &Genesis, prior_root: Hash, buckets: Hash) -> Header {
         Header {
             ledger: genesis.id(),
-            prior_root: self.prior_root,
+            prior_root,
             state: self.books.summary(buckets),
             inputs: list(&self.pieces).root(),
             records: list(&self.records).root(),

@@ -25,7 +25,7 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    fn occupied(&self) -> impl Iterator<Item = (u32, Account)> {
+    pub(crate) fn occupied(&self) -> impl Iterator<Item = (u32, Account)> {
         self.accounts.iter().filter_map(|(slot, account)| Some((slot, account?)))
     }
 

@@ -1,26 +1,20 @@
 //! A shard's whole state, as its members hold it.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
 use borsh::BorshDeserialize;
-use kedge_merkle::Tree;
 
 use crate::{
-    Account, AccountId, Accounts, Amount, Block, BlockFull, Books, BucketId, BucketMap,
-    BucketSummary, BucketWitness, Change, Checked, Format, Genesis, Height, OpenBlock, Piece,
-    ShardId, Snapshot, Summary, Touched, Void, Witness,
+    Account, AccountId, Accounts, Amount, Block, BlockFull, Books, BucketMap, Checked, Executor,
+    Genesis, Height, OpenBlock, Piece, ShardId, Snapshot, Summary, Trees, Void, Witness,
 };
 
-/// The state at the last seal, its trees, and the open block on top.
-#[derive(Clone, derive_more::Debug)]
+/// The accounts, their trees, and the open block on top. A member works the two halves on two
+/// threads. Here they are worked in turn.
+#[derive(Clone, Debug)]
 pub struct State {
-    sealed: Snapshot,
-    summary: Summary,
-    #[debug(skip)]
-    account_trees: BTreeMap<BucketId, Tree>,
-    #[debug(skip)]
-    bucket_tree: Tree,
-    open: OpenBlock,
+    executor: Executor,
+    trees: Trees,
 }
 
 /// A block, and what a verifier needs in order to execute it again.
@@ -78,7 +72,7 @@ impl State {
     ) -> Result<Self, StateError> {
         let claimed = books.balances;
         let state = Self::build(books, accounts)?;
-        (state.summary.balances == claimed).then_some(state).ok_or(StateError::Balances)
+        (state.summary().balances == claimed).then_some(state).ok_or(StateError::Balances)
     }
 
     /// Executes `piece`, sealing the open block first if it would overflow. It fails, changing
@@ -88,67 +82,36 @@ impl State {
         genesis: &Genesis,
         piece: Piece<Checked>,
     ) -> Result<Executed, BlockFull> {
-        let (size, limit) = (piece.size(), genesis.limits.block());
-        if !size.fits(limit) {
-            return Err(BlockFull);
-        }
-        let overflows = !(self.open.size() + size).fits(limit);
+        let overflows = self.executor.overflows(genesis, &piece);
         let sealed = if overflows { self.seal(genesis) } else { None };
-        let voids = self.open.execute(genesis, &self.sealed, piece)?;
-        Ok(Executed { sealed, voids })
+        Ok(Executed { sealed, voids: self.executor.execute(genesis, piece)? })
     }
 
-    /// Closes the open block, unless it is empty, and opens the next.
+    /// Closes the open block, unless it is empty, hashes it, and opens the next.
     pub fn seal(&mut self, genesis: &Genesis) -> Option<Sealed> {
-        if self.open.pieces.is_empty() {
-            return None;
-        }
-        let touched: Vec<Touched> = self.open.touched().copied().collect();
-        let groups = || touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
-        let prior_buckets: Vec<_> =
-            groups().map(|it| it[0].id.bucket()).map(|id| (id, self.bucket_summary(id))).collect();
-        let witness = Witness {
-            books: self.sealed.books.clone(),
-            accounts: touched.iter().map(|account| (account.id, account.before)).collect(),
-            buckets: groups().map(|group| self.witness_bucket(group)).collect(),
-            proof: self.bucket_tree.multiproof(prior_buckets.iter().map(|it| it.0.position())),
-        };
-
-        let leaves: Vec<_> = groups().filter_map(|group| self.update_bucket(group)).collect();
-        self.bucket_tree.update(leaves.iter().map(|(id, it)| (id.position(), it.leaf())));
-        let header = self.open.header(genesis, self.bucket_tree.root());
-        let next = OpenBlock::after(&self.open.books, header.state.root());
-        let OpenBlock { books, pieces, records, stamps, .. } =
-            std::mem::replace(&mut self.open, next);
-        let prior = std::mem::replace(&mut self.sealed.books, books);
-        self.summary = header.state;
-
-        let block = Block {
-            header,
-            pieces,
-            records,
-            stamps,
-            changes: touched.iter().filter_map(change).collect(),
-            prior_buckets,
-            prior_channels: prior.channels,
-            prior_balances: prior.balances,
-        };
-        Some(Sealed { block, witness })
+        let closed = self.executor.close()?;
+        let commitment = self.trees.commit(genesis, &closed);
+        Some(self.executor.finish(closed, commitment))
     }
 
     /// The state at the last seal.
     pub fn sealed(&self) -> &Snapshot {
-        &self.sealed
+        self.executor.closed()
     }
 
     /// The summary at the last seal.
     pub fn summary(&self) -> &Summary {
-        &self.summary
+        self.trees.summary()
     }
 
     /// The block that is growing.
     pub fn open(&self) -> &OpenBlock {
-        &self.open
+        self.executor.open()
+    }
+
+    /// The two halves.
+    pub fn split(self) -> (Executor, Trees) {
+        (self.executor, self.trees)
     }
 
     fn build(
@@ -159,7 +122,6 @@ impl State {
             return Err(StateError::Height);
         }
         let mut sealed = Snapshot::empty(books.clone());
-        let mut totals = BTreeMap::<BucketId, u64>::new();
         books.balances = Amount::ZERO;
         for (id, account) in accounts {
             if books.map.shard_of(id) != books.shard {
@@ -170,61 +132,18 @@ impl State {
             }
             books.balances =
                 books.balances.checked_add(account.balance).ok_or(StateError::Balances)?;
-            *totals.entry(id.bucket()).or_default() += account.balance.0;
             sealed.bucket_mut(id.bucket()).accounts.set(id.slot(), Some(account));
         }
         sealed.books = books;
-
-        let mut account_trees = BTreeMap::new();
-        for (id, total) in totals {
-            let bucket = sealed.bucket_mut(id);
-            let tree = bucket.tree();
-            bucket.summary = Some(BucketSummary { root: tree.root(), total: Amount(total) });
-            account_trees.insert(id, tree);
-        }
-        let bucket_tree = sealed.bucket_tree();
-        let summary = sealed.books.summary(bucket_tree.root());
-        let open = OpenBlock::after(&sealed.books, summary.root());
-        Ok(Self { sealed, summary, account_trees, bucket_tree, open })
-    }
-
-    fn bucket_summary(&self, id: BucketId) -> Option<BucketSummary> {
-        self.sealed.bucket(id)?.summary
-    }
-
-    fn witness_bucket(&self, group: &[Touched]) -> BucketWitness {
-        let (id, slots) = (group[0].id.bucket(), group.iter().map(|account| account.id.slot()));
-        BucketWitness {
-            total: self.bucket_summary(id).map_or(Amount::ZERO, |summary| summary.total),
-            proof: match self.account_trees.get(&id) {
-                Some(tree) => tree.multiproof(slots),
-                None => Tree::default().multiproof(slots),
-            },
-        }
-    }
-
-    /// Writes the changed accounts of one bucket through, and gives its summary if there were any.
-    fn update_bucket(&mut self, group: &[Touched]) -> Option<(BucketId, BucketSummary)> {
-        let changed = || group.iter().filter(|account| account.before != account.after);
-        let id = changed().next()?.id.bucket();
-        let tree = self.account_trees.entry(id).or_default();
-        tree.update(changed().map(|it| (it.id.slot(), Account::leaf_of(it.after))));
-
-        let bucket = self.sealed.bucket_mut(id);
-        changed().for_each(|account| bucket.accounts.set(account.id.slot(), account.after));
-        let total = bucket.summary.map_or(Amount::ZERO, |summary| summary.total);
-        let total = Touched::total_after(total, group).expect("a total covers its accounts");
-        Some((id, *bucket.summary.insert(BucketSummary { root: tree.root(), total })))
+        let trees = Trees::build(&mut sealed);
+        Ok(Self { executor: Executor::new(sealed), trees })
     }
 }
 
 /// Accounts as they stand now, with the open block.
 impl Accounts for State {
     fn account(&self, id: AccountId) -> Option<Account> {
-        match self.open.touched.get(&id.tree_order()) {
-            Some(touched) => touched.after,
-            None => self.sealed.account(id),
-        }
+        self.executor.account(id)
     }
 }
 
@@ -244,19 +163,4 @@ impl BorshDeserialize for State {
         let state = Self::restore(books, accounts);
         failure.map_or(state.map_err(io::Error::other), Err)
     }
-}
-
-impl Touched {
-    /// A bucket's total once the accounts in `group` have changed, unless that is out of range.
-    pub fn total_after(total: Amount, group: &[Self]) -> Option<Amount> {
-        let mut before = group.iter().filter_map(|account| account.before);
-        let mut after = group.iter().filter_map(|account| account.after);
-        let others = before.try_fold(total, |sum, account| sum.checked_sub(account.balance))?;
-        after.try_fold(others, |sum, account| sum.checked_add(account.balance))
-    }
-}
-
-fn change(touched: &Touched) -> Option<Change> {
-    let before = touched.before.map(|account| account.standing());
-    Some(Change { id: touched.id, before, after: touched.after?.standing() })
 }

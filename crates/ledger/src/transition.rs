@@ -7,14 +7,10 @@
 //! Arithmetic is safe because of one invariant: the balances add up to `Books::balances`, which is
 //! within the supply. Every step keeps it, and a verifier checks it of a witness before executing.
 
-use std::collections::BTreeMap;
-
-use kedge_merkle::Hash;
-
 use crate::{
     Account, AccountId, Amount, Books, Bundle, Checked, Decline, Delivery, Evidence, Flaw, Genesis,
     Input, Nonce, Opening, Order, Piece, PublicKey, Receipt, Record, ShardId, Size, Stamp, Ticket,
-    Transfer,
+    Touched, Transfer, overlay::Overlay,
 };
 
 /// The accounts as they were before a block: the full state, or a witness.
@@ -60,24 +56,11 @@ pub enum Void {
 #[error("the block would exceed its limits")]
 pub struct BlockFull;
 
-/// An account that a block has looked at, which its witness must therefore hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Touched {
-    /// Which account.
-    pub id: AccountId,
-    /// How it was before the block.
-    pub before: Option<Account>,
-    /// How it is now.
-    pub after: Option<Account>,
-}
-
 /// A block that is still growing. It lies over the prior state, which it never changes.
 #[derive(Clone, Debug)]
 pub struct OpenBlock {
-    pub(crate) prior_root: Hash,
     pub(crate) books: Books,
-    /// In [tree order](AccountId::tree_order).
-    pub(crate) touched: BTreeMap<u64, Touched>,
+    pub(crate) overlay: Overlay,
     pub(crate) pieces: Vec<Piece>,
     pub(crate) records: Vec<Record>,
     pub(crate) stamps: Vec<Stamp>,
@@ -85,12 +68,11 @@ pub struct OpenBlock {
 }
 
 impl OpenBlock {
-    /// The empty block that follows the state with these books and this root.
-    pub fn after(prior: &Books, prior_root: Hash) -> Self {
+    /// The empty block that follows the state with these books.
+    pub fn after(prior: &Books) -> Self {
         Self {
-            prior_root,
             books: Books { height: prior.height.next(), ..prior.clone() },
-            touched: BTreeMap::new(),
+            overlay: Overlay::default(),
             pieces: Vec::new(),
             records: Vec::new(),
             stamps: Vec::new(),
@@ -154,8 +136,8 @@ impl OpenBlock {
     }
 
     /// Every account that was looked at, in tree order.
-    pub fn touched(&self) -> impl ExactSizeIterator<Item = &Touched> {
-        self.touched.values()
+    pub fn touched(&self) -> Vec<Touched> {
+        self.overlay.in_tree_order()
     }
 }
 
@@ -300,10 +282,6 @@ impl<A: Accounts> Step<'_, A> {
 
     /// The only way to an account, so that whatever is read ends up in the witness.
     fn slot(&mut self, id: AccountId) -> &mut Option<Account> {
-        let touched = self.block.touched.entry(id.tree_order()).or_insert_with(|| {
-            let before = self.prior.account(id);
-            Touched { id, before, after: before }
-        });
-        &mut touched.after
+        self.block.overlay.touch(self.prior, id)
     }
 }

@@ -13,6 +13,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod hash;
+mod level;
 mod paged;
 mod proof;
 mod tree;

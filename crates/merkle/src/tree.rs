@@ -1,12 +1,12 @@
 //! A whole tree, held in memory.
 
-use crate::{Hash, Leaf, Multiproof, Paged, Path, Position, depth_for};
+use crate::{Hash, Leaf, Multiproof, Path, Position, depth_for, hash::Family, level::Level};
 
 /// A tree that grows just deep enough for its last leaf, and never shrinks.
 #[derive(Clone, Debug)]
 pub struct Tree {
     /// The leaves first. The last level holds only the top.
-    levels: Vec<Paged<Hash>>,
+    levels: Vec<Level>,
 }
 
 impl Default for Tree {
@@ -28,7 +28,7 @@ impl Tree {
     /// An empty tree that is already `depth` deep. Use it where leaves can be removed again, so
     /// that the root does not depend on the tree's past.
     pub fn with_depth(depth: u8) -> Self {
-        Self { levels: vec![Paged::default(); usize::from(depth) + 1] }
+        Self { levels: vec![Level::default(); usize::from(depth) + 1] }
     }
 
     /// The hash that commits to every leaf and its position.
@@ -49,20 +49,25 @@ impl Tree {
             self.levels[0].set(position, leaf.0);
             dirty.push(position);
         }
+        let mut families = Vec::with_capacity(dirty.len());
         for level in 1..self.levels.len() {
             dirty.iter_mut().for_each(|index| *index /= 2);
             dirty.dedup();
-            for &index in &dirty {
-                let below = &self.levels[level - 1];
-                let node = Hash::node(below.get(2 * index), below.get(2 * index + 1));
-                self.levels[level].set(index, node);
-            }
+            let below = &self.levels[level - 1];
+            families.clear();
+            families.extend(
+                dirty.iter().map(|at| Family::of(0, below.get(2 * at), below.get(2 * at + 1))),
+            );
+            let mut indexes = dirty.iter();
+            Family::parents(&families, |node| {
+                self.levels[level].set(*indexes.next().expect("one for each family"), node);
+            });
         }
     }
 
     /// Proves the leaf at `position`, which must be within the tree's depth.
     pub fn path(&self, position: Position) -> Path {
-        let sibling = |(level, nodes): (usize, &Paged<Hash>)| nodes.get((position >> level) ^ 1);
+        let sibling = |(level, nodes): (usize, &Level)| nodes.get((position >> level) ^ 1);
         Path { position, siblings: self.below_top().iter().enumerate().map(sibling).collect() }
     }
 
@@ -89,7 +94,7 @@ impl Tree {
         self.below_top().len() as u8
     }
 
-    fn below_top(&self) -> &[Paged<Hash>] {
+    fn below_top(&self) -> &[Level] {
         &self.levels[..self.levels.len() - 1]
     }
 
@@ -103,7 +108,7 @@ impl Tree {
 
     /// Makes the whole tree the left half of a new one.
     fn deepen(&mut self) {
-        let mut level = Paged::default();
+        let mut level = Level::default();
         level.set(0, Hash::node(self.top(), Hash::EMPTY));
         self.levels.push(level);
     }

@@ -24,13 +24,13 @@ pub fn verify(
     check_size(genesis, &pieces)?;
     let prior = Prior::open(genesis, prior_root, &witness)?;
 
-    let mut block = OpenBlock::after(&witness.books, prior_root);
+    let mut block = OpenBlock::after(&witness.books);
     for piece in check_pieces(genesis, pieces) {
         block.execute(genesis, &prior, piece).expect("the size was checked");
     }
 
     let buckets = prior.buckets_after(&block)?;
-    compare(&header, &block.header(genesis, buckets))?;
+    compare(&header, &block.header(genesis, prior_root, buckets))?;
     Ok(Verified(header))
 }
 

@@ -57,12 +57,12 @@ impl<'a> Prior<'a> {
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
     pub(crate) fn buckets_after(&self, block: &OpenBlock) -> Result<Hash, Rejection> {
-        let touched: Vec<Touched> = block.touched().copied().collect();
-        if let Some(missing) = touched.iter().find(|account| self.find(account.id).is_none()) {
-            return Err(Rejection::MissingAccount(missing.id));
-        }
-        if touched.len() != self.0.accounts.len() {
-            return Err(Rejection::UnusedAccount);
+        let touched = block.touched();
+        if !touched.iter().map(|it| it.id).eq(self.0.accounts.iter().map(|it| it.0)) {
+            let missing = touched.iter().find(|account| self.find(account.id).is_none());
+            return Err(
+                missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
+            );
         }
         let groups = touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
         let mut buckets = Vec::with_capacity(self.0.buckets.len());

@@ -4,7 +4,7 @@ use kedge_ledger::{AccountId, Height, NodeId, Order, OrderId, Ticket};
 use kedge_service::{Failure, Finality, Recorded, Reply, RequestId};
 use kedge_wire::Message;
 
-use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob};
+use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob, SealJob};
 
 /// Something to be done for a [`Member`](crate::Member).
 #[derive(Debug)]
@@ -20,6 +20,8 @@ pub enum Action {
     ConfirmAbsent(RequestId, AccountId),
     /// Run this, and hand back the result. There is one at a time.
     Check(CheckJob),
+    /// Run this, and hand back the result. There is one at a time.
+    Seal(Box<SealJob>),
     /// Run this at low priority, and hand back the result.
     Prove(ProveJob),
     /// Put this block in the archive. Blocks come in order, and stay in memory until released.

@@ -112,9 +112,14 @@ impl Backlog {
         }
     }
 
-    /// The next entry, once it is checked.
-    pub(crate) fn pop(&mut self) -> Option<(Position, Option<Entry<Checked>>)> {
-        let next = self.waiting.pop_front_if(|waiting| waiting.checked.is_some())?;
+    /// The next entry, once it is checked and can be taken.
+    pub(crate) fn pop(
+        &mut self,
+        can_take: impl Fn(&Entry<Checked>) -> bool,
+    ) -> Option<(Position, Option<Entry<Checked>>)> {
+        let is_due = |it: &Option<Entry<Checked>>| it.as_ref().is_none_or(can_take);
+        let next =
+            self.waiting.pop_front_if(|waiting| waiting.checked.as_ref().is_some_and(is_due))?;
         self.bytes -= next.committed.payload.len() as u64;
         Some((next.committed.position, next.checked?))
     }

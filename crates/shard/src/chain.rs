@@ -4,20 +4,23 @@ use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
-    Account, AccountId, Accounts, Anchor, Block, Books, Channel, Checked, Evidence, Height,
-    OrderId, Piece, Place, Record, Sealed, ShardId, Size, Snapshot, Stamp, State, Ticket, Witness,
+    Account, AccountId, Accounts, Anchor, Block, BlockFull, Books, Channel, Checked, Closed,
+    Evidence, Executor, Genesis, Height, OrderId, Piece, Place, Record, Sealed, ShardId, Size,
+    Snapshot, Stamp, State, Ticket, Trees, Witness,
 };
 use kedge_service::{Finality, Recorded, Refusal};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Action, AnchoredBlock, Checkpoint, Entry, SealedBlock, View, context::Context, outbox::Outbox,
+    Action, AnchoredBlock, Checkpoint, Entry, Hashed, SealJob, SealedBlock, View, context::Context,
+    outbox::Outbox,
 };
 
 /// The state, the outbox, and the blocks that the archive has not taken over yet.
 #[derive(Debug)]
 pub struct Chain {
-    state: State,
+    executor: Executor,
+    hashing: Hashing,
     applied: Position,
     open_directory: Directory,
     /// The blocks after `archived`. The anchored ones come first.
@@ -27,6 +30,18 @@ pub struct Chain {
     anchored: Option<(Arc<Anchor>, Books)>,
     outbox: Outbox,
     checkpoint: CheckpointStage,
+}
+
+/// One block is hashed at a time.
+#[derive(Debug)]
+enum Hashing {
+    Idle(Box<Trees>),
+    /// A job has the trees.
+    Busy {
+        closed: Arc<Closed>,
+        directory: Directory,
+        closed_at: Moment,
+    },
 }
 
 /// A sealed block that is still in memory.
@@ -82,7 +97,12 @@ impl Chain {
 
     /// The last block that has been sealed.
     pub fn sealed(&self) -> Height {
-        self.state.summary().height
+        Height(self.archived.0 + self.recent.len() as u64)
+    }
+
+    /// Whether the block after that is closed, and being hashed.
+    pub fn is_hashing(&self) -> bool {
+        matches!(self.hashing, Hashing::Busy { .. })
     }
 
     /// The last block that the archive is trusted to have, or to fetch.
@@ -102,21 +122,21 @@ impl Chain {
     pub fn account(&self, id: AccountId) -> Result<Option<Account>, Refusal> {
         let books = self.books();
         match books.map.shard_of(id) {
-            home if home == books.shard => Ok(self.state.account(id)),
+            home if home == books.shard => Ok(self.executor.account(id)),
             home => Err(Refusal::Elsewhere(home)),
         }
     }
 
-    /// A copy for a query to work on.
-    pub fn view(&self) -> View {
+    /// A copy for a query to work on. There is none while a block is being hashed.
+    pub fn view(&self) -> Option<View> {
         let sealed = |it: &Recent| SealedBlock { block: it.block.clone(), anchor: it.anchor() };
-        View {
+        (!self.is_hashing()).then(|| View {
             archived: self.archived,
             blocks: self.recent.iter().map(sealed).collect(),
-            snapshot: self.state.sealed().clone(),
-            open_records: self.state.open().records().to_vec(),
-            open_stamps: self.state.open().stamps().to_vec(),
-        }
+            snapshot: self.executor.closed().clone(),
+            open_records: self.executor.open().records().to_vec(),
+            open_stamps: self.executor.open().stamps().to_vec(),
+        })
     }
 
     pub(crate) fn resume(
@@ -125,16 +145,29 @@ impl Chain {
         anchor: Option<Arc<Anchor>>,
         outbox: Outbox,
     ) -> Self {
+        let (executor, trees) = state.split();
         Self {
             applied,
             open_directory: Directory::default(),
             recent: VecDeque::new(),
-            archived: state.summary().height,
-            anchored: anchor.map(|anchor| (anchor, state.sealed().books().clone())),
+            archived: trees.summary().height,
+            anchored: anchor.map(|anchor| (anchor, executor.closed().books().clone())),
             outbox,
             checkpoint: CheckpointStage::NotWanted,
-            state,
+            hashing: Hashing::Idle(Box::new(trees)),
+            executor,
         }
+    }
+
+    /// Whether `entry` can be applied now, or must wait for the block that is being hashed.
+    pub(crate) fn is_ready_for(&self, genesis: &Genesis, entry: &Entry<Checked>) -> bool {
+        !self.is_hashing()
+            || match entry {
+                Entry::Piece(piece) => !self.executor.overflows(genesis, piece),
+                Entry::Seal => false,
+                Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
+                Entry::Settled(_) => true,
+            }
     }
 
     pub(crate) fn apply(
@@ -146,12 +179,7 @@ impl Chain {
         match entry {
             None => {}
             Some(Entry::Piece(piece)) => self.execute(context, piece),
-            Some(Entry::Seal) => {
-                let size = self.open_size();
-                if let Some(sealed) = self.state.seal(&context.genesis) {
-                    self.keep(context, sealed, size, position);
-                }
-            }
+            Some(Entry::Seal) => self.close(context, position),
             Some(Entry::Anchors(anchors)) => {
                 anchors.into_iter().try_for_each(|anchor| self.anchor(context, anchor))?;
             }
@@ -166,15 +194,38 @@ impl Chain {
         Ok(())
     }
 
+    /// Takes the hashes of the block that was last closed, unless a checkpoint has overtaken it.
+    pub(crate) fn finish_seal(&mut self, context: &mut Context, hashed: Hashed) {
+        let Hashed { trees, closed, commitment } = hashed;
+        if !matches!(&self.hashing, Hashing::Busy { closed: it, .. } if Arc::ptr_eq(it, &closed)) {
+            return;
+        }
+        drop(closed);
+        let busy = std::mem::replace(&mut self.hashing, Hashing::Idle(Box::new(trees)));
+        let Hashing::Busy { closed, directory, closed_at } = busy else { return };
+        let closed = Arc::into_inner(closed).expect("the job has let go of it");
+        let (bytes, books) = (closed.block().size().bytes, closed.block().books().clone());
+        let Sealed { block, witness } = self.executor.finish(closed, commitment);
+        context.counters.count("blocks_sealed");
+        self.recent.push_back(Recent {
+            block: Arc::new(block),
+            sealed_at: closed_at,
+            stage: Stage::Unanchored { witness: Arc::new(witness), books },
+            bytes,
+            directory,
+        });
+    }
+
     /// Makes a checkpoint at once if all is anchored, or else of the next seal once that is.
     pub(crate) fn want_checkpoint(&mut self, context: &mut Context) {
         if !matches!(self.checkpoint, CheckpointStage::NotWanted) {
             return;
         }
-        let is_settled = self.open_size().operations == 0 && self.unanchored().len() == 0;
+        let is_settled =
+            self.open_size().operations == 0 && self.finality().height == self.closed();
         match self.anchored.as_ref().filter(|_| is_settled) {
             Some((anchor, _)) => {
-                self.emit(context, self.applied, self.state.sealed().clone(), anchor.clone());
+                self.emit(context, self.applied, self.executor.closed().clone(), anchor.clone());
             }
             None => self.checkpoint = CheckpointStage::AtNextSeal,
         }
@@ -206,11 +257,16 @@ impl Chain {
 
     /// The books as they stand, with the open block.
     pub(crate) fn books(&self) -> &Books {
-        self.state.open().books()
+        self.executor.open().books()
+    }
+
+    /// The last block that takes no more pieces.
+    pub(crate) fn closed(&self) -> Height {
+        self.executor.closed().books().height
     }
 
     pub(crate) fn open_size(&self) -> Size {
-        self.state.open().size()
+        self.executor.open().size()
     }
 
     pub(crate) fn outbox(&self) -> &Outbox {
@@ -249,20 +305,18 @@ impl Chain {
     }
 
     fn execute(&mut self, context: &mut Context, piece: Piece<Checked>) {
-        let (size, mut known) = (self.open_size(), self.state.open().records().len());
-        let Ok(executed) = self.state.execute(&context.genesis, piece) else {
-            return context.counters.count("pieces_too_large");
-        };
-        if !executed.voids.is_empty() {
-            context.counters.add("voids", executed.voids.len() as u64);
-        }
-        if let Some(sealed) = executed.sealed {
+        if self.executor.overflows(&context.genesis, &piece) {
             context.counters.count("blocks_overflowed");
             // The seal falls between the last entry and this one.
-            self.keep(context, sealed, size, self.applied);
-            known = 0;
+            self.close(context, self.applied);
         }
-        for (index, record) in (known as u32..).zip(&self.state.open().records()[known..]) {
+        let known = self.executor.open().records().len();
+        match self.executor.execute(&context.genesis, piece) {
+            Ok(voids) if voids.is_empty() => {}
+            Ok(voids) => context.counters.add("voids", voids.len() as u64),
+            Err(BlockFull) => context.counters.count("pieces_too_large"),
+        }
+        for (index, record) in (known as u32..).zip(&self.executor.open().records()[known..]) {
             if let Some(order) = record.order() {
                 self.open_directory.orders.insert(order.id(), index);
             } else if let Some(ticket) = record.arrival() {
@@ -271,20 +325,19 @@ impl Chain {
         }
     }
 
-    fn keep(&mut self, context: &mut Context, sealed: Sealed, size: Size, position: Position) {
-        context.counters.count("blocks_sealed");
-        let snapshot = self.state.sealed();
+    fn close(&mut self, context: &mut Context, position: Position) {
+        let Some(closed) = self.executor.close().map(Arc::new) else { return };
         if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            self.checkpoint = CheckpointStage::AwaitingAnchor(position, snapshot.clone());
+            let snapshot = self.executor.closed().clone();
+            self.checkpoint = CheckpointStage::AwaitingAnchor(position, snapshot);
         }
-        let (witness, books) = (Arc::new(sealed.witness), snapshot.books().clone());
-        self.recent.push_back(Recent {
-            block: Arc::new(sealed.block),
-            sealed_at: context.now,
-            stage: Stage::Unanchored { witness, books },
-            bytes: size.bytes,
-            directory: std::mem::take(&mut self.open_directory),
-        });
+        let directory = std::mem::take(&mut self.open_directory);
+        let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at: context.now };
+        let Hashing::Idle(trees) = std::mem::replace(&mut self.hashing, busy) else {
+            unreachable!("no block is closed while another is being hashed");
+        };
+        let job = SealJob { genesis: context.genesis.clone(), trees: *trees, closed };
+        context.act(Action::Seal(Box::new(job)));
     }
 
     /// Only now do the block's receipts reach the outbox: no credit comes before its debit is final.
@@ -334,9 +387,21 @@ impl Chain {
             time: Stamp::time_of(stamps, index),
             anchored: None,
         };
-        if let Some(&index) = look(&self.open_directory) {
-            let open = self.state.open();
-            return Lookup::Found(at(open.books().height, open.records(), open.stamps(), index));
+        let hashing = match &self.hashing {
+            Hashing::Busy { closed, directory, .. } => Some((closed.block(), directory)),
+            Hashing::Idle(_) => None,
+        };
+        for (block, directory) in
+            [(self.executor.open(), &self.open_directory)].into_iter().chain(hashing)
+        {
+            if let Some(&index) = look(directory) {
+                return Lookup::Found(at(
+                    block.books().height,
+                    block.records(),
+                    block.stamps(),
+                    index,
+                ));
+            }
         }
         for recent in self.recent.iter().rev() {
             if let Some(&index) = look(&recent.directory) {

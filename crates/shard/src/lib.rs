@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `backlog` | committed entries, on their way through the signature check |
 //! | `chain` | the state, the blocks that are not yet archived, and the `outbox` |
+//! | `sealing` | hashing each block once it is closed |
 //! | `endorsements` | the members' signatures over headers |
 //! | `prover` | the blocks that it is this member's turn to prove and have verified |
 //! | `pulls` | other shards' requests for receipts |
@@ -35,6 +36,7 @@ mod member;
 mod outbox;
 mod prover;
 mod pulls;
+mod sealing;
 mod settings;
 mod view;
 
@@ -46,5 +48,6 @@ pub use entry::Entry;
 pub use member::Member;
 pub use outbox::Outbox;
 pub use prover::{ProveJob, Proved};
+pub use sealing::{Hashed, SealJob};
 pub use settings::{BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, SealedBlock, View};

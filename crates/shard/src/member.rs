@@ -11,7 +11,7 @@ use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
 use kedge_wire::{Pulse, ToShard};
 
 use crate::{
-    Action, Chain, CheckedEntries, Proved, Recall, Settings,
+    Action, Chain, CheckedEntries, Hashed, Proved, Recall, Settings,
     backlog::Backlog,
     chain::{Diverged, Lookup},
     context::Context,
@@ -90,6 +90,11 @@ impl Member {
     /// Takes the result of an [`Action::Check`].
     pub fn handle_checked(&mut self, entries: CheckedEntries) {
         self.backlog.finish_job(entries);
+    }
+
+    /// Takes the result of an [`Action::Seal`].
+    pub fn handle_hashed(&mut self, hashed: Hashed) {
+        self.chain.finish_seal(&mut self.context, hashed);
     }
 
     /// Takes the result of an [`Action::Prove`].
@@ -324,7 +329,8 @@ impl Member {
         // A slow archive holds up applying, which in the end holds up the log: memory stays bounded.
         let limit = context.settings.limits.unanchored_bytes;
         while chain.unarchived_bytes() <= limit
-            && let Some((position, entry)) = backlog.pop()
+            && let Some((position, entry)) =
+                backlog.pop(|entry| chain.is_ready_for(&context.genesis, entry))
         {
             chain.apply(context, position, entry)?;
             if let Some(leader) = leader {

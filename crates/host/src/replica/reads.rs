@@ -14,8 +14,6 @@ use crate::{Lane, effect::Outlet, job::Outcome};
 const MAX_READS: usize = 16_384;
 /// How long a confirmed read waits for this member to apply enough.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The most questions that may wait for the disk. More are refused.
-const MAX_QUERIES: usize = 256;
 
 /// Holds each read until the member has applied all that was committed when the read arrived.
 pub(crate) struct Reads<T> {
@@ -92,11 +90,13 @@ impl<T> Reads<T> {
 pub(crate) struct Queries(usize);
 
 impl Queries {
+    /// The most questions that may wait for the disk. More are refused.
+    pub(crate) const MAX: usize = 256;
     pub(crate) const REFUSAL: Refusal =
         Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::from_millis(100) };
 
     pub(crate) fn is_full(&self) -> bool {
-        self.0 >= MAX_QUERIES
+        self.0 >= Self::MAX
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {

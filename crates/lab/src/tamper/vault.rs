@@ -26,11 +26,11 @@ impl Vault {
         genesis: &Genesis,
         piece: Piece<Checked>,
     ) -> Option<(Vec<Record>, Vec<AccountId>)> {
-        let mut block = OpenBlock::after(&self.books, Hash::EMPTY);
+        let mut block = OpenBlock::after(&self.books);
         block.execute(genesis, self, piece).ok()?;
         self.books = Books { height: self.books.height, ..block.books().clone() };
-        self.accounts.extend(block.touched().filter_map(|it| Some((it.id, it.after?))));
-        Some((block.records().to_vec(), block.touched().map(|it| it.id).collect()))
+        self.accounts.extend(block.touched().iter().filter_map(|it| Some((it.id, it.after?))));
+        Some((block.records().to_vec(), block.touched().iter().map(|it| it.id).collect()))
     }
 
     /// The shard where `id` lives, unless that is this one.

@@ -327,7 +327,7 @@ impl Waiter {
                     Some(if same_owner { Opened::Open } else { Opened::Taken })
                 };
                 let is_open = chain.open_size().operations > 0;
-                let height = if is_open { chain.sealed().next() } else { chain.sealed() };
+                let height = if is_open { chain.closed().next() } else { chain.closed() };
                 let results = openings.iter().map(result).collect::<Option<_>>();
                 results
                     .map(|results| Action::Answer(self.id, Ok(Reply::Openings { results, height })))

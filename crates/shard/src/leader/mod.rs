@@ -161,6 +161,7 @@ impl Leader {
         context.now >= self.next_seal
             && !(self.room.is_empty() && self.admission.drafted().operations == 0)
             && chain.applied().index >= self.last_seal
+            && !chain.is_hashing()
             && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)
             && self.turns.has_free_prover(context, followers)
     }

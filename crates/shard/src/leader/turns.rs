@@ -48,7 +48,7 @@ impl Turns {
         Self {
             unproved: BTreeMap::new(),
             known: Height(0),
-            inherited: chain.sealed(),
+            inherited: chain.closed(),
             last_chosen: context.seat,
             shunned_until: Default::default(),
         }

@@ -1,0 +1,34 @@
+//! Hashing a block that has been closed.
+//!
+//! It takes milliseconds, and in every member at the same moment. On the thread that acknowledges
+//! payments it would hold up one in a hundred of them, so it is a job, and the next block grows
+//! meanwhile.
+
+use std::sync::Arc;
+
+use kedge_ledger::{Closed, Commitment, Genesis, Trees};
+
+/// Hashes one block. It has the trees for as long as it runs.
+#[derive(Debug)]
+pub struct SealJob {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) trees: Trees,
+    pub(crate) closed: Arc<Closed>,
+}
+
+/// The result of a [`SealJob`].
+#[derive(Debug)]
+pub struct Hashed {
+    pub(crate) trees: Trees,
+    pub(crate) closed: Arc<Closed>,
+    pub(crate) commitment: Commitment,
+}
+
+impl SealJob {
+    /// Does the work.
+    pub fn run(self) -> Box<Hashed> {
+        let Self { genesis, mut trees, closed } = self;
+        let commitment = trees.commit(&genesis, &closed);
+        Box::new(Hashed { trees, closed, commitment })
+    }
+}
