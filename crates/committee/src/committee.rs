@@ -128,6 +128,12 @@ impl Committee {
     ///
     /// If the payload is longer than [`MAX_PAYLOAD_BYTES`].
     pub fn propose(&mut self, payload: Bytes) -> Result<Position, NotLeader> {
+        self.propose_quietly(payload).inspect(|position| self.urge(position.index))
+    }
+
+    /// As [`propose`](Self::propose), for an entry that only the leader is waiting for. Followers
+    /// hear that it has committed with the next entry, read or heartbeat, which halves the messages.
+    pub fn propose_quietly(&mut self, payload: Bytes) -> Result<Position, NotLeader> {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES, "an entry of {} bytes", payload.len());
         self.replica.append(payload).ok_or(NotLeader)
     }

@@ -16,6 +16,9 @@ pub(crate) struct Leadership {
     pub(crate) rounds: Rounds,
     /// When to give up on the hand-over that is under way.
     pub(crate) hand_over_until: Option<Uptime>,
+    /// Followers must hear at once of commits up to here, and have been told of those up to there.
+    urgent: LogIndex,
+    announced: LogIndex,
     heard_at: [Uptime; SEATS],
     barriers: [Option<Barrier>; SEATS],
     /// The commit index at each of the last few heartbeats, oldest first.
@@ -35,10 +38,25 @@ impl Leadership {
             term: first.term,
             rounds: Rounds::default(),
             hand_over_until: None,
+            urgent: first.index,
+            announced: LogIndex::default(),
             heard_at: [now; SEATS],
             barriers: Default::default(),
             commit_marks: [first.index; IN_STEP_BEATS],
         }
+    }
+
+    pub(crate) fn urge(&mut self, index: LogIndex) {
+        self.urgent = self.urgent.max(index);
+    }
+
+    /// Whether followers must now be told that the log is committed this far.
+    pub(crate) fn must_announce(&mut self, committed: LogIndex) -> bool {
+        let must = self.announced < committed.min(self.urgent);
+        if must {
+            self.announced = committed;
+        }
+        must
     }
 
     pub(crate) fn hear(&mut self, now: Uptime, seat: Seat) {

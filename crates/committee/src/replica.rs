@@ -48,6 +48,7 @@ impl Replica {
             id: raft_id(seat),
             pre_vote: true,
             check_quorum: true,
+            skip_bcast_commit: true,
             max_size_per_msg: MAX_APPEND_BYTES,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             ..Config::default()
@@ -189,6 +190,11 @@ impl Replica {
         while !self.progress(seat).is_paused() && held.contains(&self.progress(seat).next_idx) {
             self.raft.send_append(raft_id(seat));
         }
+    }
+
+    /// Tells the followers how far the log is committed, with no entries if there are none to send.
+    pub(crate) fn announce_commit(&mut self) {
+        self.raft.bcast_append();
     }
 
     pub(crate) fn send_heartbeats(&mut self) {

@@ -75,7 +75,10 @@ impl ShardRole {
     fn handle_notice(&mut self, outlet: &mut Outlet, notice: Notice) {
         match notice {
             Notice::Committed(entry) => self.member.handle_committed(entry),
-            Notice::Read(id, index) => self.reads.confirm(outlet, id, index),
+            Notice::Read(id, index) => {
+                self.member.urge(index.unwrap_or_default());
+                self.reads.confirm(outlet, id, index);
+            }
             Notice::Archived(height) => self.member.handle_archived(Height(height)),
             Notice::WantCheckpoint => self.member.want_checkpoint(),
             Notice::DiskLow(low) => self.member.set_disk_low(low),

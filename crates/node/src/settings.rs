@@ -24,13 +24,13 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// How many. The default suits a small machine, or one that runs many nodes.
+    /// How many. A second one mostly wakes the first, so add it only if the first is always busy.
     pub workers: NonZeroUsize,
 }
 
 impl Default for RuntimeSettings {
     fn default() -> Self {
-        Self { workers: NonZeroUsize::MIN.saturating_add(1) }
+        Self { workers: NonZeroUsize::MIN }
     }
 }
 

@@ -14,6 +14,10 @@ use crate::{Action, Entry, context::Context};
 /// Past this many bytes, a larger batch is no cheaper, and only holds up its first entries.
 const JOB_BYTES: usize = 512 << 10;
 
+/// Until there are this many bytes, pieces that nobody waits for are left to pile up. A signature
+/// costs half as much in a batch of a hundred as in a batch of six.
+const WORTH_A_JOB_BYTES: u64 = 16 << 10;
+
 /// Checks a run of committed entries.
 #[derive(Debug)]
 pub struct CheckJob {
@@ -47,6 +51,10 @@ pub(crate) struct Backlog {
     /// Everything up to here is checked, or is in the job.
     handed_out: LogIndex,
     job_running: bool,
+    /// The last entry that is more than a piece, and so must not be left to pile up.
+    urgent: LogIndex,
+    /// Bytes that are neither checked nor in the job.
+    piled_bytes: u64,
     /// What this member proposed, and so need not check again. A position names one entry for ever.
     own: VecDeque<(Position, Entry<Checked>)>,
 }
@@ -58,7 +66,12 @@ impl Backlog {
         committee: &mut Committee,
         entry: Entry<Checked>,
     ) -> Result<LogIndex, Entry<Checked>> {
-        match committee.propose(entry.payload()) {
+        // A follower has a seal to prove or endorse, but nothing waits for it to apply the rest.
+        let proposed = match entry {
+            Entry::Seal | Entry::Anchors(_) => committee.propose(entry.payload()),
+            Entry::Piece(_) | Entry::Settled(_) => committee.propose_quietly(entry.payload()),
+        };
+        match proposed {
             Ok(position) => {
                 // What is left from an earlier term at this index or later was overwritten.
                 self.own.truncate(self.own.partition_point(|own| own.0.index < position.index));
@@ -77,12 +90,22 @@ impl Backlog {
                 checked = Some(Some(entry));
             }
         }
+        if !Entry::can_wait(&committed.payload) {
+            self.urgent = position.index;
+        }
         self.bytes += committed.payload.len() as u64;
+        self.piled_bytes += if checked.is_none() { committed.payload.len() as u64 } else { 0 };
         self.waiting.push_back(Waiting { committed, checked });
     }
 
+    /// Has the entries up to `index` checked without delay.
+    pub(crate) fn urge(&mut self, index: LogIndex) {
+        self.urgent = self.urgent.max(index);
+    }
+
     pub(crate) fn start_job(&mut self, context: &mut Context) {
-        if self.job_running {
+        let is_due = self.handed_out < self.urgent || self.piled_bytes >= WORTH_A_JOB_BYTES;
+        if self.job_running || !is_due {
             return;
         }
         let (mut entries, mut bytes) = (Vec::new(), 0);
@@ -96,6 +119,7 @@ impl Backlog {
                 entries.push(waiting.committed.clone());
             }
         }
+        self.piled_bytes -= bytes as u64;
         if !entries.is_empty() {
             self.job_running = true;
             context.act(Action::Check(CheckJob { genesis: context.genesis.clone(), entries }));
@@ -127,7 +151,7 @@ impl Backlog {
     /// Forgets all that is waiting, because a checkpoint has overtaken it.
     pub(crate) fn clear(&mut self) {
         self.waiting.clear();
-        self.bytes = 0;
+        (self.bytes, self.piled_bytes) = (0, 0);
     }
 
     pub(crate) fn bytes(&self) -> u64 {

@@ -24,6 +24,12 @@ pub enum Entry<I = Input> {
 formats!(Entry = "shard-entry");
 
 impl Entry<Checked> {
+    /// Whether `payload` is a piece or a settlement, going by its tag. Those only change the state,
+    /// and give a follower nothing to do.
+    pub(crate) fn can_wait(payload: &[u8]) -> bool {
+        matches!(payload, [_version, 0 | 3, ..])
+    }
+
     /// The encoding of the same entry unchecked, which is how the other members will read it.
     pub(crate) fn payload(&self) -> Bytes {
         let bytes = borsh::to_vec(&(<Entry>::VERSION, self));

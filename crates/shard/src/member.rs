@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{self as committee, Committee, Moment};
+use kedge_committee::{self as committee, Committee, LogIndex, Moment};
 use kedge_ledger::{
     Checked, Genesis, Height, NodeId, OrderId, Seat, SecretKey, ShardId, Ticket, Timestamp, Verdict,
 };
@@ -85,6 +85,11 @@ impl Member {
     /// Takes the next committed entry.
     pub fn handle_committed(&mut self, entry: committee::Entry) {
         self.backlog.push(entry);
+    }
+
+    /// A read is waiting for the entries up to `index`.
+    pub fn urge(&mut self, index: LogIndex) {
+        self.backlog.urge(index);
     }
 
     /// Takes the result of an [`Action::Check`].

@@ -33,7 +33,7 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// While answers are awaited, submissions gather for this long. A message costs thirty times what
 /// a submission in it does.
-const LINGER: Duration = Duration::from_millis(1);
+const LINGER: Duration = Duration::from_millis(2);
 /// How long a stream that is not needed is kept.
 const IDLE: Duration = Duration::from_secs(10);
 /// The most messages taken from the inbox at a time.

@@ -5,7 +5,7 @@ use kedge_ledger::Seat;
 
 use super::Committee;
 use crate::leadership::{IN_STEP_BEATS, Leadership};
-use crate::log::Term;
+use crate::log::{LogIndex, Term};
 use crate::message::{Body, Question, RaftBody};
 use crate::time::Moment;
 
@@ -81,6 +81,9 @@ impl Committee {
             }
             self.replica.replicate(seat);
         }
+        if self.leadership.as_mut().is_some_and(|it| it.must_announce(committed.index)) {
+            self.replica.announce_commit();
+        }
         self.settle();
     }
 
@@ -111,10 +114,17 @@ impl Committee {
         for (seat, question) in Seat::ALL.into_iter().zip(round.questions) {
             match question {
                 Some(question) if seat == self.seat => self.serve_reads(question, round.index),
-                Some(question) => self.send(seat, Body::ReadAt(question, round.index)),
+                Some(question) => {
+                    self.urge(round.index);
+                    self.send(seat, Body::ReadAt(question, round.index));
+                }
                 None => {}
             }
         }
+    }
+
+    pub(super) fn urge(&mut self, index: LogIndex) {
+        self.leadership.iter_mut().for_each(|leadership| leadership.urge(index));
     }
 
     fn ask_for_confirmation(&mut self) {
