@@ -5,8 +5,8 @@
 
 Every payment must complete, every balance and nonce must be what the outcomes imply, and the audit
 must pass, also in the middle of each run. With 1 s proofs, no cross-shard credit may come sooner
-than 1 s, and 99% must come within 2 s, which takes a quiet machine with three cores for each shard
-and a few to spare. The sums are done here, so that they share no code with what they check.
+than 1 s, and 99% must come within 2 s, which takes a quiet machine (the defaults keep about 20
+cores busy). The sums are done here, so that they share no code with what they check.
 """
 
 import contextlib
