@@ -4,6 +4,7 @@
 
 mod findings;
 pub mod scenario;
+pub mod sim;
 pub mod tamper;
 
 pub use findings::{Findings, progress_bar, publish};

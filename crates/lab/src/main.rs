@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kedge_lab::{progress_bar, publish, scenario, tamper};
+use kedge_lab::{progress_bar, publish, scenario, sim, tamper};
 
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
@@ -18,6 +18,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Tool {
+    /// Run whole ledgers from seeds, with simulated faults, and check every promise.
+    Sim(sim::Options),
     /// Attack the verifier with tampered blocks.
     Tamper(tamper::Options),
     /// Put a real ledger through one kind of trouble, and measure it against its targets.
@@ -27,6 +29,10 @@ enum Tool {
 fn main() -> anyhow::Result<ExitCode> {
     let Arguments { json, tool } = Arguments::parse();
     match tool {
+        Tool::Sim(options) => {
+            let progress = progress_bar(options.seeds.end - options.seeds.start);
+            publish(&sim::run(&options, &progress), json)
+        }
         Tool::Scenario(options) => publish(&scenario::run(&options)?, json),
         Tool::Tamper(options) => {
             publish(&tamper::run(&options, &progress_bar(options.cases)), json)

@@ -1,0 +1,106 @@
+//! Runs whole ledgers in one thread from a seed, breaks them, and checks every promise.
+//!
+//! The nodes are production [`Host`](kedge_host::Host)s over the production stores. Only what lies
+//! around them is simulated, and nothing in them knows that.
+//!
+//! | | |
+//! |---|---|
+//! | `plan` | what a seed draws: the ledger's shape, its limits, the load, and which faults occur |
+//! | `world` | the machines, with their disks, clocks and job lanes, and the network between them |
+//! | `clients` | payments, each pursued until it is complete, and every kind of read |
+//! | `nemesis` | the faults, at random times or at the worst ones |
+//! | `liars` | what a dishonest member or verifier makes of the messages that it sends |
+//! | `oracle` | the promises, checked as things happen and again over the whole history |
+//! | `run` | a storm, then a calm in which everything must complete, then an audit |
+//!
+//! A seed replays exactly, so `--trace` shows all that led to a failure. Schedules that are too
+//! deep for chance are written out in `scenarios`, and judged by the same oracle.
+
+mod agenda;
+mod audit;
+mod clients;
+mod dice;
+mod liars;
+mod nemesis;
+mod oracle;
+mod plan;
+mod report;
+mod run;
+#[cfg(test)]
+mod scenarios;
+mod world;
+
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    ops::Range,
+    panic::{self, AssertUnwindSafe},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+
+pub use self::report::{Reach, Report};
+use self::{plan::Plan, report::Outcome, run::Run};
+
+/// A seed takes well under a second. After this long, some call into a host is never returning.
+const HUNG: Duration = Duration::from_secs(300);
+
+/// What to run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The seeds to run: A..B is from A up to, and not including, B. One number is one seed.
+    #[arg(long, default_value = "0..2000", value_parser = parse_seeds)]
+    pub seeds: Range<u64>,
+    /// Print every event to stderr. It is meant for one seed.
+    #[arg(long)]
+    pub trace: bool,
+    /// How many seeds to run at once [default: one for each core].
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+/// Runs every seed, each in a thread of its own, and advances `progress` by one for each.
+pub fn run(options: &Options, progress: &ProgressBar) -> Report {
+    let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+    let (threads, trace) = (if options.trace { 1 } else { threads }, options.trace);
+    let (sender, outcomes) = mpsc::channel();
+    let (mut seeds, mut running) = (options.seeds.clone(), BTreeMap::new());
+    let mut report = Report::default();
+    loop {
+        for seed in seeds.by_ref().take(threads - running.len()) {
+            let sender = sender.clone();
+            thread::spawn(move || sender.send((seed, run_seed(seed, trace))).is_ok());
+            running.insert(seed, Instant::now());
+        }
+        let Some((&oldest, since)) = running.first_key_value() else { return report };
+        let (seed, outcome) = outcomes
+            .recv_timeout(HUNG.saturating_sub(since.elapsed()))
+            .unwrap_or_else(|_| (oldest, Outcome::aborted("livelock: it never ended".into())));
+        if running.remove(&seed).is_some() {
+            report.add(seed, outcome);
+            progress.inc(1);
+        }
+    }
+}
+
+fn run_seed(seed: u64, trace: bool) -> Outcome {
+    let run = AssertUnwindSafe(|| Run::new(Plan::draw(seed), trace).play());
+    panic::catch_unwind(run).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Outcome::aborted(format!("panic: {text}"))
+    })
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("it is too large")?,
+    };
+    ensure!(!seeds.is_empty(), "that is no seeds at all");
+    Ok(seeds)
+}

@@ -1,0 +1,63 @@
+//! Simulated time, and what is to happen in it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+/// The true time since the run began. No node knows it.
+pub(super) type Time = Duration;
+
+pub(super) const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub(super) const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// An item's place in an [`Agenda`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot {
+    pub(super) at: Time,
+    number: u64,
+}
+
+/// Items by time. Those with the same time come out in the order that they went in.
+pub(super) struct Agenda<T> {
+    items: BTreeMap<Slot, T>,
+    added: u64,
+}
+
+impl<T> Default for Agenda<T> {
+    fn default() -> Self {
+        Self { items: BTreeMap::new(), added: 0 }
+    }
+}
+
+impl<T> Agenda<T> {
+    pub(super) fn add(&mut self, at: Time, item: T) -> Slot {
+        self.added += 1;
+        let slot = Slot { at, number: self.added };
+        self.items.insert(slot, item);
+        slot
+    }
+
+    pub(super) fn cancel(&mut self, slot: Slot) {
+        self.items.remove(&slot);
+    }
+
+    /// When the first item is due. With none, that is never.
+    pub(super) fn next_at(&self) -> Time {
+        self.items.first_key_value().map_or(Time::MAX, |(slot, _)| slot.at)
+    }
+
+    pub(super) fn pop_due(&mut self, now: Time) -> Option<T> {
+        self.items.first_entry().filter(|first| first.key().at <= now).map(|first| first.remove())
+    }
+
+    pub(super) fn items(&self) -> impl Iterator<Item = &T> {
+        self.items.values()
+    }
+
+    pub(super) fn retain(&mut self, mut keep: impl FnMut(&T) -> bool) {
+        self.items.retain(|_, item| keep(item));
+    }
+}

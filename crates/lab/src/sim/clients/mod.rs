@@ -1,0 +1,273 @@
+//! The clients. Each submission is pursued until it has a definite answer, and each receipt until
+//! it has arrived. Reads are asked once, of any member, since the oracle judges every answer.
+
+mod reads;
+mod wallets;
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{Checked, Height, Input, NodeId, Seat, ShardId, Ticket};
+use kedge_service::{Answer, Failure, Recorded, Refusal, Reply, Request, RequestId};
+
+pub(super) use self::wallets::{MARK, Wallets};
+use super::{
+    agenda::{Agenda, Time},
+    dice::Dice,
+    oracle::{Check, records_in, require},
+    plan::{Load, Plan},
+    world::{Response, World},
+};
+
+/// Clients start nothing new while this many of their orders and receipts are unfinished, or four
+/// blocks' worth if that is less. It overloads the ledger, and still lets the calm be short.
+const MAX_UNFINISHED: u64 = 80;
+
+/// Something that a client will not rest until it has.
+#[derive(Clone, Debug)]
+pub(super) enum Errand {
+    /// The flag says that every attempt so far was refused, so the orders can be given up.
+    Submit(ShardId, Checked, bool),
+    Follow(Ticket),
+}
+
+enum Due {
+    Burst,
+    Read,
+    Attempt(Errand),
+}
+
+pub(super) struct Clients {
+    pub(super) wallets: Wallets,
+    load: Load,
+    load_until: Time,
+    max_unfinished: u64,
+    agenda: Agenda<Due>,
+    attempts: BTreeMap<RequestId, Errand>,
+    /// By shard: who is believed to lead, and the last block that anything was acknowledged in.
+    leaders: Vec<Seat>,
+    acknowledged: Vec<Height>,
+    /// What has been answered, for sending again and for asking about.
+    submitted: Vec<(ShardId, Checked)>,
+    records: Vec<(ShardId, Recorded)>,
+    dice: Dice,
+}
+
+impl Clients {
+    pub(super) fn new(plan: &Plan, world: &World, mut dice: Dice) -> Self {
+        Self {
+            wallets: Wallets::new(plan, &world.fixture, dice.split()),
+            load: plan.load,
+            load_until: Time::ZERO,
+            max_unfinished: MAX_UNFINISHED.min(4 * plan.setup.limits.block_operations),
+            agenda: Agenda::default(),
+            attempts: BTreeMap::new(),
+            leaders: vec![Seat::ALL[0]; plan.setup.shards],
+            acknowledged: vec![Height(0); plan.setup.shards],
+            submitted: Vec::new(),
+            records: Vec::new(),
+            dice,
+        }
+    }
+
+    /// Makes random payments and reads from now until `until`.
+    pub(super) fn apply_load(&mut self, now: Time, until: Time) {
+        self.load_until = until;
+        self.agenda.add(now, Due::Burst);
+        self.agenda.add(now, Due::Read);
+    }
+
+    /// Sees a submission through, starting at `at`.
+    pub(super) fn submit(&mut self, at: Time, (shard, input): (ShardId, Checked)) {
+        self.agenda.add(at, Due::Attempt(Errand::Submit(shard, input, self.load_until > at)));
+    }
+
+    pub(super) fn unfinished(&self) -> impl Iterator<Item = &Errand> {
+        let waiting = self.agenda.items().filter_map(|due| match due {
+            Due::Attempt(errand) => Some(errand),
+            Due::Burst | Due::Read => None,
+        });
+        waiting.chain(self.attempts.values())
+    }
+
+    /// The last block of `shard` that any client has been told of.
+    pub(super) fn acknowledged(&self, shard: ShardId) -> Height {
+        self.acknowledged[shard.index()]
+    }
+
+    pub(super) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    pub(super) fn step(&mut self, world: &mut World) {
+        let now = world.now;
+        match self.agenda.pop_due(now) {
+            Some(Due::Attempt(errand)) => self.attempt(world, errand),
+            Some(Due::Burst) if now < self.load_until => {
+                let unfinished: u64 = self.unfinished().map(Errand::operations).sum();
+                let room = self.max_unfinished.saturating_sub(unfinished);
+                (0..self.load.burst_submissions.min(room)).for_each(|_| self.begin(world));
+                self.agenda.add(now + self.dice.up_to(2 * self.load.burst_gap), Due::Burst);
+            }
+            Some(Due::Read) if now < self.load_until => {
+                self.read(world);
+                self.agenda.add(now + self.dice.up_to(2 * self.load.read_gap), Due::Read);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        world: &mut World,
+        id: RequestId,
+        response: &Response,
+    ) -> Check {
+        let Some(mut errand) = self.attempts.remove(&id) else { return Ok(()) };
+        let shard = errand.shard();
+        match response {
+            Some(Ok(Reply::Record(None))) => {}
+            Some(Ok(Reply::Orders(answers))) if answers.contains(&Answer::Used) => errand.commit(),
+            Some(Ok(reply)) => {
+                self.finish(world, errand, reply);
+                return Ok(());
+            }
+            Some(Err(Failure::Refused(Refusal::NotLeader(seat)))) => {
+                self.leaders[shard.index()] = *seat
+            }
+            Some(Err(Failure::Refused(Refusal::NoMajority | Refusal::CatchingUp))) => {
+                self.try_another(shard)
+            }
+            Some(Err(Failure::Refused(refusal))) => {
+                let is_for_now = refusal.retry_after().is_some_and(|wait| !wait.is_zero());
+                require!(is_for_now, "refusals", "{errand:?} is refused for good: {refusal}");
+            }
+            Some(Err(Failure::Unknown)) | None => {
+                errand.commit();
+                self.try_another(shard);
+            }
+        }
+        // Orders that were only ever refused are certainly not in the ledger, so their nonces are free.
+        if let Errand::Submit(_, input, true) = &mut errand
+            && world.now < self.load_until
+            && self.dice.percent(3)
+        {
+            world.paths.count("submissions_given_up");
+            *input = self.wallets.rival(input);
+        }
+        let most = if matches!(response, Some(Err(Failure::Refused(Refusal::NotLeader(_))))) {
+            20
+        } else {
+            250
+        };
+        self.agenda.add(world.now + self.dice.millis(1..most), Due::Attempt(errand));
+        Ok(())
+    }
+
+    fn begin(&mut self, world: &mut World) {
+        let now = world.now;
+        match self.dice.within(0..100) {
+            0..5 => {
+                let openings = self.wallets.openings();
+                self.submit(now, openings);
+            }
+            5..9 => {
+                let (shard, input) = self.wallets.unacceptable();
+                world
+                    .ask(NodeId::Shard(shard, self.leaders[shard.index()]), Request::Submit(input));
+            }
+            9..20 if !self.submitted.is_empty() => {
+                let (shard, old) = self.dice.pick(&self.submitted);
+                let input = if self.dice.percent(25) { self.wallets.rival(&old) } else { old };
+                self.submit(now, (shard, input));
+            }
+            _ => {
+                let (shard, input) = self.wallets.orders(self.load);
+                if self.dice.percent(6) {
+                    let (rival, at) = (self.wallets.rival(&input), now + self.dice.millis(0..10));
+                    self.submit(at, (shard, rival));
+                }
+                // The payer's next orders overtake one that is held back.
+                let most = if self.dice.percent(10) { 400 } else { 1 };
+                let at = now + self.dice.millis(0..most);
+                self.submit(at, (shard, input));
+            }
+        }
+    }
+
+    fn attempt(&mut self, world: &mut World, errand: Errand) {
+        let (shard, astray) = (errand.shard(), self.dice.percent(5));
+        let seat = if astray { self.dice.pick(&Seat::ALL) } else { self.leaders[shard.index()] };
+        let (node, request) = (NodeId::Shard(shard, seat), errand.request());
+        if world.is_up(node) {
+            self.attempts.insert(world.ask(node, request), errand);
+        } else {
+            self.try_another(shard);
+            self.agenda.add(world.now + self.dice.millis(1..100), Due::Attempt(errand));
+        }
+    }
+
+    fn finish(&mut self, world: &mut World, errand: Errand, reply: &Reply) {
+        let shard = errand.shard();
+        let acknowledged = &mut self.acknowledged[shard.index()];
+        if let Reply::Openings { height, .. } = reply {
+            *acknowledged = (*acknowledged).max(*height);
+        }
+        for recorded in records_in(reply) {
+            let acknowledged = &mut self.acknowledged[shard.index()];
+            *acknowledged = (*acknowledged).max(recorded.place.height);
+            self.records.push((shard, recorded));
+            if let Some((ticket, _)) = recorded.record.departure() {
+                self.agenda.add(world.now, Due::Attempt(Errand::Follow(ticket)));
+            }
+        }
+        if let Some(last) = records_in(reply).pop().filter(|_| self.dice.percent(40)) {
+            self.read_back(world, shard, last);
+        }
+        if let Errand::Submit(_, input, _) = errand {
+            if let (Input::Openings(signed), Reply::Openings { results, .. }) =
+                (input.as_ref(), reply)
+            {
+                self.wallets.opened(&signed.body.0, results);
+            }
+            self.submitted.push((shard, input));
+        }
+    }
+
+    fn try_another(&mut self, shard: ShardId) {
+        self.leaders[shard.index()] = self.dice.pick(&Seat::ALL);
+    }
+}
+
+impl Errand {
+    pub(super) fn shard(&self) -> ShardId {
+        match self {
+            Self::Submit(shard, ..) => *shard,
+            Self::Follow(ticket) => ticket.destination,
+        }
+    }
+
+    pub(super) fn needs(&self, shard: ShardId) -> bool {
+        self.shard() == shard || matches!(self, Self::Follow(ticket) if ticket.source == shard)
+    }
+
+    fn request(&self) -> Request {
+        match self {
+            Self::Submit(_, input, _) => Request::Submit(input.clone()),
+            Self::Follow(ticket) => Request::AwaitDelivery(*ticket),
+        }
+    }
+
+    fn operations(&self) -> u64 {
+        match self {
+            Self::Submit(_, input, _) => input.as_ref().size().operations,
+            Self::Follow(_) => 1,
+        }
+    }
+
+    /// An attempt may have had its effect, so there is no giving up any more.
+    fn commit(&mut self) {
+        if let Self::Submit(.., may_give_up) = self {
+            *may_give_up = false;
+        }
+    }
+}

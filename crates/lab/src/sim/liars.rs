@@ -1,0 +1,226 @@
+//! What dishonest nodes make of the messages that they send.
+//!
+//! The nodes themselves run honest code. A liar's messages are changed on their way out, with the
+//! help of its own key and that of the one verifier who may be in league with it. Nobody lies about
+//! replication, which Raft has to trust.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kedge_committee::MessageKind;
+use kedge_ledger::{
+    Amount, Anchor, Candidate, Finding, Format, Hash, Header, LedgerId, NodeId, Receipt, Seat,
+    Signature, Verdict, VerifierId, testing::Keys,
+};
+use kedge_proof::Proof;
+use kedge_service::Counters;
+use kedge_wire::{CatchUp, Message, Receipts, ToMain, ToShard, ToVerifier};
+
+use super::{clients::MARK, dice::Dice};
+
+/// What a transfer's [`MARK`] becomes in a corrupted entry, which voids its signature.
+const CORRUPTED: [u8; 8] = *b"corrupt!";
+
+/// A kind of message that a node lies in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lie {
+    Proof,
+    Candidate,
+    Signature,
+    Bundle,
+    Anchor,
+    Checkpoint,
+    Verdict,
+}
+
+pub(super) struct Liars {
+    pub(super) lies: BTreeSet<(NodeId, Lie)>,
+    /// The next append with a transfer that is sent to this member is corrupted.
+    pub(super) mislead: Option<NodeId>,
+    /// The only verifier that ever lies. Two could get anything anchored that a committee signed.
+    pub(super) verifier: VerifierId,
+    ledger: LedgerId,
+    keys: Keys,
+    dice: Dice,
+}
+
+impl Liars {
+    pub(super) fn new(ledger: LedgerId, keys: Keys, mut dice: Dice) -> Self {
+        let verifier = dice.pick(&VerifierId::first(Seat::ALL.len()).collect::<Vec<_>>());
+        Self { lies: BTreeSet::new(), mislead: None, verifier, ledger, keys, dice }
+    }
+
+    /// What goes out in place of `message`.
+    pub(super) fn distort(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        mut message: Message,
+        faults: &mut Counters,
+    ) -> Vec<(NodeId, Message)> {
+        if self.mislead == Some(to) && corrupt(&mut message) {
+            self.mislead = None;
+            faults.count("entry_corrupted");
+        }
+        let lies = |lie| self.lies.contains(&(from, lie));
+        let mut more = Vec::new();
+        let told = match &mut message {
+            Message::Verifier(request) if lies(Lie::Proof) => self.proof(request),
+            Message::Verifier(request) if lies(Lie::Candidate) => {
+                let candidate = Message::Main(ToMain::Candidate(self.unproved(request).into()));
+                more.extend(Seat::ALL.map(|seat| (NodeId::Main(seat), candidate.clone())));
+                "forged_verdicts"
+            }
+            Message::Main(ToMain::Candidate(it)) | Message::Shard(ToShard::Proved(it))
+                if lies(Lie::Candidate) =>
+            {
+                self.candidate(from, it)
+            }
+            Message::Main(ToMain::Signature(_, Signature(bytes)))
+            | Message::Shard(ToShard::Endorsement { signature: Signature(bytes), .. })
+                if lies(Lie::Signature) =>
+            {
+                self.flip_bit(bytes);
+                "forged_signature"
+            }
+            Message::Shard(ToShard::Receipts(it))
+                if lies(Lie::Bundle) && !it.bundles.is_empty() =>
+            {
+                self.bundles(it)
+            }
+            Message::Shard(ToShard::Pull(pull)) if lies(Lie::Bundle) && pull.settled.is_some() => {
+                pull.settled.iter_mut().for_each(|it| it.claim.received.count.0 += 1);
+                "forged_settlement"
+            }
+            Message::Shard(ToShard::Anchors(anchors)) if lies(Lie::Anchor) => {
+                self.anchors(from, anchors)
+            }
+            Message::CatchUp(CatchUp::Chunk { bytes, .. }) if lies(Lie::Checkpoint) => {
+                let mut changed = bytes.to_vec();
+                self.flip_bit(&mut changed);
+                *bytes = changed.into();
+                "forged_checkpoint"
+            }
+            Message::Shard(ToShard::Verdict { verdict, .. }) if lies(Lie::Verdict) => {
+                let accepted = !verdict.finding.accepted || self.dice.percent(50);
+                *verdict = self.verdict(verdict.finding.header, accepted);
+                "forged_finding"
+            }
+            _ => return vec![(to, message)],
+        };
+        faults.count(told);
+        more.push((to, message));
+        more
+    }
+
+    fn proof(&mut self, request: &mut ToVerifier) -> &'static str {
+        let mut proof = Proof::decode(&request.proof).expect("honest code made it");
+        match self.dice.within(0..5) {
+            0 => drop(proof.trace.pieces.pop()),
+            1 => proof.trace.pieces[0].time.0 ^= 1,
+            2 => proof.trace.witness.books.balances.0 += 1,
+            3 => proof.header = self.other_header(proof.header),
+            _ => proof.endorsements.0[1] = proof.endorsements.0[0],
+        }
+        let mut bytes = proof.encode();
+        bytes.truncate(bytes.len() - usize::from(self.dice.percent(10)));
+        request.proof = bytes.into();
+        "forged_proof"
+    }
+
+    /// A block that really is committed, offered to the main shard before anybody has verified it.
+    fn unproved(&mut self, request: &ToVerifier) -> Candidate {
+        let Proof { header, endorsements, .. } =
+            Proof::decode(&request.proof).expect("honest code made it");
+        let own = self.verdict(header.hash(), true);
+        let other = VerifierId::new((self.verifier.get() + 1) % 5).expect("it is a main member");
+        let mut verdicts = match self.dice.within(0..4) {
+            0 => Vec::new(),
+            1 => vec![own],
+            2 => vec![own, own],
+            _ => vec![own, Verdict { verifier: other, ..own }],
+        };
+        verdicts.sort_by_key(|verdict| verdict.verifier);
+        Candidate { header, endorsements, verdicts }
+    }
+
+    /// A header that was never committed, with every signature redone that the liars can redo.
+    fn candidate(&mut self, from: NodeId, candidate: &mut Candidate) -> &'static str {
+        let header = self.other_header(candidate.header);
+        candidate.header = header;
+        if let NodeId::Shard(shard, own) = from {
+            let signature = self.keys.member(shard, own).sign(self.ledger, &header);
+            candidate.endorsements.0.iter_mut().for_each(|(_, it)| *it = signature);
+        }
+        let own = self.verdict(header.hash(), true);
+        candidate.verdicts.iter_mut().for_each(|it| *it = Verdict { verifier: it.verifier, ..own });
+        "forged_candidate"
+    }
+
+    fn bundles(&mut self, receipts: &mut Receipts) -> &'static str {
+        let index = self.dice.index(receipts.bundles.len());
+        let original = receipts.bundles[index].clone();
+        let bundle = Arc::make_mut(&mut receipts.bundles[index]);
+        let (Receipt::Credit(transfer) | Receipt::Return(transfer)) = &mut bundle.claim.receipts[0];
+        match self.dice.within(0..6) {
+            0 => transfer.amount = Amount(transfer.amount.0 + 1),
+            1 => transfer.payee = transfer.payer,
+            2 => drop(bundle.claim.receipts.pop()),
+            3 => bundle.anchor.main.signatures.0[0].1.0[0] ^= 1,
+            4 => receipts.bundles.insert(index, original),
+            _ => {
+                bundle.claim.first = bundle.claim.end();
+                receipts.bundles.insert(index, original);
+            }
+        }
+        "forged_bundle"
+    }
+
+    /// An anchor with one main member's signature in place of three, or for another header.
+    fn anchors(&mut self, from: NodeId, anchors: &mut [Anchor]) -> &'static str {
+        let anchor = &mut anchors[self.dice.index(anchors.len())];
+        match from.seat().filter(|_| self.dice.percent(50)) {
+            Some(own) => {
+                anchor.main.block.height.0 += 1;
+                let signature = self.keys.main(own).sign(self.ledger, &anchor.main.block);
+                anchor.main.signatures.0.iter_mut().for_each(|(_, it)| *it = signature);
+            }
+            None => anchor.listed.header = self.other_header(anchor.header),
+        }
+        "forged_anchor"
+    }
+
+    /// It still extends its shard and keeps the supply, so that only signatures can give it away.
+    fn other_header(&mut self, mut header: Header) -> Header {
+        self.flip_bit(&mut header.records.0);
+        header
+    }
+
+    fn verdict(&self, header: Hash, accepted: bool) -> Verdict {
+        let key = self.keys.verifier(self.verifier);
+        Verdict::new(self.ledger, Finding { header, accepted }, self.verifier, &key)
+    }
+
+    fn flip_bit(&mut self, bytes: &mut [u8]) {
+        if !bytes.is_empty() {
+            bytes[self.dice.index(bytes.len())] ^= 1 << self.dice.index(8);
+        }
+    }
+}
+
+pub(super) fn is_corrupted(payload: &[u8]) -> bool {
+    find(payload, CORRUPTED).is_some()
+}
+
+/// Spoils a transfer in an append, if it is one and has one. It still decodes.
+fn corrupt(message: &mut Message) -> bool {
+    let is_append = matches!(message, Message::Committee(it) if it.kind() == MessageKind::Append);
+    let mut bytes = message.encode();
+    let Some(at) = find(&bytes, MARK).filter(|_| is_append) else { return false };
+    bytes[at..at + MARK.len()].copy_from_slice(&CORRUPTED);
+    *message = Message::decode(&bytes).expect("a reference can hold any bytes");
+    true
+}
+
+fn find(bytes: &[u8], mark: [u8; 8]) -> Option<usize> {
+    bytes.windows(mark.len()).position(|window| window == mark)
+}

@@ -1,0 +1,279 @@
+//! The promises, as checks. None of them uses the transition function.
+//!
+//! Some are made as things happen, from what is synced on the disks and sent over the network:
+//!
+//! - `logs`: whatever a client is shown is in an entry that three disks have synced (P1, P10), and
+//!   no two entries ever share a position (P3).
+//! - `anchors`: a header is anchored only once three members have endorsed it, two verifiers have
+//!   accepted it and three main members have synced it (P9). Nothing is called final before that
+//!   (P2), and no height ever gets a second header or main block (P3).
+//!
+//! The rest are made at the end, when every shard's whole feed is known:
+//!
+//! - `model`: the feeds obey the rules, replayed naively (P4, P5, P6).
+//! - `answers`: every answer that any client ever got is true of those feeds, at an instant between
+//!   its question and itself (P3, P7, P8).
+
+mod anchors;
+mod answers;
+mod logs;
+mod model;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kedge_committee::Entry;
+use kedge_ledger::{
+    Account, AccountId, Height, Input, MainHeight, NodeId, Order, ShardId, testing::Fixture,
+};
+use kedge_service::{
+    Answer, Counters, Failure, Finality, Recorded, Refusal, Reply, Request, RequestId,
+};
+use kedge_wire::Message;
+
+use self::{anchors::Anchors, logs::Logs, model::Model};
+use super::{
+    agenda::{Time, seconds},
+    world::Response,
+};
+
+/// No fault lasts nearly this long, so no request has an excuse for taking longer.
+const ANSWER_TIME: Duration = seconds(15);
+
+/// A broken promise.
+#[derive(Debug, derive_more::Display)]
+#[display("{promise}: {what}")]
+pub(super) struct Violation {
+    pub(super) promise: &'static str,
+    pub(super) what: String,
+}
+
+pub(super) type Check<T = ()> = Result<T, Violation>;
+
+/// Ends the run unless a condition holds: `require!(condition, "P1", "what went wrong")`.
+macro_rules! require {
+    ($condition:expr, $promise:literal, $($what:tt)+) => {
+        if !$condition {
+            $crate::sim::oracle::broken!($promise, $($what)+);
+        }
+    };
+}
+
+/// Ends the run.
+macro_rules! broken {
+    ($promise:literal, $($what:tt)+) => {
+        return Err($crate::sim::oracle::Violation { promise: $promise, what: format!($($what)+) })
+    };
+}
+pub(super) use {broken, require};
+
+/// A request, and all that had been reported by the time that it was made.
+#[derive(Debug)]
+struct Question {
+    id: RequestId,
+    node: NodeId,
+    request: Request,
+    at: Time,
+    /// How many exchanges were over.
+    after: usize,
+    final_height: Height,
+    main_height: MainHeight,
+}
+
+pub(super) struct Oracle {
+    origins: Vec<BTreeMap<AccountId, Account>>,
+    logs: Logs,
+    anchors: Anchors,
+    waiting: BTreeMap<RequestId, Question>,
+    asked: u64,
+    /// In order of answer.
+    exchanges: Vec<(Question, Result<Reply, Failure>)>,
+    /// Orders, encoded, that their owners signed, and of which some attempt was not refused.
+    unrefused: BTreeSet<Vec<u8>>,
+}
+
+impl Oracle {
+    pub(super) fn new(fixture: &Fixture) -> Self {
+        let origin = |shard| fixture.origin(shard).sealed().accounts().collect();
+        Self {
+            origins: fixture.genesis.registry.shards().map(origin).collect(),
+            logs: Logs::default(),
+            anchors: Anchors::new(fixture.genesis.clone()),
+            waiting: BTreeMap::new(),
+            asked: 0,
+            exchanges: Vec::new(),
+            unrefused: BTreeSet::new(),
+        }
+    }
+
+    /// The highest block of `shard` that any of its members has reported as final.
+    pub(super) fn final_height(&self, shard: ShardId) -> Height {
+        self.anchors.reported[shard.index()]
+    }
+
+    /// The highest anchored height that any node has reported.
+    pub(super) fn main_height(&self) -> MainHeight {
+        self.anchors.reported_main
+    }
+
+    pub(super) fn asked(&mut self, at: Time, node: NodeId, request: &Request) -> RequestId {
+        self.asked += 1;
+        let id = RequestId(self.asked);
+        let question = Question {
+            id,
+            node,
+            request: request.clone(),
+            at,
+            after: self.exchanges.len(),
+            final_height: shard_of(node).map_or(Height(0), |shard| self.final_height(shard)),
+            main_height: self.main_height(),
+        };
+        self.waiting.insert(id, question);
+        id
+    }
+
+    pub(super) fn undelivered(&mut self, id: RequestId) {
+        self.waiting.remove(&id);
+    }
+
+    pub(super) fn waiting_at(&self, node: NodeId) -> Vec<RequestId> {
+        self.waiting.values().filter(|it| it.node == node).map(|it| it.id).collect()
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub(super) fn check_patience(&self, now: Time) -> Check {
+        match self.waiting.values().next() {
+            Some(oldest) if now > oldest.at + ANSWER_TIME => {
+                broken!("liveness", "no answer to {oldest:?}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn responded(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        response: &Response,
+        paths: &mut Counters,
+    ) -> Check {
+        let Some(question) = self.waiting.remove(&id).filter(|it| it.node == node) else {
+            broken!("contract", "{node} answers {id:?} twice, or unasked");
+        };
+        if let Request::Submit(input) = &question.request
+            && let Ok(Input::Orders(signed)) = input.sound()
+            && !matches!(response, Some(Err(Failure::Refused(_))))
+        {
+            self.unrefused.extend(signed.body.0.iter().map(|it| order_key(it, signed.signer)));
+        }
+        let Some(answer) = response else { return Ok(()) };
+        count(answer, paths);
+        if let Ok(reply) = answer {
+            self.check_reply(&question, reply)?;
+        }
+        if let (Request::Cut(Some(height)), Err(Failure::Refused(Refusal::NotYet))) =
+            (&question.request, answer)
+        {
+            require!(
+                *height > question.main_height,
+                "P3",
+                "{node} denies anchored height {height}"
+            );
+        }
+        self.exchanges.push((question, answer.clone()));
+        Ok(())
+    }
+
+    pub(super) fn synced(&mut self, node: NodeId, entry: &Entry) -> Check {
+        for anchor in self.logs.synced(node, entry, &self.anchors)? {
+            self.anchors.shown(&anchor, &self.logs)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a message as its sender's honest code made it.
+    pub(super) fn sent(&mut self, from: NodeId, message: &Message) -> Check {
+        self.anchors.sent(from, message, &self.logs)
+    }
+
+    /// Takes a message as it goes out, which may be as a lie.
+    pub(super) fn sent_in_fact(&mut self, from: NodeId, message: &Message) {
+        self.anchors.sent_in_fact(from, message);
+    }
+
+    pub(super) fn finalised(&mut self, node: NodeId, finality: Finality) -> Check {
+        let Some(shard) = shard_of(node) else { broken!("contract", "{node} reports finality") };
+        self.anchors.finalised(shard, finality)
+    }
+
+    /// Judges the whole history, given every shard's feed once all payments are complete.
+    pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters) -> Check {
+        let model = Model::replay(&self.origins, feeds, &self.unrefused, paths)?;
+        model.check_channels(&self.logs)?;
+        self.anchors.check_against(&model)?;
+        answers::check(&self.exchanges, &model, &self.anchors)
+    }
+
+    fn check_reply(&mut self, question: &Question, reply: &Reply) -> Check {
+        match (reply, shard_of(question.node)) {
+            (Reply::Cut(cut), _) => self.anchors.shown_cut(question, cut, &self.logs),
+            (Reply::Openings { .. }, Some(shard)) => {
+                self.logs.check_opened(shard, question, &self.origins)
+            }
+            (reply, Some(shard)) => records_in(reply).iter().try_for_each(|recorded| {
+                self.logs.check_durable(shard, &recorded.record)?;
+                let finality =
+                    |main_height| Finality { height: recorded.place.height, main_height };
+                recorded.anchored.map_or(Ok(()), |it| self.anchors.finalised(shard, finality(it)))
+            }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Every record that a reply shows.
+pub(super) fn records_in(reply: &Reply) -> Vec<Recorded> {
+    let recorded = |answer: &Answer| match *answer {
+        Answer::Recorded(recorded) | Answer::Conflict(recorded) => Some(recorded),
+        Answer::Used => None,
+    };
+    match reply {
+        Reply::Orders(answers) => answers.iter().filter_map(recorded).collect(),
+        Reply::Record(found) => found.iter().copied().collect(),
+        Reply::Statement(page) => page.items.iter().map(|line| line.recorded).collect(),
+        Reply::Feed(page) => page.items.clone(),
+        _ => Vec::new(),
+    }
+}
+
+fn shard_of(node: NodeId) -> Option<ShardId> {
+    match node {
+        NodeId::Shard(shard, _) => Some(shard),
+        NodeId::Main(_) | NodeId::Verifier(_) => None,
+    }
+}
+
+fn order_key(order: &Order, signer: kedge_ledger::PublicKey) -> Vec<u8> {
+    borsh::to_vec(&(order, signer)).expect("writing to memory cannot fail")
+}
+
+fn count(answer: &Result<Reply, Failure>, paths: &mut Counters) {
+    let any =
+        |is: fn(&Answer) -> bool| matches!(answer, Ok(Reply::Orders(all)) if all.iter().any(is));
+    paths.count(match answer {
+        _ if any(|it| matches!(it, Answer::Conflict(_))) => "answers_conflict",
+        _ if any(|it| matches!(it, Answer::Used)) => "answers_used",
+        Ok(_) => "answers",
+        Err(Failure::Unknown) => "answers_unknown",
+        Err(Failure::Refused(Refusal::CatchingUp)) => "answers_catching_up",
+        Err(Failure::Refused(Refusal::HistoryIncomplete)) => "answers_history_incomplete",
+        Err(Failure::Refused(Refusal::NoMajority)) => "answers_no_majority",
+        Err(Failure::Refused(Refusal::NonceGap(_))) => "answers_nonce_gap",
+        Err(Failure::Refused(_)) => "answers_refused_otherwise",
+    });
+}

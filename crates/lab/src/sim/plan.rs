@@ -1,0 +1,175 @@
+//! What a seed draws before anything runs.
+//!
+//! Each seed has its own few kinds of fault and its own few tight limits. With everything at once,
+//! the ledger would only ever be down or full, and most of its code would never run.
+
+use std::time::Duration;
+
+use kedge_committee::Timing;
+use kedge_host::{DiskSettings, Settings, VerifierSettings};
+use kedge_ledger::{Limits, testing::Setup};
+use kedge_proof::Cost;
+use kedge_shard::{BlockSettings, LimitSettings};
+
+use super::{
+    agenda::{millis, seconds},
+    dice::Dice,
+    nemesis::Fault,
+};
+
+/// Room for a checkpoint and its draft, most of which is the bucket map.
+pub(super) const RESERVE_BYTES: u64 = 100 << 10;
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub(super) setup: Setup,
+    pub(super) settings: Settings,
+    /// The longest that a message, and a job on the disk, take while nothing is wrong.
+    pub(super) latency: Duration,
+    pub(super) disk_time: Duration,
+    /// How often, in a hundred, a node is told of a connection that has really closed.
+    pub(super) hint_percent: u64,
+    pub(super) load: Load,
+    /// How long faults and new payments go on for.
+    pub(super) storm: Duration,
+    pub(super) faults: Vec<Fault>,
+    pub(super) fault_gap: Duration,
+    /// Whether one shard stays without a majority for a while after the storm.
+    pub(super) siege: bool,
+    /// Whether one member's log is then corrupted, so that its state diverges.
+    pub(super) divergence: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    /// The mean time between two bursts of submissions, and between two reads.
+    pub(super) burst_gap: Duration,
+    pub(super) read_gap: Duration,
+    pub(super) burst_submissions: u64,
+    pub(super) batch_percent: u64,
+    pub(super) merchant_percent: u64,
+}
+
+impl Plan {
+    /// A ledger with roomy limits, in which nothing happens unless a script says so.
+    pub(super) fn quiet(shards: usize) -> Self {
+        let settings = Settings {
+            block: BlockSettings { interval_ms: 200, ..BlockSettings::default() },
+            proof: Cost { cpu_ms: 200, cpu_us_per_transfer: 0 },
+            disk: DiskSettings { reserve_bytes: RESERVE_BYTES, ..DiskSettings::default() },
+            store: kedge_store::Settings::tiny(),
+            ..Settings::default()
+        };
+        let load = Load {
+            burst_gap: millis(100),
+            read_gap: millis(20),
+            burst_submissions: 1,
+            batch_percent: 20,
+            merchant_percent: 0,
+        };
+        Self {
+            setup: Setup::new(shards, vec![1000; 4 * shards]),
+            settings,
+            latency: millis(1),
+            disk_time: millis(2),
+            hint_percent: 100,
+            load,
+            storm: seconds(2),
+            faults: Vec::new(),
+            fault_gap: seconds(1),
+            siege: false,
+            divergence: false,
+        }
+    }
+
+    pub(super) fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        let shards = dice.pick(&[1, 1, 2, 2, 2, 2, 2, 3, 3, 4]);
+        let accounts = shards as u64 * dice.within(2..8);
+        let balances: Vec<_> = (0..accounts).map(|_| dice.pick(&[0, 60, 1000, 1 << 58])).collect();
+        let setup = Setup {
+            seed,
+            limits: block_limits(dice),
+            extra_verifiers: dice.pick(&[0, 0, 0, 1, 3]),
+            ..Setup::new(shards, balances)
+        };
+        let burst_submissions = dice.pick(&[1, 1, 4, 12, 50]);
+        let load = Load {
+            burst_gap: millis(dice.pick(&[20, 40, 100]) * burst_submissions),
+            read_gap: millis(dice.pick(&[10, 30, 100])),
+            burst_submissions,
+            batch_percent: dice.pick(&[0, 15, 60]),
+            merchant_percent: dice.pick(&[0, 20, 90]),
+        };
+        let share = dice.pick(&[8, 15, 30, 70]);
+        Self {
+            setup,
+            settings: settings(dice),
+            latency: Duration::from_micros(dice.pick(&[200, 1000, 1000, 10_000])),
+            disk_time: Duration::from_micros(dice.pick(&[200, 2000, 2000, 15_000])),
+            hint_percent: dice.pick(&[0, 60, 100, 100]),
+            load,
+            storm: dice.millis(2000..7000),
+            faults: Fault::ALL.iter().copied().filter(|_| dice.percent(share)).collect(),
+            fault_gap: millis(dice.pick(&[120, 300, 300, 800])),
+            siege: shards > 1 && dice.percent(15),
+            divergence: dice.percent(8),
+            ..Self::quiet(shards)
+        }
+    }
+}
+
+fn block_limits(dice: &mut Dice) -> Limits {
+    let block_operations = dice.pick(&[8, 24, 100, 1000]);
+    let bundle_receipts = dice.pick(&[1, 3, 12]).min(block_operations / 2);
+    let fewest_bytes = 2 * (4096 + 49 * bundle_receipts);
+    Limits { block_operations, bundle_receipts, block_bytes: dice.pick(&[fewest_bytes, 1 << 20]) }
+}
+
+fn settings(dice: &mut Dice) -> Settings {
+    let hasty =
+        Timing { heartbeat_ms: 50, election_min_ms: 160, election_max_ms: 260, stagger_ms: 15 };
+    Settings {
+        committee: dice.pick(&[Timing::default(), hasty]),
+        block: BlockSettings {
+            interval_ms: dice.pick(&[150, 300, 500, 500]),
+            group_commit_us: dice.pick(&[0, 2000, 20_000]),
+        },
+        proof: Cost {
+            cpu_ms: dice.pick(&[0, 50, 300, 1000]),
+            cpu_us_per_transfer: dice.pick(&[0, 0, 10_000]),
+        },
+        limits: limits(dice),
+        verifier: VerifierSettings {
+            threads: dice.pick(&[1, 2]),
+            queue_bytes: dice.pick(&[0, 128 << 20]),
+        },
+        disk: DiskSettings {
+            checkpoint_log_bytes: dice.pick(&[1500, 4000, 12_000, 16 << 20]),
+            reserve_bytes: RESERVE_BYTES,
+            upkeep_ms: dice.pick(&[150, 1000]),
+        },
+        store: kedge_store::Settings {
+            checkpoint_chunk_bytes: dice.pick(&[4 << 10, 16 << 10, 1 << 20]),
+            ..kedge_store::Settings::tiny()
+        },
+    }
+}
+
+fn limits(dice: &mut Dice) -> LimitSettings {
+    let roomy = LimitSettings::default();
+    let mut either = |tight, roomy| if dice.percent(25) { dice.within(tight) } else { roomy };
+    LimitSettings {
+        pending_orders: either(1..10, roomy.pending_orders),
+        early_orders: either(0..5, roomy.early_orders),
+        early_ms: either(1..30, roomy.early_ms.into()) as u32,
+        transfer_proof_ms: either(50..150, roomy.transfer_proof_ms.into()) as u32,
+        unanchored_blocks: either(1..4, roomy.unanchored_blocks),
+        unanchored_bytes: either(500..4000, roomy.unanchored_bytes),
+        unanchored_ms: either(100..1000, roomy.unanchored_ms.into()) as u32,
+        channel_receipts: either(1..8, roomy.channel_receipts),
+        window_receipts: either(1..6, roomy.window_receipts.into()) as u32,
+        awaited_deliveries: either(1..8, roomy.awaited_deliveries),
+        backlog_bytes: either(200..3000, roomy.backlog_bytes),
+    }
+}

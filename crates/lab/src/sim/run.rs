@@ -1,0 +1,220 @@
+//! One run, from its first start to its verdict.
+//!
+//! 1. A **storm** of faults, under load.
+//! 2. Sometimes a **siege**: one shard stays without a majority, and the others must finish all that
+//!    they can do without it.
+//! 3. A **calm**, in which every payment must complete and every member must become healthy.
+//! 4. Sometimes a **divergence**: one member is fed a false entry, and must rebuild itself.
+//! 5. An **audit**, after which the oracle judges the whole history.
+
+use std::time::Duration;
+
+use kedge_ledger::{MAJORITY, NodeId, ShardId, testing::account};
+use kedge_service::{Failure, Request, RequestId};
+
+use super::{
+    agenda::{Time, millis, seconds},
+    clients::Clients,
+    dice::Dice,
+    nemesis::Nemesis,
+    oracle::{Check, broken, require},
+    plan::Plan,
+    report::Outcome,
+    world::{Committee, Notice, Response, Soundness, Stop, World},
+};
+
+/// How long the ledger gets, with nothing wrong, for whatever is awaited of it.
+pub(super) const PATIENCE: Duration = seconds(90);
+/// How often what is awaited is looked for.
+const GLANCE: Duration = millis(50);
+/// How long a shard without a majority may take to notice that, and then to refuse a write.
+const REFUSAL_TIME: Duration = seconds(2);
+
+pub(super) struct Run {
+    pub(super) world: World,
+    pub(super) clients: Clients,
+    pub(super) dice: Dice,
+    nemesis: Nemesis,
+    plan: Plan,
+}
+
+impl Run {
+    pub(super) fn new(plan: Plan, is_traced: bool) -> Self {
+        let mut dice = Dice::new(!plan.setup.seed);
+        let world = World::new(&plan, dice.split(), is_traced);
+        if is_traced {
+            eprintln!("{plan:?}");
+        }
+        let clients = Clients::new(&plan, &world, dice.split());
+        Self { world, clients, nemesis: Nemesis::new(&plan, dice.split()), dice, plan }
+    }
+
+    pub(super) fn play(mut self) -> Outcome {
+        let result = self.play_phases();
+        let mut world = self.world;
+        world.nodes().into_iter().for_each(|node| world.collect_counters(node));
+        world.paths.add("simulated_seconds", world.now.as_secs());
+        let failure = result.err().map(|violation| format!("at {:.3?}, {violation}", world.now));
+        Outcome { failure, digest: world.digest, faults: world.faults, paths: world.paths }
+    }
+
+    /// Ends every fault, and waits until all payments are complete and all members healthy.
+    pub(super) fn calm(&mut self) -> Check {
+        self.world.trace("the calm", format_args!("begins"));
+        self.nemesis.relent(&mut self.world)?;
+        self.wait_for(|run| run.unfinished(None))
+    }
+
+    /// Random payments and reads go on for this long.
+    pub(super) fn run_loaded(&mut self, length: Duration) -> Check {
+        self.clients.apply_load(self.world.now, self.world.now + length);
+        self.run_for(length)
+    }
+
+    pub(super) fn run_for(&mut self, length: Duration) -> Check {
+        self.run_until(self.world.now + length, |_| false).map(drop)
+    }
+
+    /// Runs until `end`, or else until the very instant of a notice that is `wanted`.
+    pub(super) fn run_until(
+        &mut self,
+        end: Time,
+        mut wanted: impl FnMut(&Notice) -> bool,
+    ) -> Check<Option<Notice>> {
+        let Self { world, clients, nemesis, .. } = self;
+        loop {
+            while let Some(notice) = world.notices.pop_front() {
+                match &notice {
+                    Notice::Response(id, response) => clients.handle(world, *id, response)?,
+                    &Notice::Cue(cue, node) => nemesis.handle_cue(world, cue, node)?,
+                }
+                if wanted(&notice) {
+                    return Ok(Some(notice));
+                }
+            }
+            world.now = end.min(world.next_at()).min(clients.next_at()).min(nemesis.next_at());
+            if world.now == end {
+                return world.oracle.check_patience(end).map(|()| None);
+            }
+            world.step()?;
+            clients.step(world);
+            nemesis.step(world)?;
+        }
+    }
+
+    /// Runs until `obstacle` finds none.
+    pub(super) fn wait_for(
+        &mut self,
+        mut obstacle: impl FnMut(&mut Self) -> Option<String>,
+    ) -> Check {
+        let end = self.world.now + PATIENCE;
+        while let Some(obstacle) = obstacle(self) {
+            require!(self.world.now < end, "liveness", "{obstacle}");
+            self.run_for(GLANCE)?;
+        }
+        Ok(())
+    }
+
+    /// Asks one node, and runs until it has responded.
+    pub(super) fn call(&mut self, node: NodeId, request: Request) -> Check<Response> {
+        let asked: RequestId = self.world.ask(node, request);
+        let is_response =
+            |notice: &Notice| matches!(notice, Notice::Response(id, _) if *id == asked);
+        match self.run_until(self.world.now + PATIENCE, is_response)? {
+            Some(Notice::Response(_, response)) => Ok(response),
+            _ => broken!("liveness", "{node} does not answer {asked:?}"),
+        }
+    }
+
+    /// What is left to do, leaving out all that needs the shard that is `down`.
+    pub(super) fn unfinished(&mut self, down: Option<ShardId>) -> Option<String> {
+        let Self { world, clients, .. } = self;
+        if let Some(errand) =
+            clients.unfinished().find(|it| !down.is_some_and(|down| it.needs(down)))
+        {
+            return Some(format!("a client still waits for {errand:?}"));
+        }
+        for shard in world.shards().into_iter().filter(|&shard| Some(shard) != down) {
+            let height = clients.acknowledged(shard);
+            if world.oracle.final_height(shard) < height {
+                return Some(format!("block {height} of shard {shard} is not final"));
+            }
+        }
+        if down.is_some() {
+            return None;
+        }
+        match world.nodes().into_iter().find(|&node| !world.is_healthy(node)) {
+            Some(node) => Some(format!("{node} is not healthy: {:?}", world.status(node))),
+            None => world.oracle.is_waiting().then(|| "a request has no answer".into()),
+        }
+    }
+
+    fn play_phases(&mut self) -> Check {
+        let lull = self.dice.millis(0..600);
+        self.run_for(lull)?;
+        self.nemesis.begin(self.world.now);
+        self.run_loaded(self.plan.storm)?;
+        if self.plan.siege {
+            self.siege()?;
+        }
+        self.calm()?;
+        if self.plan.divergence {
+            self.diverge()?;
+            self.calm()?;
+        }
+        self.audit()
+    }
+
+    fn siege(&mut self) -> Check {
+        self.nemesis.relent(&mut self.world)?;
+        self.world.faults.count("siege");
+        let shard = self.dice.pick(&self.world.shards());
+        let mut members = self.dice.shuffled(Committee::Shard(shard).members());
+        let survivors = members.split_off(MAJORITY);
+        members.into_iter().try_for_each(|node| self.world.stop(node, Stop::PowerLoss))?;
+        self.run_loaded(seconds(1))?;
+        self.wait_for(|run| run.unfinished(Some(shard)).map(|it| format!("P12: {it}")))?;
+
+        // Faults may have left a survivor paused, or with news of its colleagues still to come.
+        self.run_for(seconds(4) + REFUSAL_TIME)?;
+        let payment = self.clients.wallets.pay(account(shard.get()), account(0), 1);
+        for node in survivors {
+            let asked = self.world.now;
+            let response = self.call(node, Request::Submit(payment.1.clone()))?;
+            let is_refused = matches!(response, None | Some(Err(Failure::Refused(_))));
+            let is_prompt = self.world.now <= asked + REFUSAL_TIME;
+            require!(
+                is_refused && is_prompt,
+                "P10",
+                "{node} has no majority, and says {response:?}"
+            );
+        }
+        self.clients.submit(self.world.now, payment);
+        Ok(())
+    }
+
+    /// Raft trusts a member's copy of the log, so this is done with nothing else going wrong: a
+    /// member that came to lead could pass its false entry on.
+    fn diverge(&mut self) -> Check {
+        self.run_for(seconds(4))?;
+        let shard = self.dice.pick(&self.world.shards());
+        let leader = self.world.leader(Committee::Shard(shard));
+        let mut followers = self.dice.shuffled(Committee::Shard(shard).members());
+        followers.retain(|&node| Some(node) != leader);
+        self.mislead(followers[0]);
+        self.run_loaded(millis(500))?;
+        self.wait_for(|run| {
+            let is_misled = run.world.machine(followers[0]).soundness == Soundness::Misled;
+            is_misled.then(|| format!("{} goes on with a false entry", followers[0]))
+        })
+    }
+
+    /// Corrupts the next transfer on its way into a follower's log, and sees that there is one.
+    pub(super) fn mislead(&mut self, follower: NodeId) {
+        let NodeId::Shard(shard, _) = follower else { unreachable!("only shards log transfers") };
+        self.world.liars.mislead = Some(follower);
+        self.world.machine(follower).soundness = Soundness::Misled;
+        let payment = self.clients.wallets.pay(account(shard.get()), account(0), 1);
+        self.clients.submit(self.world.now, payment);
+    }
+}

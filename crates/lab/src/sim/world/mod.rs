@@ -1,0 +1,410 @@
+//! The machines and the network between them, stepped one event at a time.
+//!
+//! It drives each host as a real node does: events gather in an inbox, are handled as a batch, and
+//! the effects are carried out. Every message is encoded and decoded on its way. Clients stand
+//! right beside the nodes, where a stale answer has no delay to hide behind.
+
+mod machine;
+mod network;
+mod power;
+mod tap;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_committee::MessageKind;
+use kedge_host::{Done, Effect, Event, Lane, Settings};
+use kedge_ledger::{Format, Genesis, NodeId, Seat, ShardId, testing::Fixture};
+use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Status};
+use kedge_wire::{CatchUp, Message, ToMain, ToShard};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(super) use self::{
+    machine::{Machine, Soundness},
+    network::{Network, Weather},
+    power::Stop,
+};
+use super::{
+    agenda::{Agenda, Time},
+    dice::Dice,
+    liars::Liars,
+    oracle::{Check, Oracle, require},
+    plan::Plan,
+};
+
+/// The longest that a node takes to look at its inbox.
+const REACTION: Duration = Duration::from_micros(150);
+/// A host that asks this often in a row to be woken at once is spinning.
+const MAX_SPINS: u32 = 100;
+/// A line of the trace is cut off here.
+const TRACE_CHARACTERS: usize = 400;
+
+/// What a client gets back. It is `None` if the node was down, or went down.
+pub(super) type Response = Option<Result<Reply, Failure>>;
+
+/// Five members that share a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Committee {
+    Main,
+    Shard(ShardId),
+}
+
+/// A moment at which a fault is likely to hurt: the node has just done this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cue {
+    Ready,
+    Vote,
+    Acknowledgement,
+    Seal,
+    Proof,
+    Candidate,
+    MainSignature,
+    Anchor,
+    Receipts,
+    Checkpoint,
+    Chunk,
+    Install,
+}
+
+/// Something that the clients or the nemesis may want to act on, before time moves on.
+pub(super) enum Notice {
+    Response(RequestId, Response),
+    Cue(Cue, NodeId),
+}
+
+enum Due {
+    Wake(NodeId),
+    Deliver {
+        from: NodeId,
+        to: NodeId,
+        bytes: Vec<u8>,
+    },
+    Hint {
+        to: NodeId,
+        about: NodeId,
+    },
+    /// The first job of the lane takes effect. Its host hears of that a little later.
+    Work(NodeId, Lane),
+    Finish(NodeId, Lane, Done),
+    Restart(NodeId),
+}
+
+pub(super) struct World {
+    pub(super) now: Time,
+    pub(super) fixture: Fixture,
+    pub(super) machines: BTreeMap<NodeId, Machine>,
+    pub(super) network: Network,
+    pub(super) liars: Liars,
+    pub(super) oracle: Oracle,
+    pub(super) notices: VecDeque<Notice>,
+    pub(super) faults: Counters,
+    pub(super) paths: Counters,
+    pub(super) digest: u64,
+    genesis: Arc<Genesis>,
+    settings: Settings,
+    agenda: Agenda<Due>,
+    dice: Dice,
+    is_traced: bool,
+}
+
+impl World {
+    /// A world with empty disks, in which every node is about to start.
+    pub(super) fn new(plan: &Plan, mut dice: Dice, is_traced: bool) -> Self {
+        let fixture = plan.setup.clone().build();
+        let genesis = Arc::new(fixture.genesis.clone());
+        let (mut machines, mut agenda) = (BTreeMap::new(), Agenda::default());
+        for node in genesis.registry.nodes() {
+            machines.insert(node, Machine::new(plan.disk_time, &mut dice));
+            agenda.add(dice.millis(0..20), Due::Restart(node));
+        }
+        Self {
+            now: Time::ZERO,
+            machines,
+            network: Network::new(plan, dice.split()),
+            liars: Liars::new(genesis.id(), fixture.keys, dice.split()),
+            oracle: Oracle::new(&fixture),
+            notices: VecDeque::new(),
+            faults: Counters::default(),
+            paths: Counters::default(),
+            digest: 0,
+            fixture,
+            genesis,
+            settings: plan.settings.clone(),
+            agenda,
+            dice,
+            is_traced,
+        }
+    }
+
+    pub(super) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    /// Does the first thing that is due.
+    pub(super) fn step(&mut self) -> Check {
+        match self.agenda.pop_due(self.now) {
+            None => {}
+            Some(Due::Wake(node)) => self.wake(node)?,
+            Some(Due::Deliver { from, to, bytes }) => self.deliver(from, to, &bytes)?,
+            Some(Due::Hint { to, about }) => self.tell(to, Event::LinkDown(about)),
+            Some(Due::Work(node, lane)) => self.work(node, lane)?,
+            Some(Due::Finish(node, lane, done)) => {
+                self.tell(node, Event::Done(done));
+                if self.machine(node).finish_job(lane) {
+                    self.begin_job(node, lane);
+                }
+            }
+            Some(Due::Restart(node)) => self.start(node)?,
+        }
+        Ok(())
+    }
+
+    /// Puts a client's request to `node`. The response comes as a [`Notice`].
+    pub(super) fn ask(&mut self, node: NodeId, request: Request) -> RequestId {
+        let id = self.oracle.asked(self.now, node, &request);
+        self.trace(node, format_args!("is asked {id:?} {request:?}"));
+        if self.is_up(node) {
+            self.tell(node, Event::Request(id, request));
+        } else {
+            self.oracle.undelivered(id);
+            self.notices.push_back(Notice::Response(id, None));
+        }
+        id
+    }
+
+    /// Gives `node` an event, unless it is down.
+    pub(super) fn tell(&mut self, node: NodeId, event: Event) {
+        if let Some(process) = &mut self.machine(node).process {
+            process.inbox.push(event);
+            let at = self.now + self.dice.up_to(REACTION);
+            self.wake_by(node, at);
+        }
+    }
+
+    pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).expect("the node is in the registry")
+    }
+
+    pub(super) fn nodes(&self) -> Vec<NodeId> {
+        self.machines.keys().copied().collect()
+    }
+
+    pub(super) fn shards(&self) -> Vec<ShardId> {
+        self.genesis.registry.shards().collect()
+    }
+
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
+        self.machines[&node].process.is_some()
+    }
+
+    pub(super) fn status(&mut self, node: NodeId) -> Option<Status> {
+        Some(self.machine(node).process.as_mut()?.host.status())
+    }
+
+    /// The member that leads in the highest term, if any does.
+    pub(super) fn leader(&mut self, committee: Committee) -> Option<NodeId> {
+        let statuses = committee.members().into_iter().filter_map(|node| self.status(node));
+        statuses.filter(|it| it.leading).max_by_key(|it| it.term).map(|it| it.node)
+    }
+
+    pub(super) fn trace(&self, who: impl fmt::Display, what: fmt::Arguments) {
+        if self.is_traced {
+            let line = format!("{:10.6} {who} {what}", self.now.as_secs_f64());
+            eprintln!("{line:.TRACE_CHARACTERS$}");
+        }
+    }
+
+    fn wake_by(&mut self, node: NodeId, at: Time) {
+        let process = self.machines.get_mut(&node).and_then(|it| it.process.as_mut());
+        if let Some(process) = process.filter(|it| it.wake.is_none_or(|slot| at < slot.at)) {
+            process.wake.into_iter().for_each(|slot| self.agenda.cancel(slot));
+            process.wake = Some(self.agenda.add(at.max(process.paused_until), Due::Wake(node)));
+        }
+    }
+
+    fn wake(&mut self, node: NodeId) -> Check {
+        let now = self.now;
+        let Machine { process: Some(process), clock, .. } = self.machine(node) else {
+            return Ok(());
+        };
+        process.wake = None;
+        if now < process.paused_until {
+            self.wake_by(node, now);
+            return Ok(());
+        }
+        let local = clock.read(now);
+        process.inbox.drain(..).for_each(|event| process.host.handle(local, event));
+        process.host.advance(local);
+        let effects: Vec<_> = std::iter::from_fn(|| process.host.poll()).collect();
+        let sleep = clock.true_length(process.host.deadline().since(local.moment));
+        process.spins = if sleep.is_zero() { process.spins + 1 } else { 0 };
+        require!(process.spins < MAX_SPINS, "livelock", "{node} never sleeps");
+
+        if process.readiness < Readiness::FillingHistory {
+            process.readiness = process.host.status().readiness;
+            if process.readiness >= Readiness::FillingHistory {
+                self.trace(node, format_args!("is ready"));
+                self.notices.push_back(Notice::Cue(Cue::Ready, node));
+            }
+        }
+        self.wake_by(node, now + sleep + Duration::from_micros(1));
+        effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect) -> Check {
+        if !matches!(effect, Effect::Job(_)) {
+            self.trace(node, format_args!("{effect:?}"));
+        }
+        match effect {
+            Effect::Send { to, message } => self.send(node, to, message),
+            Effect::Job(job) => {
+                let lane = job.lane();
+                if self.machine(node).queue_job(job) {
+                    self.begin_job(node, lane);
+                }
+                Ok(())
+            }
+            Effect::Answer(id, answer) => self.answer(node, id, answer),
+            Effect::Final(finality) => self.oracle.finalised(node, finality),
+            Effect::Halt(halt) => self.halt(node, &halt),
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: Message) -> Check {
+        require!(from != to, "contract", "{from} sends to itself");
+        let process = self.machine(from).running();
+        process.has_fetched |= matches!(message, Message::CatchUp(CatchUp::WantCheckpoint(_)));
+        let cue = Cue::of(&message);
+        let votes_blind = cue == Some(Cue::Vote) && process.readiness == Readiness::Waiting;
+        require!(!votes_blind, "P11", "{from} votes before it knows what it may have forgotten");
+        self.notices.extend(cue.map(|cue| Notice::Cue(cue, from)));
+
+        self.oracle.sent(from, &message)?;
+        for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
+            self.oracle.sent_in_fact(from, &message);
+            let bytes = message.encode();
+            self.digest = xxh3_64_with_seed(&bytes, self.digest ^ self.now.as_nanos() as u64);
+            for at in self.network.arrivals(self.now, (from, to), &message, &mut self.faults) {
+                self.agenda.add(at, Due::Deliver { from, to, bytes: bytes.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) -> Check {
+        let message = Message::decode(bytes);
+        require!(message.is_ok(), "contract", "{from} sent {to} what does not decode: {message:?}");
+        let Machine { process, has_power, .. } = self.machine(to);
+        match (message, process) {
+            (Ok(message), Some(process)) => {
+                process.is_installing |=
+                    matches!(message, Message::CatchUp(CatchUp::Chunk { last: true, .. }));
+                self.tell(to, Event::Message { from, message });
+            }
+            _ if *has_power => self.hint(from, to),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Tells `to`, more or less reliably, that nobody is at the other end of its connection.
+    fn hint(&mut self, to: NodeId, about: NodeId) {
+        if let Some(at) = self.network.hint_arrival(self.now, (about, to), &mut self.faults) {
+            self.agenda.add(at, Due::Hint { to, about });
+        }
+    }
+
+    fn answer(&mut self, node: NodeId, id: RequestId, answer: Result<Reply, Failure>) -> Check {
+        let summary = [id.0, u64::from(answer.is_ok())].map(u64::to_le_bytes);
+        self.digest = xxh3_64_with_seed(summary.as_flattened(), self.digest);
+        let machine = self.machine(node);
+        let is_substantial = !matches!(answer, Err(_) | Ok(Reply::Status(_) | Reply::Done));
+        require!(!is_substantial || machine.running().may_answer(), "P11", "{node} answers early");
+
+        // Nothing is promised of a member that was fed a false log, until it has found that out.
+        let response = Some(answer).filter(|_| machine.soundness != Soundness::Misled);
+        if matches!(response, Some(Ok(Reply::Orders(_)))) {
+            self.notices.push_back(Notice::Cue(Cue::Acknowledgement, node));
+        }
+        self.oracle.responded(node, id, &response, &mut self.paths)?;
+        self.notices.push_back(Notice::Response(id, response));
+        Ok(())
+    }
+
+    fn begin_job(&mut self, node: NodeId, lane: Lane) {
+        let longest = self.machines[&node].job_time(lane);
+        self.agenda.add(self.now + self.dice.up_to(longest), Due::Work(node, lane));
+    }
+
+    fn work(&mut self, node: NodeId, lane: Lane) -> Check {
+        let machine = self.machine(node);
+        let (done, burnt) = machine.run_job(lane);
+        let longest = machine.job_time(lane) / 4;
+        if lane == Lane::Checkpoint {
+            let installs = std::mem::take(&mut machine.running().is_installing);
+            let cue = if installs { Cue::Install } else { Cue::Checkpoint };
+            self.notices.push_back(Notice::Cue(cue, node));
+        }
+        let at = self.now + burnt + self.dice.up_to(longest);
+        self.agenda.add(at, Due::Finish(node, lane, done));
+        self.report_syncs(node)
+    }
+
+    fn report_syncs(&mut self, node: NodeId) -> Check {
+        let entries = self.machine(node).tap.take();
+        entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))
+    }
+}
+
+impl Committee {
+    pub(super) fn of(node: NodeId) -> Option<Self> {
+        match node {
+            NodeId::Main(_) => Some(Self::Main),
+            NodeId::Shard(shard, _) => Some(Self::Shard(shard)),
+            NodeId::Verifier(_) => None,
+        }
+    }
+
+    pub(super) fn members(self) -> [NodeId; 5] {
+        Seat::ALL.map(|seat| match self {
+            Self::Main => NodeId::Main(seat),
+            Self::Shard(shard) => NodeId::Shard(shard, seat),
+        })
+    }
+}
+
+impl Cue {
+    pub(super) const ALL: [Self; 12] = [
+        Self::Ready,
+        Self::Vote,
+        Self::Acknowledgement,
+        Self::Seal,
+        Self::Proof,
+        Self::Candidate,
+        Self::MainSignature,
+        Self::Anchor,
+        Self::Receipts,
+        Self::Checkpoint,
+        Self::Chunk,
+        Self::Install,
+    ];
+
+    fn of(message: &Message) -> Option<Self> {
+        use MessageKind::{AskVote, Vote};
+        Some(match message {
+            Message::Committee(it) if matches!(it.kind(), AskVote | Vote) => Self::Vote,
+            Message::Shard(ToShard::Endorsement { .. }) => Self::Seal,
+            Message::Verifier(_) => Self::Proof,
+            Message::Main(ToMain::Candidate(_)) => Self::Candidate,
+            Message::Main(ToMain::Signature(..)) => Self::MainSignature,
+            Message::Shard(ToShard::Anchors(_)) => Self::Anchor,
+            Message::Shard(ToShard::Receipts(it)) if !it.bundles.is_empty() => Self::Receipts,
+            Message::CatchUp(CatchUp::Chunk { .. }) => Self::Chunk,
+            _ => return None,
+        })
+    }
+}
