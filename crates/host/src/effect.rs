@@ -9,7 +9,7 @@ use kedge_service::{Counters, Failure, Finality, Reply, Request, RequestId};
 use kedge_store::StoreError;
 use kedge_wire::Message;
 
-use crate::{Done, Job, Lane, job::Outcome};
+use crate::{Done, Job, Lane, host::Role, job::Outcome};
 
 /// The time, by both of a node's clocks. No promise depends on either.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,7 +64,8 @@ pub enum Halt {
     /// A write failed, so nothing more may be acknowledged from this disk.
     #[error("{0}")]
     Disk(#[from] StoreError),
-    /// Its state is not its committee's. Opening it again rebuilds that from an anchored checkpoint.
+    /// Its state was not its committee's. It has since fetched an anchored checkpoint, if any
+    /// colleague had one to give, and must be opened again.
     #[error("this member's block {height} differs from its committee's")]
     Diverged {
         /// The first block that is known to differ.
@@ -81,12 +82,14 @@ pub(crate) struct Outlet {
     /// Messages from this node to itself.
     pub(crate) loopback: VecDeque<Message>,
     pub(crate) halted: bool,
+    /// The role that takes the present one's place, as soon as that returns.
+    pub(crate) successor: Option<Box<dyn Role>>,
 }
 
 impl Outlet {
     pub(crate) fn new(node: NodeId, now: Now) -> Self {
         let (counters, effects, loopback) = Default::default();
-        Self { node, now, counters, effects, loopback, halted: false }
+        Self { node, now, counters, effects, loopback, halted: false, successor: None }
     }
 
     pub(crate) fn emit(&mut self, effect: Effect) {

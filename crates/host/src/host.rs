@@ -11,7 +11,7 @@ use kedge_wire::Message;
 
 use crate::{
     Done, Effect, Event, Now, Settings, effect::Outlet, job::Outcome, main_role::MainRole,
-    replica::Replica, shard_role::ShardRole, verifying::Verifying,
+    shard_role::ShardRole, verifying::Verifying,
 };
 
 /// How long a rejected proof or candidate stays in a node's status.
@@ -62,7 +62,6 @@ pub enum OpenError {
 
 /// What a committee's members have that a bare verifier has not.
 pub(crate) trait Role: Send {
-    fn replica(&mut self) -> &mut Replica;
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message);
     fn handle_link_down(&mut self, outlet: &mut Outlet, node: NodeId);
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request);
@@ -157,6 +156,9 @@ impl Host {
         self.set_time(now);
         let (Some(role), outlet) = (&mut self.role, &mut self.outlet) else { return };
         while !outlet.halted && (role.advance(outlet) || !outlet.loopback.is_empty()) {
+            if let Some(successor) = outlet.successor.take() {
+                *role = successor;
+            }
             while let Some(message) = outlet.loopback.pop_front() {
                 role.handle_message(outlet, outlet.node, message);
             }
@@ -175,7 +177,7 @@ impl Host {
     }
 
     /// How it is doing.
-    pub fn status(&mut self) -> Status {
+    pub fn status(&self) -> Status {
         let mut status = Status {
             node: self.outlet.node,
             readiness: Readiness::Healthy,
@@ -192,9 +194,6 @@ impl Host {
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);
-        }
-        if let Some(role) = &mut self.role {
-            role.replica().report(&mut status);
         }
         let own = self.role.as_ref().and_then(|role| role.report(&mut status));
         let verifier = self.verifying.as_ref().and_then(|it| it.last_rejection.as_ref());

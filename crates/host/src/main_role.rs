@@ -84,10 +84,6 @@ impl MainRole {
 }
 
 impl Role for MainRole {
-    fn replica(&mut self) -> &mut Replica {
-        &mut self.replica
-    }
-
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
         self.member.set_time(outlet.now.moment);
         match message {
@@ -139,6 +135,7 @@ impl Role for MainRole {
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
+        self.replica.report(status);
         status.leading = self.member.is_leading();
         status.main_height = self.member.chain().certified().unwrap_or_default();
         status.counters.merge(self.member.counters());

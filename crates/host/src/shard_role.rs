@@ -10,12 +10,12 @@ use kedge_shard::{Action, Chain, Member, Recall};
 use kedge_wire::Message;
 
 use crate::{
-    Effect, Halt, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
+    Effect, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
     effect::Outlet,
     history::{self, History},
     host::Role,
     job::Outcome,
-    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Record, Replica},
+    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Rebuild, Record, Replica},
 };
 
 /// A question that must see every acknowledged write.
@@ -103,7 +103,10 @@ impl ShardRole {
             Action::Archive(block) => self.replica.archive(Record::Shard(block)),
             Action::Checkpoint(it) => self.replica.checkpoint(Checkpoint::Shard(it)),
             Action::Final(finality) => outlet.emit(Effect::Final(finality)),
-            Action::Diverged(height) => outlet.halt(Halt::Diverged { height }),
+            Action::Diverged(height) => {
+                let applied = self.member.chain().applied().index;
+                outlet.successor = Some(Box::new(Rebuild::new(&self.replica, height, applied)));
+            }
         }
     }
 
@@ -153,10 +156,6 @@ impl ShardRole {
 }
 
 impl Role for ShardRole {
-    fn replica(&mut self) -> &mut Replica {
-        &mut self.replica
-    }
-
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
         self.member.set_time(outlet.now.moment);
         match message {
@@ -215,9 +214,12 @@ impl Role for ShardRole {
             self.handle_notice(outlet, notice);
         }
         self.member.advance(&mut self.replica.committee, outlet.now.wall);
-        // A member that has diverged must halt before it answers from its state.
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
+            // A member that has diverged must answer nothing more from its state.
+            if outlet.successor.is_some() {
+                return true;
+            }
         }
         let mut again = false;
         while let Some((id, read)) =
@@ -235,6 +237,7 @@ impl Role for ShardRole {
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
+        self.replica.report(status);
         let (chain, finality) = (self.member.chain(), self.member.chain().finality());
         status.leading = self.member.is_leading();
         status.sealed = chain.sealed();

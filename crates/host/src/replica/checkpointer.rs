@@ -39,7 +39,7 @@ impl Checkpointer {
         self.bytes_left = self.bytes_left.saturating_sub(entry.payload.len() as u64 + ENTRY_BYTES);
     }
 
-    /// Has another made as soon as can be, because the last one is lost.
+    /// Has another made as soon as can be, because the last one is lost or too old for a colleague.
     pub(super) fn hurry(&mut self) {
         self.bytes_left = 0;
     }

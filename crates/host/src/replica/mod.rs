@@ -14,6 +14,7 @@ mod checkpointer;
 mod fetch;
 mod kind;
 mod reads;
+mod rebuild;
 mod serve;
 mod writer;
 
@@ -37,6 +38,7 @@ use self::{
 pub(crate) use self::{
     kind::{Checkpoint, Kind, Loaded, Record, slot_of},
     reads::{Queries, Reads},
+    rebuild::Rebuild,
 };
 use crate::{
     Lane, Now, OpenError, Settings, Storage, effect::Outlet, history::History, job::Outcome,
@@ -86,6 +88,7 @@ impl From<DiskOutcome> for Outcome {
 pub(crate) struct Replica {
     pub(crate) committee: Committee,
     kind: Kind,
+    seat: Seat,
     checkpoints: Arc<Checkpoints>,
     history: Arc<History>,
     writer: Writer,
@@ -131,6 +134,7 @@ impl Replica {
                 seat,
             ),
             kind,
+            seat,
             checkpoints,
             history,
             writer: Writer::new(log),
@@ -219,10 +223,10 @@ impl Replica {
                 self.disk_low = upkeep.is_none_or(|upkeep| upkeep.free_bytes < self.reserve_bytes);
                 self.notices.push_back(Notice::DiskLow(self.disk_low));
             }
-            DiskOutcome::Served(seat, Served { answer, lost_checkpoint }) => {
+            DiskOutcome::Served(seat, Served { answer, lacks_checkpoint }) => {
                 self.serving[seat.index()] -= 1;
                 answer.into_iter().for_each(|answer| tell(outlet, seat, answer));
-                if lost_checkpoint {
+                if lacks_checkpoint {
                     self.checkpointer.hurry();
                 }
             }

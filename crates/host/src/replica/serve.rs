@@ -16,15 +16,15 @@ const ANSWER_BYTES: usize = 2 << 20;
 #[derive(Default)]
 pub(crate) struct Served {
     pub(super) answer: Option<CatchUp>,
-    /// A checkpoint turned out to be damaged, and is gone.
-    pub(super) lost_checkpoint: bool,
+    /// There is no checkpoint as new as was asked for, or it turned out to be damaged and is gone.
+    pub(super) lacks_checkpoint: bool,
 }
 
 pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &CatchUp) -> Served {
     match *request {
         CatchUp::WantCheckpoint(at_least) => match checkpoints.list().first() {
             Some(&newest) if newest.index >= at_least => chunk(checkpoints, newest, 0),
-            _ => Served::default(),
+            _ => Served { answer: None, lacks_checkpoint: true },
         },
         CatchUp::WantChunk { position, index } => chunk(checkpoints, position, index),
         CatchUp::WantArchive { first, last } => {
@@ -37,7 +37,7 @@ pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &Catc
                     break;
                 }
             }
-            Served { answer: Some(CatchUp::Archive { first, records }), lost_checkpoint: false }
+            Served { answer: Some(CatchUp::Archive { first, records }), lacks_checkpoint: false }
         }
         CatchUp::Chunk { .. } | CatchUp::Archive { .. } => Served::default(),
     }
@@ -52,14 +52,14 @@ fn chunk(checkpoints: &Checkpoints, position: Position, index: u64) -> Served {
                 bytes: bytes.into(),
                 last,
             };
-            Served { answer: chunk.map(answer), lost_checkpoint: false }
+            Served { answer: chunk.map(answer), lacks_checkpoint: false }
         }
         Err(error) => {
             tracing::error!(%error, "cannot serve a checkpoint");
             let damaged = matches!(error, StoreError::Damaged { .. });
             Served {
                 answer: None,
-                lost_checkpoint: damaged && checkpoints.remove(position).is_ok(),
+                lacks_checkpoint: damaged && checkpoints.remove(position).is_ok(),
             }
         }
     }

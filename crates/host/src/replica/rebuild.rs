@@ -1,0 +1,109 @@
+//! What is left of a member whose state has turned out not to be its committee's.
+//!
+//! The cause may be a false entry in its log, and replaying that would only lead here again. Yet
+//! the log must not be thrown away: if some bug made all five members diverge, it would be the only
+//! copy of what they have acknowledged. So it is overtaken instead. The member leaves its committee,
+//! answers nobody, and fetches a colleague's checkpoint from after all that it has applied. That is
+//! checked against the anchored root like any other, and the next start begins from there.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_committee::{LogIndex, Moment};
+use kedge_ledger::{Height, NodeId, Seat};
+use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
+use kedge_store::Checkpoints;
+use kedge_wire::{CatchUp, Message};
+
+use super::{
+    DiskOutcome, Kind, Replica, TICK,
+    fetch::{Fetch, Received},
+    unless_full,
+};
+use crate::{Halt, effect::Outlet, host::Role, job::Outcome};
+
+/// With no checkpoint on its way for this long, the member tries its own log once more. That is
+/// enough if the fault was in its memory, and its committee may be unable to go on without it.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Rebuild {
+    kind: Kind,
+    checkpoints: Arc<Checkpoints>,
+    fetch: Fetch,
+    first_source: Seat,
+    /// The first block that is known to differ, and the last entry that could be the cause.
+    height: Height,
+    applied: LogIndex,
+    now: Moment,
+    until: Moment,
+    alarm: (Moment, String),
+}
+
+impl Rebuild {
+    pub(crate) fn new(replica: &Replica, height: Height, applied: LogIndex) -> Self {
+        let (now, alarm) = (replica.now, Halt::Diverged { height }.to_string());
+        tracing::error!("{alarm}; fetching a checkpoint to start again from");
+        Self {
+            kind: replica.kind.clone(),
+            checkpoints: replica.checkpoints.clone(),
+            fetch: Fetch::default(),
+            first_source: replica.seat.next(),
+            height,
+            applied,
+            now,
+            until: now + PATIENCE,
+            alarm: (now, alarm),
+        }
+    }
+}
+
+impl Role for Rebuild {
+    fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
+        if let Some(seat) = outlet.node.seat_of(from)
+            && let Message::CatchUp(CatchUp::Chunk { position, index, bytes, last }) = message
+        {
+            self.until = outlet.now.moment + PATIENCE;
+            let chunk = Received { position, index, bytes, last };
+            self.fetch.handle_chunk(outlet, (&self.kind, &self.checkpoints), seat, chunk);
+        }
+    }
+
+    fn handle_link_down(&mut self, _: &mut Outlet, _: NodeId) {}
+
+    fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, _: Request) {
+        outlet.refuse(id, Refusal::CatchingUp);
+    }
+
+    fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome) {
+        match outcome {
+            Outcome::Disk(DiskOutcome::Installed(result)) => {
+                let loaded = unless_full(outlet, result).flatten();
+                if loaded.is_some_and(|loaded| loaded.position().index >= self.applied) {
+                    outlet.halt(Halt::Diverged { height: self.height });
+                }
+                self.fetch.finish(false);
+            }
+            Outcome::Queried(id, _) => outlet.refuse(id, Refusal::CatchingUp),
+            _ => {}
+        }
+    }
+
+    fn advance(&mut self, outlet: &mut Outlet) -> bool {
+        self.now = outlet.now.moment;
+        if self.now >= self.until && !matches!(self.fetch, Fetch::Installing(_)) {
+            outlet.halt(Halt::Diverged { height: self.height });
+        }
+        self.fetch.advance(outlet);
+        self.fetch.need(outlet, self.first_source, self.applied);
+        false
+    }
+
+    fn deadline(&self) -> Moment {
+        self.now + TICK
+    }
+
+    fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
+        status.readiness = Readiness::CatchingUp;
+        status.waiting_for = Some(format!("a checkpoint from after block {}", self.height));
+        Some(&self.alarm)
+    }
+}
