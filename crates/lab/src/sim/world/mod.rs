@@ -201,12 +201,12 @@ impl World {
         self.machines[&node].process.is_some()
     }
 
-    pub(super) fn status(&mut self, node: NodeId) -> Option<Status> {
-        Some(self.machine(node).process.as_mut()?.host.status())
+    pub(super) fn status(&self, node: NodeId) -> Option<Status> {
+        Some(self.machines[&node].process.as_ref()?.host.status())
     }
 
     /// The member that leads in the highest term, if any does.
-    pub(super) fn leader(&mut self, committee: Committee) -> Option<NodeId> {
+    pub(super) fn leader(&self, committee: Committee) -> Option<NodeId> {
         let statuses = committee.members().into_iter().filter_map(|node| self.status(node));
         statuses.filter(|it| it.leading).max_by_key(|it| it.term).map(|it| it.node)
     }
