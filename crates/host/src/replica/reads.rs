@@ -100,7 +100,7 @@ impl Queries {
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
-        gauges.set("queries", self.0 as u64, MAX_QUERIES as u64);
+        gauges.set("queries", self.0 as u64, Self::MAX as u64);
     }
 
     pub(crate) fn run(
