@@ -127,7 +127,7 @@ impl Machine {
     pub(super) fn job_time(&self, lane: Lane) -> Duration {
         match lane {
             Lane::Check | Lane::Prove => millis(1) * self.processor_slowness.pow(2),
-            Lane::Verify(_) => millis(10) * self.processor_slowness.pow(2),
+            Lane::Seal | Lane::Verify(_) => millis(10) * self.processor_slowness.pow(2),
             Lane::Checkpoint => self.disk_time * 5 * self.disk_slowness,
             Lane::Log | Lane::Archive | Lane::Serve | Lane::Query => {
                 self.disk_time * self.disk_slowness
