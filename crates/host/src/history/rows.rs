@@ -7,7 +7,8 @@
 //! | `r`, source, the number of the last receipt from there in a block | that block's height |
 //! | `w` | the height of the last block that is indexed |
 //!
-//! Numbers in keys are big-endian, so that they sort.
+//! Numbers in keys are big-endian, so that they sort. Accounts are in tree order, as a block's
+//! changes are, so that its rows go in one after another.
 
 use std::collections::BTreeMap;
 
@@ -113,7 +114,7 @@ impl Lookups<'_> {
 }
 
 fn account_key(account: AccountId, height: Height) -> Key {
-    key(b'a', account.get(), height.0)
+    key(b'a', account.tree_order(), height.0)
 }
 
 fn receipt_key(source: ShardId, sequence: Sequence) -> Key {
