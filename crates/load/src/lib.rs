@@ -9,6 +9,7 @@
 mod audit;
 mod bench;
 mod csv;
+mod fingerprint;
 mod outcomes;
 mod part;
 mod payment;
@@ -22,6 +23,7 @@ mod workload;
 pub use audit::*;
 pub use bench::*;
 pub use csv::{BadLine, FileError};
+pub use fingerprint::*;
 pub use outcomes::*;
 pub use part::*;
 pub use payment::*;

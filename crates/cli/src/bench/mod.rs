@@ -12,10 +12,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_client::Client;
 use kedge_load::{
-    Audit, Bench, Counts, Measurements, Options, Part, Plan, Recipe, Reconciliation, Report,
-    Standings, Workload, quiet_cut,
+    Audit, Bench, Counts, Fingerprint, Measurements, Options, Part, Plan, Recipe, Reconciliation,
+    Report, Standings, Workload, quiet_cut,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -83,6 +83,9 @@ pub(crate) struct MergeArgs {
     /// What each part wrote with --histograms
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Check every account, given what `kedge audit --json` printed before the run and after it
+    #[arg(long, num_args = 2, value_names = ["BEFORE", "AFTER"])]
+    audits: Vec<PathBuf>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -123,12 +126,31 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 pub(crate) fn merge(args: MergeArgs) -> Result<()> {
-    let read = |file: &PathBuf| {
-        let parsed = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        parsed.with_context(|| format!("cannot read histograms from {}", file.display()))
-    };
-    let parts = args.files.iter().map(read).collect::<Result<_>>()?;
-    show(&Results { report: Measurements::merge(parts)?.report(), check: None }, args.json)
+    #[derive(Deserialize)]
+    struct Audited {
+        ok: bool,
+        fingerprint: Fingerprint,
+    }
+
+    let parts = args.files.iter().map(|file| read_json(file)).collect::<Result<_>>()?;
+    let results = Results { report: Measurements::merge(parts)?.report(), check: None };
+    show(&results, args.json)?;
+    if let [before, after] = &args.audits[..] {
+        let (before, after): (Audited, Audited) = (read_json(before)?, read_json(after)?);
+        ensure!(before.ok && after.ok, "an audit failed");
+        ensure!(
+            before.fingerprint + results.report.effect == after.fingerprint,
+            "the ledger is not what the outcomes imply; {} of them are unknown",
+            results.report.counts.unknown
+        );
+        eprintln!("Both audits passed, and every balance and nonce is what the outcomes imply.");
+    }
+    Ok(())
+}
+
+fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
+    let parsed = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    parsed.with_context(|| format!("cannot read {}", file.display()))
 }
 
 impl Args {

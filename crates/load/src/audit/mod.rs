@@ -10,6 +10,7 @@ use kedge_client::{Client, Cut, Error};
 use kedge_ledger::{Amount, Anchor, Books, MainHeight, ShardId, State};
 use serde::Serialize;
 
+use crate::Fingerprint;
 use crate::Standings;
 pub use tally::Finding;
 use tally::Total;
@@ -34,6 +35,8 @@ pub struct Audit {
     pub accounts: u64,
     /// How many receipts that was.
     pub receipts: u64,
+    /// Stands for every account's balance and nonce.
+    pub fingerprint: Fingerprint,
     /// What is wrong, in words. The sums leave out whatever failed its check.
     pub findings: Vec<String>,
 }
@@ -48,10 +51,13 @@ pub async fn audit(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<
     };
 
     let add_up = |anchor: Anchor, state: State| {
-        (state.sealed().books().clone(), tally::add_accounts(&anchor, &state))
+        let accounts = state.sealed().accounts();
+        let fingerprint = accounts.map(|(id, it)| Fingerprint::of_account(id, it.standing())).sum();
+        (state.sealed().books().clone(), (tally::add_accounts(&anchor, &state), fingerprint))
     };
     let shards = read_shards(client, cut, add_up).inspect_ok(|_| shard_done());
-    let (books, accounts): (Vec<Books>, _) = shards.try_collect().await?;
+    let (books, (accounts, fingerprints)): (Vec<Books>, (_, Vec<Fingerprint>)) =
+        shards.try_collect().await?;
     let accounts = sum(accounts);
 
     let receipts = stream::iter(&books).map(async |source| {
@@ -71,6 +77,7 @@ pub async fn audit(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<
         in_flight: receipts.amount,
         accounts: accounts.count,
         receipts: receipts.count,
+        fingerprint: fingerprints.into_iter().sum(),
         findings: findings.iter().map(Finding::to_string).collect(),
     })
 }

@@ -4,7 +4,7 @@ use kedge_ledger::{BucketMap, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::Waits;
-use crate::{Outcome, Part, Recipe, Row};
+use crate::{Fingerprint, Outcome, Part, Recipe, Row};
 
 /// What was run. It is the same for every part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +78,7 @@ pub struct Measurements {
     pub(crate) observed: Observed,
     /// Whether every acknowledged effect was seen to be anchored before the end.
     pub(crate) settled: bool,
+    pub(crate) effect: Fingerprint,
 }
 
 /// The payments whose payer lives on one shard.
@@ -128,6 +129,7 @@ impl Measurements {
             last_final_us: None,
             observed: Observed::default(),
             settled: true,
+            effect: Fingerprint::default(),
         }
     }
 
@@ -162,6 +164,7 @@ impl Measurements {
         let crosses = shard != map.shard_of(row.payment.payee);
         let applied_final_us = row.final_us.filter(|_| row.was_applied());
         self.counts.count(row, crosses);
+        self.effect = self.effect + Fingerprint::of_payment(row);
         self.first_due_us = self.first_due_us.into_iter().chain([due_us]).min();
         self.last_final_us = self.last_final_us.max(applied_final_us);
 
@@ -198,6 +201,7 @@ impl Measurements {
         self.first_due_us = self.first_due_us.into_iter().chain(other.first_due_us).min();
         self.last_final_us = self.last_final_us.max(other.last_final_us);
         self.settled &= other.settled;
+        self.effect = self.effect + other.effect;
         self.shards.iter_mut().zip(&other.shards).for_each(|(ours, theirs)| ours.add(theirs));
         let steps = self.timeline.len().max(other.timeline.len());
         self.timeline.resize_with(steps, TimelineStep::new);

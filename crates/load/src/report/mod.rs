@@ -8,6 +8,7 @@ mod waits;
 
 use serde::Serialize;
 
+use crate::Fingerprint;
 use crate::Part;
 pub use measurements::{Counts, Measurements, MergeError, Observed, Run};
 use measurements::{ShardWaits, TimelineStep};
@@ -49,6 +50,8 @@ pub struct Report {
     pub generator: Generator,
     /// Whether every acknowledged effect was anchored by the end.
     pub settled: bool,
+    /// What the outcomes add to the ledger's fingerprint.
+    pub effect: Fingerprint,
     /// The run, step by step.
     pub timeline: Vec<Point>,
 }
@@ -125,6 +128,7 @@ impl Measurements {
                 fell_behind: self.lag.count() > 0 && lag_p99_ms.is_none_or(|lag| lag > BEHIND_MS),
             },
             settled: self.settled,
+            effect: self.effect,
             timeline: (0..).zip(&self.timeline).map(|(at, step)| self.point(at, step)).collect(),
         }
     }
