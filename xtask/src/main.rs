@@ -19,6 +19,7 @@ const STEPS: &[Step] = &[
     ("clippy", || run("cargo clippy --workspace --all-targets -- --deny warnings")),
     ("docs", || run("cargo doc --workspace --no-deps --document-private-items")),
     ("test", || run_from_readme("cargo test --workspace")),
+    ("chaos", chaos),
 ];
 
 #[derive(Parser)]
@@ -61,6 +62,12 @@ fn lock_file() -> Result<()> {
         bail!("Cargo.lock names a source other than crates.io: {line}");
     }
     run("cargo fetch --locked")
+}
+
+/// A minute of real faults. It starts the `kedge` that is built beside it.
+fn chaos() -> Result<()> {
+    run("cargo build --workspace")?;
+    run("cargo run --package kedge-lab -- chaos --seconds 60 --seed 1")
 }
 
 /// Runs a command that the README must give, word for word, on a line of its own.

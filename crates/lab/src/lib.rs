@@ -2,7 +2,11 @@
 //!
 //! Each is a module with its own `Options`, and a `run` that gives a [`Findings`].
 
+pub mod chaos;
+pub mod check;
 mod findings;
+pub mod history;
+pub mod record;
 pub mod scenario;
 pub mod sim;
 pub mod tamper;

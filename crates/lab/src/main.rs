@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kedge_lab::{progress_bar, publish, scenario, sim, tamper};
+use kedge_lab::{chaos, check, progress_bar, publish, record, scenario, sim, tamper};
 
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
@@ -24,6 +24,12 @@ enum Tool {
     Tamper(tamper::Options),
     /// Put a real ledger through one kind of trouble, and measure it against its targets.
     Scenario(scenario::Options),
+    /// Break a ledger of real processes under load, and check what its clients saw.
+    Chaos(chaos::Options),
+    /// Load a running ledger, and write down what its clients see.
+    Record(record::Options),
+    /// Test a recorded history against every promise.
+    Check(check::Options),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -37,5 +43,12 @@ fn main() -> anyhow::Result<ExitCode> {
         Tool::Tamper(options) => {
             publish(&tamper::run(&options, &progress_bar(options.cases)), json)
         }
+        Tool::Chaos(options) => publish(&chaos::run(&options)?, json),
+        Tool::Record(options) => {
+            let operations = record::run(&options)?;
+            eprintln!("{} has {operations} operations to check", options.out.display());
+            Ok(ExitCode::SUCCESS)
+        }
+        Tool::Check(options) => publish(&check::run(&options)?, json),
     }
 }

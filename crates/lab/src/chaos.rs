@@ -1,0 +1,109 @@
+//! Starts a ledger of real processes, records its clients while breaking it, and checks the record.
+//!
+//! Besides what the checker finds, it is a violation if a node ends by itself, if a log tells of
+//! something that no fault here can explain, or if the ledger does not heal.
+
+mod disks;
+mod faults;
+mod fleet;
+mod nemesis;
+mod network;
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kedge_client::{Client, Cluster};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::{fleet::Fleet, nemesis::Nemesis, network::Network};
+use crate::{
+    Findings,
+    check::{self, Report},
+    history::Promise,
+    record::{self, Load, Session},
+};
+
+const HISTORY: &str = "history.bin";
+
+/// What to run.
+#[derive(clap::Args)]
+pub struct Options {
+    /// The load. Faults last as long as it does.
+    #[command(flatten)]
+    pub load: Load,
+    /// How many shards the ledger has.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..=8))]
+    pub shards: u16,
+    /// The CPU time that a block's proof burns.
+    #[arg(long, default_value_t = 50)]
+    pub proof_ms: u32,
+    /// Another setting for every node, as in --set block.interval_ms=500.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// Inject only the faults with these names.
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<faults::Fault>,
+    /// The `kedge` binary, if it is not beside this one.
+    #[arg(long)]
+    pub kedge: Option<PathBuf>,
+    /// Keep the history, the logs and the disks even if nothing was wrong.
+    #[arg(long)]
+    pub keep: bool,
+}
+
+/// Runs it all. The files of a run that found something are kept, and stderr says where.
+pub fn run(options: &Options) -> Result<Report> {
+    let kedge = options.kedge.clone().unwrap_or(env::current_exe()?.with_file_name("kedge"));
+    ensure!(kedge.is_file(), "there is no {}; build with --workspace", kedge.display());
+    let mut folder = tempfile::Builder::new().prefix("kedge-chaos-").tempdir()?;
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let recorded = runtime.block_on(async {
+        let [mut interrupt, mut terminate] =
+            [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        anyhow::Ok(tokio::select! {
+            result = storm(options, &kedge, folder.path()) => Some(result),
+            _ = interrupt.recv() => None,
+            _ = terminate.recv() => None,
+        })
+    })?;
+    runtime.shutdown_background();
+    let Some(recorded) = recorded else { bail!("interrupted") };
+
+    let file = folder.path().join(HISTORY);
+    let report = recorded.and_then(|()| check::run(&check::Options { file }));
+    if options.keep || !report.as_ref().is_ok_and(Report::passed) {
+        folder.disable_cleanup(true);
+        eprintln!("the history, the logs and the disks are in {}", folder.path().display());
+    }
+    report
+}
+
+async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
+    let (mut fleet, direct) = Fleet::create(kedge, folder, options)?;
+    let (network, nodes) = Network::interpose(&fleet)?;
+    direct.nodes.keys().try_for_each(|&node| fleet.start(node))?;
+    // The runner's own questions go round the network, so that it can see what it has cut off.
+    let observer = Client::connect(&direct)?;
+    let deadline = Instant::now() + options.load.patience();
+    while let Some(ailment) = record::ailment(&observer).await {
+        let trouble = fleet.deaths().pop().or((Instant::now() > deadline).then_some(ailment));
+        trouble.map_or(Ok(()), |it| Err(anyhow!(it).context("the ledger did not start")))?;
+        tokio::time::sleep(nemesis::POLL).await;
+    }
+
+    let cluster = Cluster { nodes, ..direct };
+    let session = Session::begin(cluster, options.load, &folder.join(HISTORY)).await?;
+    let mut nemesis = Nemesis::new(session.clone(), observer, &mut fleet, network.links());
+    let mut raged = Ok(());
+    record::drive(&session, async { raged = nemesis.rage(&options.faults).await }).await;
+    for trouble in fleet.deaths().into_iter().chain(fleet.troubles_in_logs()?) {
+        session.alarm(Promise::Healing, trouble);
+    }
+    session.history.finish().context("cannot write the history")?;
+    raged.context("a fault could not be injected")
+}

@@ -1,0 +1,199 @@
+//! The ledger's processes and folders.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    net::Ipv4Addr,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{self, Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::Cluster;
+use kedge_ledger::NodeId;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::Options;
+
+/// Small files, and frequent blocks and checkpoints, so that a short run fills and cuts many, and
+/// a member that was down for seconds needs a checkpoint.
+const SETTINGS: &str = "
+[settings]
+block.interval_ms = 200
+disk = { checkpoint_log_bytes = 131072, reserve_bytes = 16777216 }
+store = { log_segment_bytes = 262144, checkpoint_chunk_bytes = 16384, archive_segment_heights = 32, index_memtable_bytes = 262144 }
+[limits]
+bundle_receipts = 64
+[trial]
+accounts = 100
+balance = 1000
+";
+
+/// No node here lies or has a twin, and a damaged disk must be noticed by its own node. So a log
+/// that says any of this shows a fault in the system, even if it was then survived.
+const TROUBLES: [&str; 8] = [
+    "panicked",
+    "differs from its committee's",
+    "two processes hold",
+    "rejected seat",
+    "sent a bad candidate",
+    "cannot be anchored",
+    "sent a bad checkpoint",
+    "not the anchored one",
+];
+
+/// Dropping it kills every node.
+pub(super) struct Fleet {
+    /// The loopback address of every node. It is this run's own, and so are the 254 after it.
+    pub(super) host: Ipv4Addr,
+    pub(super) nodes: Vec<NodeId>,
+    kedge: PathBuf,
+    folder: PathBuf,
+    settings: Vec<String>,
+    running: BTreeMap<NodeId, Child>,
+    paused: BTreeSet<NodeId>,
+    deaths: Vec<String>,
+}
+
+impl Fleet {
+    /// Makes the ledger, and starts nothing.
+    pub(super) fn create(
+        kedge: &Path,
+        folder: &Path,
+        options: &Options,
+    ) -> Result<(Self, Cluster)> {
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+        let mut addresses = (11_000..).step_by(2).map(|port| format!("{host}:{port}"));
+        let mut take = |count| addresses.by_ref().take(count).collect::<Vec<_>>();
+        let shards: Vec<_> = (0..options.shards).map(|_| take(5)).collect();
+        let topology = format!(
+            "main = {:?}\nshards = {shards:?}\nverifiers = {:?}\n{SETTINGS}",
+            take(5),
+            take(1)
+        );
+        fs::write(folder.join("topology.toml"), topology)?;
+        fs::create_dir(folder.join("logs"))?;
+
+        let kedge = kedge.canonicalize()?;
+        let mut init = Command::new(&kedge);
+        let made =
+            init.args(["init", "topology.toml", "--dir", "."]).current_dir(folder).output()?;
+        ensure!(
+            made.status.success(),
+            "`kedge init` failed: {}",
+            String::from_utf8_lossy(&made.stderr)
+        );
+        let cluster = Cluster::load(&folder.join("cluster.toml"))?;
+        let proof = format!("proof.cpu_ms={}", options.proof_ms);
+        let fleet = Self {
+            host,
+            nodes: cluster.nodes.keys().copied().collect(),
+            kedge,
+            folder: folder.into(),
+            settings: [proof].into_iter().chain(options.set.clone()).collect(),
+            running: BTreeMap::new(),
+            paused: BTreeSet::new(),
+            deaths: Vec::new(),
+        };
+        Ok((fleet, cluster))
+    }
+
+    /// The folder with a node's settings, and its data folder.
+    pub(super) fn folder(&self, node: NodeId) -> PathBuf {
+        self.folder.join("nodes").join(node.to_string())
+    }
+
+    /// Starts a node, unless it is running.
+    pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
+        self.reap();
+        if self.running.contains_key(&node) {
+            return Ok(());
+        }
+        let mut command = Command::new(&self.kedge);
+        command.args(["node", "--config"]).arg(self.folder(node).join("node.toml"));
+        command.args(self.settings.iter().flat_map(|setting| ["--set", setting]));
+        // As under `kedge dev`, the node then ends with this process, even if that is killed.
+        command.env("KEDGE_DEV_PID", process::id().to_string()).process_group(0);
+        command.stderr(File::options().create(true).append(true).open(self.log(node))?);
+        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
+        self.running.insert(node, child.with_context(|| format!("cannot start {node}"))?);
+        Ok(())
+    }
+
+    /// Ends all of `nodes` at once with `signal`, and waits until they have gone.
+    pub(super) fn end(&mut self, nodes: &[NodeId], signal: Signal) -> Result<()> {
+        self.reap();
+        let children: Vec<_> =
+            nodes.iter().filter_map(|it| self.running.remove_entry(it)).collect();
+        for (_, child) in &children {
+            kill_process(Pid::from_child(child), signal)?;
+        }
+        for (_, mut child) in children {
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Stops a node where it is, and waits until it has stopped.
+    pub(super) fn pause(&mut self, node: NodeId) -> Result<()> {
+        if let Some(pid) = self.running.get(&node).map(Pid::from_child) {
+            kill_process(pid, Signal::STOP)?;
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), until)?;
+            self.paused.insert(node);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_paused(&self, node: NodeId) -> bool {
+        self.paused.contains(&node)
+    }
+
+    pub(super) fn resume(&mut self, node: NodeId) -> Result<()> {
+        self.paused.remove(&node);
+        let pid = self.running.get(&node).map(Pid::from_child);
+        Ok(pid.map_or(Ok(()), |pid| kill_process(pid, Signal::CONT))?)
+    }
+
+    /// The nodes that have ended by themselves since the last call, in words.
+    pub(super) fn deaths(&mut self) -> Vec<String> {
+        self.reap();
+        std::mem::take(&mut self.deaths)
+    }
+
+    /// The first line of each node's log that should not be there.
+    pub(super) fn troubles_in_logs(&self) -> Result<Vec<String>> {
+        let mut troubles = Vec::new();
+        for &node in &self.nodes {
+            let log = String::from_utf8_lossy(&fs::read(self.log(node))?).into_owned();
+            let line = log.lines().find(|line| TROUBLES.iter().any(|it| line.contains(it)));
+            troubles.extend(line.map(|line| format!("{node} logged: {line}")));
+        }
+        Ok(troubles)
+    }
+
+    fn reap(&mut self) {
+        let ended = |child: &mut Child| child.try_wait().ok().flatten();
+        let dead: Vec<_> = self.running.extract_if(.., |_, child| ended(child).is_some()).collect();
+        for (node, mut child) in dead {
+            let status = ended(&mut child).unwrap_or_default();
+            let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+            let last = log.lines().next_back().unwrap_or_default().trim();
+            self.deaths
+                .push(format!("{node} ended by itself with {status}, after logging: {last}"));
+        }
+    }
+
+    fn log(&self, node: NodeId) -> PathBuf {
+        self.folder.join("logs").join(format!("{node}.log"))
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        if let Err(error) = self.end(&self.nodes.clone(), Signal::KILL) {
+            eprintln!("cannot stop the nodes: {error}");
+        }
+    }
+}
