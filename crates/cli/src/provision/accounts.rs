@@ -1,8 +1,12 @@
 //! The accounts that a ledger starts with, made from the operator's seed.
 //!
-//! Keys are derived on every core, a batch at a time. Memory holds one shard's state at most.
+//! Keys are derived on every core, a batch at a time. Several shards are made at once, so that
+//! no core waits at the end of a batch, but only as many as a bounded memory allows.
 
-use std::{iter, path::Path};
+use std::{
+    iter,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -14,6 +18,8 @@ use rayon::prelude::*;
 use super::Topology;
 
 const BATCH_ACCOUNTS: usize = 1 << 16;
+/// The most accounts in memory at once, which takes under 2 GB, unless one shard has more.
+const RESIDENT_ACCOUNTS: u64 = 8_000_000;
 
 /// Makes each shard's starting state.
 pub(super) struct Seeder {
@@ -41,6 +47,17 @@ impl Seeder {
             custodian: custodial.then_some(trial.key(AccountId::new(1)?).public()),
             progress: ProgressBar::new(expected).with_style(ProgressStyle::with_template(style)?),
         })
+    }
+
+    /// Does [`origin`](Self::origin) for each of `shards`, which are all that there are.
+    pub(super) fn origins(&self, shards: &[(ShardId, Option<PathBuf>)]) -> Result<Vec<Summary>> {
+        let accounts_each = self.trial.accounts / shards.len() as u64 + 1;
+        let mut origins = Vec::new();
+        for group in shards.chunks((RESIDENT_ACCOUNTS / accounts_each).max(1) as usize) {
+            let made = group.par_iter().map(|(shard, file)| self.origin(*shard, file.as_deref()));
+            origins.extend(made.collect::<Result<Vec<_>>>()?);
+        }
+        Ok(origins)
     }
 
     /// Sums up the state that `shard` starts from, and writes its accounts to `file` if asked.

@@ -183,10 +183,9 @@ impl Ledger {
             write_seed(&folder.join(name), &seed).map(|()| seed)
         };
         let seeder = Seeder::new(&topology, new_seed(ACCOUNTS_SEED)?, topology.shards.len())?;
-        let origins = ShardId::first(topology.shards.len()).map(|shard| {
-            seeder.origin(shard, accounts_files.then(|| accounts_file(folder, shard)).as_deref())
-        });
-        let origins = origins.collect::<Result<_>>()?;
+        let with_file = |shard| (shard, accounts_files.then(|| accounts_file(folder, shard)));
+        let shards: Vec<_> = ShardId::first(topology.shards.len()).map(with_file).collect();
+        let origins = seeder.origins(&shards)?;
         let operator = SecretKey::from_seed(new_seed(OPERATOR_KEY)?);
         let genesis = genesis(&topology, &operator, &new_seed(NODES_SEED)?, origins)?;
 
