@@ -162,7 +162,7 @@ fn a_node_with_bad_settings_says_so_and_changes_nothing() {
     let taken = taken.local_addr().unwrap();
     for (setting, reason) in [
         ("proof.cpu=1".into(), "unknown field `cpu`"),
-        ("prooof.cpu_ms=1".into(), "unknown field `prooof`"),
+        ("prover.cpu_ms=1".into(), "unknown field `prover`"),
         ("proof.cpu_ms=soon".into(), "cpu_ms"),
         ("runtime.workers=0".into(), "workers"),
         ("store.archive_open_files=0".into(), "archive_open_files"),
