@@ -52,7 +52,8 @@ pub async fn audit(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<
 
     let add_up = |anchor: Anchor, state: State| {
         let accounts = state.sealed().accounts();
-        let fingerprint = accounts.map(|(id, it)| Fingerprint::of_account(id, it.standing())).sum();
+        let fingerprint: Fingerprint =
+            accounts.map(|(id, it)| Fingerprint::of_account(id, it.standing())).sum();
         (state.sealed().books().clone(), (tally::add_accounts(&anchor, &state), fingerprint))
     };
     let shards = read_shards(client, cut, add_up).inspect_ok(|_| shard_done());
