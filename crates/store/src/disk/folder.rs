@@ -1,7 +1,7 @@
 //! A real folder, locked for one process and marked with its owner.
 //!
 //! The file `identity` holds the line `CHECKSUM VERSION OWNER` twice. It is the one file that peers
-//! cannot replace, so one flipped bit must not cost it.
+//! cannot replace, so flipped bits must not cost it, even if they are in both lines.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -73,6 +73,7 @@ impl FolderDisk {
                 expected: expected.to_owned(),
             }),
             Some((found, _)) => Err(StoreError::UnknownVersion { folder, found }),
+            None if spell_between_them(first, second, expected) => Ok(()),
             None if self.holds_data()? => Err(StoreError::Unidentified { folder }),
             None => Ok(()),
         }
@@ -116,6 +117,13 @@ fn create_folder(path: &Path) -> io::Result<()> {
 pub(super) fn identity_line(version: u32, owner: &str) -> String {
     let body = format!("{version} {owner}");
     format!("{:08x} {body}", frame::checksum(&[body.as_bytes()]))
+}
+
+/// Whether each byte of `owner`'s line, its checksum included, is in one damaged copy or the other.
+fn spell_between_them(first: &[u8], second: &[u8], owner: &str) -> bool {
+    let line = identity_line(FORMAT_VERSION, owner) + "\n";
+    [first.len(), second.len()] == [line.len(); 2]
+        && line.bytes().enumerate().all(|(at, byte)| first[at] == byte || second[at] == byte)
 }
 
 fn parse_identity(line: &[u8]) -> Option<(u32, &str)> {

@@ -80,6 +80,28 @@ fn the_identity_has_its_pinned_bytes_and_outlives_a_flipped_bit() {
 }
 
 #[test]
+fn the_identity_outlives_a_flipped_bit_in_each_copy_and_is_still_nobody_elses() {
+    let folder = tempfile::tempdir().unwrap();
+    plant(&FolderDisk::open(&folder, "node 1").unwrap(), "log-000001", b"data");
+    let path = folder.path().join("identity");
+    let sound = fs::read(&path).unwrap();
+    let half = sound.len() / 2;
+
+    for offset in 0..half {
+        let mut flipped = sound.clone();
+        flipped[offset] ^= 2;
+        flipped[half + (offset + 1) % half] ^= 2;
+        fs::write(&path, flipped).unwrap();
+        assert!(matches!(
+            FolderDisk::open(&folder, "node 3"),
+            Err(StoreError::Unidentified { .. })
+        ));
+        FolderDisk::open(&folder, "node 1").unwrap();
+        assert_eq!(fs::read(&path).unwrap(), sound);
+    }
+}
+
+#[test]
 fn a_power_loss_keeps_what_was_synced_and_any_part_of_the_rest() {
     let outcome = |seed| {
         let disk = MemoryDisk::with_sector_bytes(2);
