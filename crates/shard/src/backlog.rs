@@ -104,7 +104,10 @@ impl Backlog {
     }
 
     pub(crate) fn start_job(&mut self, context: &mut Context) {
-        let is_due = self.handed_out < self.urgent || self.piled_bytes >= WORTH_A_JOB_BYTES;
+        // A swamped member takes no more entries, so none would ever come to make these urgent.
+        let is_due = self.handed_out < self.urgent
+            || self.piled_bytes >= WORTH_A_JOB_BYTES
+            || self.bytes > context.settings.limits.backlog_bytes;
         if self.job_running || !is_due {
             return;
         }
