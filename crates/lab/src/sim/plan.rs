@@ -114,7 +114,6 @@ impl Plan {
             fault_gap: millis(dice.pick(&[120, 300, 300, 800])),
             siege: shards > 1 && dice.percent(15),
             divergence: dice.percent(8),
-            ..Self::quiet(shards)
         }
     }
 }

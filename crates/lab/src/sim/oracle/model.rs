@@ -14,6 +14,9 @@ use super::{Check, Logs, broken, order_key, require};
 /// A point in a shard's history: how many records there are before it.
 pub(super) type Instant = usize;
 
+/// A receipt, with the block that sent or received it.
+type Passage = (Receipt, Height);
+
 pub(super) struct Model(Vec<Shard>);
 
 pub(super) struct Shard {
@@ -25,9 +28,9 @@ pub(super) struct Shard {
     /// The instant just after each order and each receipt took effect.
     pub(super) orders: BTreeMap<OrderId, Instant>,
     pub(super) arrivals: BTreeMap<Ticket, Instant>,
-    /// By peer, and then by sequence: each receipt, with the block that sent or received it.
-    pub(super) sent: BTreeMap<ShardId, Vec<(Receipt, Height)>>,
-    received: BTreeMap<ShardId, Vec<(Receipt, Height)>>,
+    /// By peer, and then by sequence.
+    pub(super) sent: BTreeMap<ShardId, Vec<Passage>>,
+    received: BTreeMap<ShardId, Vec<Passage>>,
 }
 
 impl Model {
@@ -92,9 +95,7 @@ impl Model {
         Some(money)
     }
 
-    fn channels(
-        &self,
-    ) -> impl Iterator<Item = (ShardId, ShardId, &[(Receipt, Height)], &[(Receipt, Height)])> {
+    fn channels(&self) -> impl Iterator<Item = (ShardId, ShardId, &[Passage], &[Passage])> {
         let pairs = self.0.iter().flat_map(|from| self.0.iter().map(move |to| (from, to)));
         pairs.map(|(from, to)| {
             let sent = from.sent.get(&to.id).map_or(&[][..], Vec::as_slice);
