@@ -13,24 +13,18 @@ use std::{
 use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{
-    ACCEPTANCES, Block, Candidate, Finding, Format, Header, Height, NodeId, Quorum, Verdict,
-    VerifierId, Witness,
+    Block, Candidate, Format, Header, Height, NodeId, Quorum, Verdict, VerifierId, Witness,
 };
 use kedge_proof::{Cost, Cpu, Proof, prove};
-use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard, ToVerifier};
+use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
 
-use crate::{Action, Chain, context::Context, endorsements::Endorsements, settings::millis};
+use crate::{
+    Action, Chain, Hearing, Suspects, context::Context, endorsements::Endorsements,
+    settings::millis,
+};
 
 /// How long to wait for endorsements before asking for them.
 const ENDORSEMENT_PATIENCE: Duration = millis(50);
-/// How long a verifier gets for a small proof before another is asked as well.
-const VERIFIER_PATIENCE: Duration = millis(200);
-/// What it gets on top for each kilobyte: several times what sending and verifying take.
-const VERIFIER_PATIENCE_PER_KILOBYTE: Duration = Duration::from_micros(100);
-/// Patience doubles with each round of asking, so as not to swamp verifiers that are merely busy.
-const MAX_DOUBLINGS: u32 = 2;
-/// How long a verifier that was slow, or unreachable, is asked only as a last resort.
-const SUSPICION: Duration = millis(5000);
 /// How often a burning prover looks up to see whether the proof is still wanted.
 const BURN_SLICE: Duration = millis(10);
 
@@ -99,18 +93,7 @@ enum Stage {
         endorsements: Quorum,
         _wanted: Wanted,
     },
-    Submitted(Submission),
-}
-
-struct Submission {
-    header: Header,
-    endorsements: Quorum,
-    proof: Bytes,
-    /// Those who have been asked, and have neither answered nor run out of time.
-    asked: BTreeMap<VerifierId, Moment>,
-    accepted: BTreeMap<VerifierId, Verdict>,
-    /// How many times a verifier has been asked.
-    requests: usize,
+    Submitted(Hearing),
 }
 
 #[derive(Default)]
@@ -118,7 +101,7 @@ pub(crate) struct Prover {
     turns: BTreeMap<Height, Stage>,
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
-    suspected_until: BTreeMap<VerifierId, Moment>,
+    suspects: Suspects,
 }
 
 impl Prover {
@@ -151,14 +134,8 @@ impl Prover {
         if let Some(stage) = self.turns.get_mut(&height)
             && let Stage::Burning { header, endorsements, .. } = stage
         {
-            *stage = Stage::Submitted(Submission {
-                header: *header,
-                endorsements: endorsements.clone(),
-                proof,
-                asked: BTreeMap::new(),
-                accepted: BTreeMap::new(),
-                requests: 0,
-            });
+            *stage =
+                Stage::Submitted(Hearing::new(*header, endorsements.clone(), proof, context.seat));
         }
     }
 
@@ -169,22 +146,12 @@ impl Prover {
         height: Height,
         verdict: Verdict,
     ) {
-        let Some(Stage::Submitted(submission)) = self.turns.get_mut(&height) else { return };
+        let Some(Stage::Submitted(hearing)) = self.turns.get_mut(&height) else { return };
         if !verdict.finding.accepted {
             self.turns.remove(&height);
             return;
         }
-        if verdict.finding != (Finding { header: submission.header.hash(), accepted: true }) {
-            return;
-        }
-        submission.asked.remove(&verdict.verifier);
-        submission.accepted.insert(verdict.verifier, verdict);
-        if submission.accepted.len() == ACCEPTANCES {
-            let candidate = Box::new(Candidate {
-                header: submission.header,
-                endorsements: submission.endorsements.clone(),
-                verdicts: submission.accepted.values().copied().collect(),
-            });
+        if let Some(candidate) = hearing.handle_verdict(verdict).map(Box::new) {
             context.tell_main(&ToMain::Candidate(candidate.clone()));
             context.tell_all(&ToShard::Proved(candidate.clone()));
             self.candidates.insert(height, *candidate);
@@ -204,13 +171,10 @@ impl Prover {
     }
 
     pub(crate) fn handle_link_down(&mut self, context: &Context, verifier: VerifierId) {
-        self.suspected_until.insert(verifier, context.now + SUSPICION);
+        self.suspects.add(context.now, verifier);
         for stage in self.turns.values_mut() {
-            // Only a first choice is replaced at once, or dead verifiers would be asked in a loop.
-            if let Stage::Submitted(submission) = stage
-                && submission.requests <= 2 * ACCEPTANCES
-            {
-                submission.asked.remove(&verifier);
+            if let Stage::Submitted(hearing) = stage {
+                hearing.handle_link_down(verifier);
             }
         }
     }
@@ -236,7 +200,7 @@ impl Prover {
                     }
                 }
                 Stage::Burning { .. } => {}
-                Stage::Submitted(it) => it.ask_verifiers(context, &mut self.suspected_until),
+                Stage::Submitted(it) => ask_verifiers(context, it, &mut self.suspects),
             }
         }
     }
@@ -254,44 +218,12 @@ fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: 
     Stage::Burning { header: block.header, endorsements: by, _wanted: Wanted(wanted) }
 }
 
-impl Submission {
-    /// Keeps enough verifiers at work for the acceptances that are still needed.
-    fn ask_verifiers(
-        &mut self,
-        context: &mut Context,
-        suspected: &mut BTreeMap<VerifierId, Moment>,
-    ) {
-        let now = context.now;
-        for (slow, _) in self.asked.extract_if(.., |_, until| now >= *until) {
-            context.counters.count("verifiers_slow");
-            suspected.insert(slow, now + SUSPICION);
-        }
-        while self.asked.len() + self.accepted.len() < ACCEPTANCES {
-            // Those under no suspicion come first, and then the one that failed longest ago.
-            let free =
-                |it: &VerifierId| !self.asked.contains_key(it) && !self.accepted.contains_key(it);
-            let suspicion =
-                |it: &VerifierId| suspected.get(it).filter(|&&until| until > now).copied();
-            let Some(verifier) = self.rota(context).filter(free).min_by_key(suspicion) else {
-                break;
-            };
-
-            let kilobytes = (self.proof.len() / 1000) as u32;
-            let patience = VERIFIER_PATIENCE + VERIFIER_PATIENCE_PER_KILOBYTE * kilobytes;
-            let doublings = ((self.requests / (2 * ACCEPTANCES)) as u32).min(MAX_DOUBLINGS);
-            self.asked.insert(verifier, now + patience * (1 << doublings));
-            self.requests += 1;
-            let request = ToVerifier { height: self.header.height(), proof: self.proof.clone() };
-            context.send(NodeId::of_verifier(verifier), request);
-        }
+fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, suspects: &mut Suspects) {
+    for _ in 0..hearing.expire(context.now, suspects) {
+        context.counters.count("verifiers_slow");
     }
-
-    /// Every verifier, in an order that spreads shards and blocks evenly over them, and that differs
-    /// when another member proves the block again.
-    fn rota(&self, context: &Context) -> impl Iterator<Item = VerifierId> + use<> {
-        let count = context.genesis.registry.verifiers.len();
-        let block = context.shard.get() + self.header.height().0;
-        let start = (block * ACCEPTANCES as u64 + context.seat.get()) % count as u64;
-        VerifierId::first(count).cycle().skip(start as usize).take(count)
+    let verifiers = context.genesis.registry.verifiers.len();
+    while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, suspects) {
+        context.send(NodeId::of_verifier(verifier), request);
     }
 }
