@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_ledger::{
     Finding, Format, Genesis, Hash, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
 };
-use kedge_proof::{Proof, verify};
+use kedge_proof::{Cpu, Proof, verify_on};
 use kedge_wire::{ToShard, ToVerifier};
 
 /// All that it takes to judge any shard's proofs.
@@ -33,12 +33,20 @@ impl Verifier {
     ///
     /// The prior root is taken from the header. That it is the anchored one is for the main shard
     /// to check, which lets a block be verified before the one ahead of it is anchored.
-    pub fn judge(&self, (shard, prover): (ShardId, Seat), request: &ToVerifier) -> Judged {
+    pub fn judge(
+        &self,
+        cpu: &mut dyn Cpu,
+        (shard, prover): (ShardId, Seat),
+        request: &ToVerifier,
+    ) -> Judged {
         let (header, result) = match Proof::decode(&request.proof) {
             Err(error) => (Hash::EMPTY, Err(error.to_string())),
             Ok(proof) => {
                 let (hash, prior_root) = (proof.header.hash(), proof.header.prior_root);
-                (hash, verify(&self.genesis, prior_root, proof).map_err(|it| it.to_string()))
+                (
+                    hash,
+                    verify_on(cpu, &self.genesis, prior_root, proof).map_err(|it| it.to_string()),
+                )
             }
         };
         let finding = Finding { header, accepted: result.is_ok() };

@@ -70,8 +70,8 @@ impl Verifying {
             self.queued_bytes -= request.proof.len() as u64;
             *slot = Some((prover, request.height));
             let verifier = self.verifier.clone();
-            outlet.run(Lane::Verify(thread), move |_| {
-                Outcome::Judged(thread, verifier.judge(prover, &request))
+            outlet.run(Lane::Verify(thread), move |cpu| {
+                Outcome::Judged(thread, verifier.judge(cpu, prover, &request))
             });
         }
     }

@@ -16,7 +16,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::{
-    Config, NodeError, file,
+    Config, NodeError,
+    checkers::Checkers,
+    file,
     inbox::{Arrivals, Inbox, Input},
     lanes::Lanes,
     links::Links,
@@ -118,8 +120,10 @@ pub(crate) struct Driver {
 impl Driver {
     /// Runs `host`, and a new one after each that diverges, until the inbox is closed.
     pub(crate) fn run(mut self, mut host: Host) -> Result<(), NodeError> {
+        let threads = self.opener.config.settings.runtime.signature_threads;
+        let checkers = Arc::new(Checkers::new(threads.get()));
         loop {
-            let lanes = Lanes::new(self.door.inbox.clone());
+            let lanes = Lanes::new(self.door.inbox.clone(), checkers.clone());
             let mut boot = Boot { host, lanes, asked: Asked::default(), messages_dropped: 0 };
             let halt = boot.run(&mut self)?;
             self.door.ready.send_replace(false);

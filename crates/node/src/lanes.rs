@@ -13,9 +13,10 @@ use std::{
 };
 
 use kedge_host::{Job, Lane};
+use kedge_ledger::{Checked, Genesis, Piece};
 use kedge_proof::Cpu;
 
-use crate::{inbox::Inbox, process};
+use crate::{checkers::Checkers, inbox::Inbox, process};
 
 /// Steps of busywork between looks at the clock: a few microseconds' worth.
 const BURN_STEPS: u64 = 4096;
@@ -34,8 +35,8 @@ struct Worker {
 }
 
 impl Lanes {
-    pub(crate) fn new(inbox: Arc<Inbox>) -> Self {
-        Self { inbox, burner: Burner::default(), workers: Vec::new() }
+    pub(crate) fn new(inbox: Arc<Inbox>, checkers: Arc<Checkers>) -> Self {
+        Self { inbox, burner: Burner::new(checkers), workers: Vec::new() }
     }
 
     /// Queues `job`. The host bounds how many it has outstanding.
@@ -81,13 +82,24 @@ impl Lanes {
 }
 
 /// Burns time by its thread's CPU clock, so a prover that is kept waiting takes that much longer.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Burner {
+    checkers: Arc<Checkers>,
     burnt_ns: Arc<AtomicU64>,
     unwanted: Arc<AtomicBool>,
 }
 
+impl Burner {
+    fn new(checkers: Arc<Checkers>) -> Self {
+        Self { checkers, burnt_ns: Arc::default(), unwanted: Arc::default() }
+    }
+}
+
 impl Cpu for Burner {
+    fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
+        self.checkers.check_pieces(genesis, pieces)
+    }
+
     fn burn(&mut self, time: Duration) -> bool {
         let began = process::thread_cpu_time();
         let mut burnt = Duration::ZERO;
@@ -106,7 +118,8 @@ mod tests {
 
     #[test]
     fn a_burn_costs_cpu_time_and_counts_no_more_than_it_cost() {
-        let (mut burner, time) = (Burner::default(), Duration::from_millis(20));
+        let (mut burner, time) =
+            (Burner::new(Arc::new(Checkers::new(1))), Duration::from_millis(20));
         let before = process::thread_cpu_time();
         assert!(burner.burn(time));
         let cost = process::thread_cpu_time() - before;
@@ -116,7 +129,7 @@ mod tests {
 
     #[test]
     fn an_unwanted_proof_is_given_up() {
-        let mut burner = Burner::default();
+        let mut burner = Burner::new(Arc::new(Checkers::new(1)));
         burner.unwanted.store(true, Ordering::Relaxed);
         assert!(!burner.burn(Duration::MAX));
     }

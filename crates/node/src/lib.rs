@@ -14,6 +14,7 @@
 //! disk that fails, ends the process.
 
 mod addresses;
+mod checkers;
 mod config;
 mod driver;
 mod inbox;

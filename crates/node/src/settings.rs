@@ -1,6 +1,6 @@
 //! Everything about a node that can be tuned. Each has a default, and an unknown name is an error.
 
-use std::{num::NonZeroUsize, str::FromStr};
+use std::{num::NonZeroUsize, str::FromStr, thread};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
@@ -20,17 +20,23 @@ pub struct Settings {
     pub host: kedge_host::Settings,
 }
 
-/// The threads that serve peers and clients.
+/// A node's threads, besides the core and the lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// How many. A second one mostly wakes the first, so add it only if the first is always busy.
+    /// How many serve peers and clients. A second one mostly wakes the first, so add it only if the
+    /// first is always busy.
     pub workers: NonZeroUsize,
+    /// How many share the signatures of a proof that is being verified. With one, each of the
+    /// verifier's threads checks its own.
+    pub signature_threads: NonZeroUsize,
 }
 
 impl Default for RuntimeSettings {
     fn default() -> Self {
-        Self { workers: NonZeroUsize::MIN }
+        let eight = NonZeroUsize::MIN.saturating_add(7);
+        let processors = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self { workers: NonZeroUsize::MIN, signature_threads: processors.min(eight) }
     }
 }
 

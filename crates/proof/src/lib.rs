@@ -15,4 +15,4 @@ mod witness;
 
 pub use prover::{Cost, Cpu, Proof, Trace, prove};
 pub use rejection::{HeaderField, Rejection};
-pub use verifier::{Verified, verify};
+pub use verifier::{Verified, verify, verify_on};

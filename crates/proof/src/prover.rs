@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Block, Enrolment, Header, MAX_OPERATIONS, Piece, Quorum, Witness, at_most, formats,
+    Block, Checked, Enrolment, Genesis, Header, MAX_OPERATIONS, Piece, Quorum, Witness, at_most,
+    check_pieces, formats,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +34,16 @@ impl Cost {
     }
 }
 
-/// A processor to burn time on. A node's counts on its thread's CPU clock, and never sleeps.
+/// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
 pub trait Cpu {
     /// Keeps busy for `time`. It gives up, returning `false`, if the proof is no longer wanted.
     fn burn(&mut self, time: Duration) -> bool;
+
+    /// Does what [`check_pieces`] does, on as many threads as it likes. Signatures are most of what
+    /// verifying costs, and they are valid or not however they are grouped.
+    fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
+        check_pieces(genesis, pieces)
+    }
 }
 
 /// Shows that a header follows from its prior root. It is the part that a real prover would replace.

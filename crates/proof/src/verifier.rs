@@ -2,10 +2,10 @@
 
 use derive_more::Deref;
 use kedge_ledger::{
-    CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, check_pieces,
+    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, check_pieces,
 };
 
-use crate::{HeaderField, Proof, Rejection, Trace, witness::Prior};
+use crate::{Cpu, HeaderField, Proof, Rejection, Trace, witness::Prior};
 
 /// Something that [`verify`] has accepted. There is no other way to make one.
 #[derive(Clone, Copy, Debug, Deref, PartialEq, Eq)]
@@ -18,6 +18,25 @@ pub fn verify(
     prior_root: Hash,
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
+    verify_with(genesis, prior_root, proof, |pieces| check_pieces(genesis, pieces))
+}
+
+/// [`verify`], with the signatures checked on `cpu`.
+pub fn verify_on(
+    cpu: &mut dyn Cpu,
+    genesis: &Genesis,
+    prior_root: Hash,
+    proof: Proof,
+) -> Result<Verified<Header>, Rejection> {
+    verify_with(genesis, prior_root, proof, |pieces| cpu.check_pieces(genesis, pieces))
+}
+
+fn verify_with(
+    genesis: &Genesis,
+    prior_root: Hash,
+    proof: Proof,
+    check: impl FnOnce(Vec<Piece>) -> Vec<Piece<Checked>>,
+) -> Result<Verified<Header>, Rejection> {
     let keys = committee(genesis, &proof)?;
     let Proof { header, endorsements, trace: Trace { pieces, witness }, .. } = proof;
     endorsements.check(genesis.id(), &keys, &header).map_err(Rejection::Endorsements)?;
@@ -25,7 +44,7 @@ pub fn verify(
     let prior = Prior::open(genesis, prior_root, &witness)?;
 
     let mut block = OpenBlock::after(&witness.books);
-    for piece in check_pieces(genesis, pieces) {
+    for piece in check(pieces) {
         block.execute(genesis, &prior, piece).expect("the size was checked");
     }
 
