@@ -196,7 +196,7 @@ impl Boot {
                     self.messages_dropped += u64::from(!driver.links.send(to, message));
                 }
                 Effect::Job(job) => self.lanes.push(job).map_err(NodeError::System)?,
-                Effect::Answer(id, answer) => self.answer(id, answer),
+                Effect::Answer(id, answer) => self.answer(&driver.links, id, answer),
                 Effect::Final(finality) => {
                     // A host that replaces a diverged one starts lower, but finality never falls.
                     driver.door.finality.send_modify(|known| *known = finality.max(*known));
@@ -212,9 +212,10 @@ impl Boot {
         Ok(None)
     }
 
-    fn answer(&mut self, id: RequestId, mut answer: Result<Reply, Failure>) {
+    fn answer(&mut self, links: &Links, id: RequestId, mut answer: Result<Reply, Failure>) {
         if let Ok(Reply::Status(status)) = &mut answer {
             self.count_into(&mut status.counters);
+            links.count_into(&mut status.counters);
         }
         let responder = self.asked.responders.remove(&id);
         responder.expect("the host answers each request once").answer(answer);

@@ -25,6 +25,7 @@ mod pki;
 mod process;
 mod run;
 mod settings;
+mod switchboard;
 
 pub use addresses::{Addresses, Directory};
 pub use config::{Config, Listen, NodeFile, file};
@@ -33,3 +34,4 @@ pub use origin::{Holding, OriginWriter, origin_state, read_origin};
 pub use pki::{Authority, Credentials, PkiError, prefer_cheap_handshakes};
 pub use run::{NodeError, StopSignals, run};
 pub use settings::{Assignment, BadSetting, RuntimeSettings, Settings};
+pub use switchboard::Switchboard;

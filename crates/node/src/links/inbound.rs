@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     convert::Infallible,
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -114,6 +114,7 @@ async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
 async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible, LinkError> {
     loop {
         let (message, length_bytes) = read_frame(&mut caller.stream, caller.traffic).await?;
+        endpoint.received_bytes.fetch_add(length_bytes as u64, Ordering::Relaxed);
         let event = Event::Message { from: caller.peer, message };
         endpoint.inbox.push_from_peer(caller.traffic, event, length_bytes).await;
     }

@@ -23,9 +23,18 @@ mod outbound;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use kedge_ledger::{Genesis, NodeId, Seat};
+use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -78,6 +87,9 @@ pub(crate) struct Endpoint {
     instance: Instance,
     /// For each peer, the process that last dialled us.
     callers: Mutex<BTreeMap<NodeId, watch::Sender<Option<Instance>>>>,
+    /// Bytes of messages, without TLS.
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
 }
 
 impl Endpoint {
@@ -89,8 +101,20 @@ impl Endpoint {
         settings: LinkSettings,
         inbox: Arc<Inbox>,
     ) -> Arc<Self> {
-        let (instance, callers) = (Instance(rand::random()), Mutex::default());
-        Arc::new(Self { node, genesis, tls, settings, inbox, addresses, instance, callers })
+        let instance = Instance(rand::random());
+        let (callers, sent_bytes, received_bytes) = Default::default();
+        Arc::new(Self {
+            node,
+            genesis,
+            tls,
+            settings,
+            inbox,
+            addresses,
+            instance,
+            callers,
+            sent_bytes,
+            received_bytes,
+        })
     }
 
     fn caller(&self, peer: NodeId) -> watch::Sender<Option<Instance>> {
@@ -121,6 +145,11 @@ impl Links {
     /// Queues `message`, and says whether there was room.
     pub(crate) fn send(&mut self, to: NodeId, message: Message) -> bool {
         self.link(to, message.traffic()).push(message)
+    }
+
+    pub(crate) fn count_into(&self, counters: &mut Counters) {
+        counters.add("peer_bytes_sent", self.endpoint.sent_bytes.load(Ordering::Relaxed));
+        counters.add("peer_bytes_received", self.endpoint.received_bytes.load(Ordering::Relaxed));
     }
 
     fn link(&mut self, peer: NodeId, traffic: Traffic) -> &Outbound {

@@ -117,7 +117,11 @@ impl Queue {
     }
 
     /// Writes messages as they come. Those that are waiting together share a write.
-    async fn write_to(&mut self, mut stream: impl AsyncWrite + Unpin) -> Result<(), LinkError> {
+    async fn write_to(
+        &mut self,
+        mut stream: impl AsyncWrite + Unpin,
+        sent_bytes: &AtomicU64,
+    ) -> Result<(), LinkError> {
         while self.wait().await {
             let mut frames = Vec::new();
             while frames.len() < STEP_BYTES
@@ -136,6 +140,7 @@ impl Queue {
                 }
             }
             stream.flush().await?;
+            sent_bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -189,7 +194,7 @@ impl Link {
             biased;
             Err(error) = hang_up(reader) => Err(error),
             () = restart(&mut self.caller, instance) => Err(LinkError::Restarted),
-            result = self.queue.write_to(writer) => result,
+            result = self.queue.write_to(writer, &self.endpoint.sent_bytes) => result,
         }
     }
 
