@@ -11,6 +11,7 @@
 //! | `sealing` | hashing each block once it is closed |
 //! | `endorsements` | the members' signatures over headers |
 //! | `prover` | the blocks that it is this member's turn to prove and have verified |
+//! | `hearing` | the choice of verifiers for one of those proofs |
 //! | `pulls` | other shards' requests for receipts |
 //!
 //! | in the leader only | |
