@@ -4,6 +4,7 @@
 
 pub mod chaos;
 pub mod check;
+pub mod crowd;
 mod findings;
 pub mod history;
 pub mod record;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kedge_lab::{chaos, check, progress_bar, publish, record, scenario, sim, tamper};
+use kedge_lab::{chaos, check, crowd, progress_bar, publish, record, scenario, sim, tamper};
 
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
@@ -20,6 +20,8 @@ struct Arguments {
 enum Tool {
     /// Run whole ledgers from seeds, with simulated faults, and check every promise.
     Sim(sim::Options),
+    /// Crowd a real main shard with the proofs of many played shards.
+    Crowd(crowd::Options),
     /// Attack the verifier with tampered blocks.
     Tamper(tamper::Options),
     /// Put a real ledger through one kind of trouble, and measure it against its targets.
@@ -40,6 +42,7 @@ fn main() -> anyhow::Result<ExitCode> {
             publish(&sim::run(&options, &progress), json)
         }
         Tool::Scenario(options) => publish(&scenario::run(&options)?, json),
+        Tool::Crowd(options) => crowd::main(options, json),
         Tool::Tamper(options) => {
             publish(&tamper::run(&options, &progress_bar(options.cases)), json)
         }

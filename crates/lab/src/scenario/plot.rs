@@ -124,7 +124,7 @@ impl Plot {
         Self { panels, marks: run.marks.clone() }
     }
 
-    pub(super) fn to_svg(&self, title: &str) -> Result<String> {
+    pub(crate) fn to_svg(&self, title: &str) -> Result<String> {
         let mut svg = String::new();
         let height = TITLE_HEIGHT + PANEL_HEIGHT * self.panels.len() as u32;
         let page = SVGBackend::with_string(&mut svg, (WIDTH, height)).into_drawing_area();
