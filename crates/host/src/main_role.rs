@@ -40,10 +40,12 @@ impl MainRole {
             Some(Loaded::Main(chain)) => *chain,
             _ => Chain::origin(&genesis),
         };
+        let mut member = Member::new(genesis, seat, key, chain);
+        member.singly = settings.one_header;
         Ok(Self {
             history: replica.history(),
             replica,
-            member: Member::new(genesis, seat, key, chain),
+            member,
             cuts: Reads::default(),
             queries: Queries::default(),
         })
