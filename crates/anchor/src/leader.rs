@@ -84,22 +84,6 @@ impl Leader {
     }
 }
 
-impl Leader {
-    /// Gives each header a main block of its own, with no pause between them.
-    pub(crate) fn anchor_singly(
-        &mut self,
-        chain: &Chain,
-        committee: &mut Committee,
-        ready: Vec<Candidate>,
-    ) {
-        let room = MAX_UNCERTIFIED as usize - chain.uncertified().count();
-        for candidate in ready.into_iter().take(room) {
-            let Some(index) = propose(committee, &Entry::Anchor(vec![candidate])) else { return };
-            self.last_block = index;
-        }
-    }
-}
-
 fn propose(committee: &mut Committee, entry: &Entry) -> Option<LogIndex> {
     Some(committee.propose(entry.encode().into()).ok()?.index)
 }

@@ -38,8 +38,6 @@ pub enum Action {
 
 /// One member of the main shard. It is driven like a shard's member.
 pub struct Member {
-    /// Whether each header gets a main block of its own.
-    pub singly: bool,
     genesis: Arc<Genesis>,
     seat: Seat,
     key: SecretKey,
@@ -66,7 +64,6 @@ impl Member {
     /// A member that starts from `chain`.
     pub fn new(genesis: Arc<Genesis>, seat: Seat, key: SecretKey, chain: Chain) -> Self {
         Self {
-            singly: false,
             genesis,
             seat,
             key,
@@ -238,9 +235,7 @@ impl Member {
             let tips = &self.chain.newest().tips;
             let ready =
                 self.pool.ready(self.genesis.supply, tips, |it, why| misfits.push((*it, why)));
-            if self.singly {
-                leader.anchor_singly(&self.chain, committee, ready);
-            } else if !ready.is_empty() {
+            if !ready.is_empty() {
                 leader.anchor(self.now, committee, ready);
             }
         }

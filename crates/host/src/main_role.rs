@@ -40,12 +40,10 @@ impl MainRole {
             Some(Loaded::Main(chain)) => *chain,
             _ => Chain::origin(&genesis),
         };
-        let mut member = Member::new(genesis, seat, key, chain);
-        member.singly = settings.one_header;
         Ok(Self {
             history: replica.history(),
             replica,
-            member,
+            member: Member::new(genesis, seat, key, chain),
             cuts: Reads::default(),
             queries: Queries::default(),
         })

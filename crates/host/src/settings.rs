@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Whether each header gets a main block of its own.
-    pub one_header: bool,
     /// Heartbeats and elections.
     pub committee: Timing,
     /// The pace of the log and of blocks.

@@ -33,9 +33,6 @@ pub struct Manner {
     /// Ask only the first so many verifiers, as if there were no others.
     #[arg(long, value_name = "VERIFIERS", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(2..))]
     pub ask: Option<usize>,
-    /// Have every main member verify every proof, and wait for three of them.
-    #[arg(long)]
-    pub everyone: bool,
 }
 
 /// What one player measured.

@@ -9,12 +9,10 @@ use std::{
 use anyhow::{Result, ensure};
 use kedge_committee::Moment;
 use kedge_host::Event;
-use kedge_ledger::{
-    Anchor, Candidate, Genesis, Height, MAJORITY, NodeId, SEATS, Seat, ShardId, Verdict,
-};
+use kedge_ledger::{Anchor, Candidate, Genesis, Height, NodeId, SEATS, Seat, ShardId, Verdict};
 use kedge_node::Switchboard;
 use kedge_shard::{Hearing, LimitSettings, Suspects};
-use kedge_wire::{Message, ToMain, ToShard, ToVerifier};
+use kedge_wire::{Message, ToMain, ToShard};
 use serde::{Deserialize, Serialize};
 
 use super::{player::Manner, proofs::Finished};
@@ -49,7 +47,6 @@ pub(super) struct StandIn {
     submitted: usize,
     anchored: usize,
     hearings: BTreeMap<usize, Hearing>,
-    verdicts: BTreeMap<usize, Vec<Verdict>>,
     candidates: BTreeMap<usize, Candidate>,
     suspects: [Suspects; SEATS],
     chases: usize,
@@ -85,7 +82,6 @@ impl StandIn {
             submitted: 0,
             anchored: 0,
             hearings: BTreeMap::new(),
-            verdicts: BTreeMap::new(),
             candidates: BTreeMap::new(),
             suspects: Default::default(),
             chases: shard.index(),
@@ -124,20 +120,12 @@ impl StandIn {
         while self.next_due().is_some_and(|due| due <= now) {
             let Finished { header, endorsements, proof } = self.chain[self.submitted].clone();
             let seat = prover(self.submitted);
-            if self.manner.everyone {
-                let request = ToVerifier { height: header.height(), proof: proof.clone() };
-                self.tell_main(seat, request);
-                self.passages[self.submitted].verifiers_asked = SEATS as u32;
-            }
             self.hearings.insert(self.submitted, Hearing::new(header, endorsements, proof, seat));
             self.submitted += 1;
         }
     }
 
     fn ask_verifiers(&mut self, now: Moment) {
-        if self.manner.everyone {
-            return;
-        }
         let verifiers = self.manner.ask.unwrap_or(self.genesis.registry.verifiers.len());
         for (&block, hearing) in &mut self.hearings {
             let suspects = &mut self.suspects[prover(block).index()];
@@ -199,16 +187,7 @@ impl StandIn {
 
     fn handle_verdict(&mut self, start: Instant, block: usize, verdict: Verdict) {
         let Some(hearing) = self.hearings.get_mut(&block) else { return };
-        let candidate = if self.manner.everyone {
-            // A main block would need a majority of members who had each verified it.
-            let heard = self.verdicts.entry(block).or_default();
-            heard.push(verdict);
-            let mut heard = heard.iter().filter(|_| heard.len() == MAJORITY);
-            heard.find_map(|&verdict| hearing.handle_verdict(verdict))
-        } else {
-            hearing.handle_verdict(verdict)
-        };
-        let Some(candidate) = candidate else { return };
+        let Some(candidate) = hearing.handle_verdict(verdict) else { return };
         self.hearings.remove(&block);
         self.passages[block].accepted_us = Some(start.elapsed().as_micros() as u64);
         self.tell_main(prover(block), ToMain::Candidate(candidate.clone().into()));
