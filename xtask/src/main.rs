@@ -19,6 +19,7 @@ const STEPS: &[Step] = &[
     ("clippy", || run("cargo clippy --workspace --all-targets -- --deny warnings")),
     ("docs", || run("cargo doc --workspace --no-deps --document-private-items")),
     ("test", || run_from_readme("cargo test --workspace")),
+    ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
     ("chaos", chaos),
 ];
 

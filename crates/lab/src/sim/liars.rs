@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
     Amount, Anchor, Candidate, Finding, Format, Hash, Header, LedgerId, NodeId, Receipt, Seat,
@@ -20,6 +21,10 @@ use super::{clients::MARK, dice::Dice};
 /// What a transfer's [`MARK`] becomes in a corrupted entry, which voids its signature.
 const CORRUPTED: [u8; 8] = *b"corrupt!";
 
+/// Either kind of archived record starts with this much that the main shard has signed. A record
+/// also has parts that no header covers, such as its times, and for those a colleague is trusted.
+const SIGNED_PREFIX_BYTES: usize = 128;
+
 /// A kind of message that a node lies in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lie {
@@ -29,6 +34,7 @@ pub(super) enum Lie {
     Bundle,
     Anchor,
     Checkpoint,
+    Archive,
     Verdict,
 }
 
@@ -95,10 +101,12 @@ impl Liars {
                 self.anchors(from, anchors)
             }
             Message::CatchUp(CatchUp::Chunk { bytes, .. }) if lies(Lie::Checkpoint) => {
-                let mut changed = bytes.to_vec();
-                self.flip_bit(&mut changed);
-                *bytes = changed.into();
+                self.spoil(bytes, usize::MAX);
                 "forged_checkpoint"
+            }
+            Message::CatchUp(CatchUp::Archive { records, .. }) if lies(Lie::Archive) => {
+                records.iter_mut().for_each(|record| self.spoil(record, SIGNED_PREFIX_BYTES));
+                "forged_archive"
             }
             Message::Shard(ToShard::Verdict { verdict, .. }) if lies(Lie::Verdict) => {
                 let accepted = !verdict.finding.accepted || self.dice.percent(50);
@@ -198,6 +206,12 @@ impl Liars {
     fn verdict(&self, header: Hash, accepted: bool) -> Verdict {
         let key = self.keys.verifier(self.verifier);
         Verdict::new(self.ledger, Finding { header, accepted }, self.verifier, &key)
+    }
+
+    fn spoil(&mut self, bytes: &mut Bytes, within: usize) {
+        let mut changed = bytes.to_vec();
+        self.flip_bit(&mut changed[..within.min(bytes.len())]);
+        *bytes = changed.into();
     }
 
     fn flip_bit(&mut self, bytes: &mut [u8]) {

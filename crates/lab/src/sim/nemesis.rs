@@ -368,7 +368,10 @@ impl Nemesis {
             Fault::TamperingProver => {
                 (members, vec![self.dice.pick(&[Lie::Proof, Lie::Candidate])])
             }
-            _ => (members, vec![Lie::Signature, Lie::Bundle, Lie::Anchor, Lie::Checkpoint]),
+            _ => (
+                members,
+                vec![Lie::Signature, Lie::Bundle, Lie::Anchor, Lie::Checkpoint, Lie::Archive],
+            ),
         };
         for &liar in liars.iter().take(self.dice.pick(&[1, 2, 5])) {
             world.liars.lies.extend(lies.iter().map(|&lie| (liar, lie)));

@@ -11,11 +11,7 @@ use kedge_ledger::{Limits, testing::Setup};
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
 
-use super::{
-    agenda::{millis, seconds},
-    dice::Dice,
-    nemesis::Fault,
-};
+use super::{agenda::millis, dice::Dice, nemesis::Fault};
 
 /// Room for a checkpoint and its draft, most of which is the bucket map.
 pub(super) const RESERVE_BYTES: u64 = 100 << 10;
@@ -52,6 +48,7 @@ pub(super) struct Load {
 
 impl Plan {
     /// A ledger with roomy limits, in which nothing happens unless a script says so.
+    #[cfg(test)]
     pub(super) fn quiet(shards: usize) -> Self {
         let settings = Settings {
             block: BlockSettings { interval_ms: 200, ..BlockSettings::default() },
@@ -74,9 +71,9 @@ impl Plan {
             disk_time: millis(2),
             hint_percent: 100,
             load,
-            storm: seconds(2),
+            storm: Duration::ZERO,
             faults: Vec::new(),
-            fault_gap: seconds(1),
+            fault_gap: Duration::ZERO,
             siege: false,
             divergence: false,
         }

@@ -1,19 +1,133 @@
-//! The simulator's tests.
+//! Schedules that chance would miss, written out on whole ledgers.
+//!
+//! The oracle watches each as it watches a storm, and each ends with the same calm and audit. So a
+//! scenario need only assert what is particular to it. Account `n` lives on shard `n mod shards`.
 
-use indicatif::ProgressBar;
+mod backpressure;
+mod disks;
+mod failover;
+mod lies;
+mod seeds;
 
-use super::{Options, run, run_seed};
+use std::time::Duration;
 
-#[test]
-fn every_promise_holds_in_a_few_dozen_storms() {
-    let options = Options { seeds: 0..36, trace: false, threads: None };
-    let report = run(&options, &ProgressBar::hidden());
-    assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
+use kedge_ledger::{
+    NodeId, Record, Ticket,
+    testing::{account, shard},
+};
+use kedge_service::{Answer, Failure, Recorded, Refusal, Reply, Request};
+
+use super::{
+    agenda::millis,
+    oracle::Check,
+    plan::Plan,
+    run::{PATIENCE, Run},
+    world::{Committee, Cue, Notice, Response, Soundness, Stop},
+};
+
+fn committee(number: u64) -> Committee {
+    Committee::Shard(shard(number))
 }
 
-#[test]
-fn a_seed_replays_exactly() {
-    let outcomes = [100, 101, 102, 103].map(|seed| run_seed(seed, false));
-    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| run_seed(seed, false)));
-    assert_ne!(outcomes[0].digest, outcomes[1].digest);
+fn ticket(recorded: Recorded) -> Ticket {
+    let Record::Sent(_, ticket) = recorded.record else { panic!("{recorded:?} sent nothing") };
+    ticket
+}
+
+fn refusal(response: &Response) -> Option<Refusal> {
+    match response {
+        Some(Err(Failure::Refused(refusal))) => Some(*refusal),
+        _ => None,
+    }
+}
+
+impl Run {
+    /// A ledger in which every member is healthy and every committee has a leader.
+    fn started(plan: Plan) -> Check<Self> {
+        let mut run = Self::new(plan, false);
+        run.calm()?;
+        let shards = run.world.shards().into_iter().map(Committee::Shard);
+        for committee in shards.chain([Committee::Main]) {
+            run.leader(committee)?;
+        }
+        run.run_for(millis(500))?;
+        Ok(run)
+    }
+
+    fn finish(mut self) -> Check {
+        self.calm()?;
+        self.audit()
+    }
+
+    /// Waits for one, if there is none.
+    fn leader(&mut self, committee: Committee) -> Check<NodeId> {
+        self.wait_for(|run| run.world.leader(committee).is_none().then(|| "no leader".into()))?;
+        Ok(self.world.leader(committee).expect("it was waited for"))
+    }
+
+    fn leader_and_followers(&mut self, committee: Committee) -> Check<(NodeId, [NodeId; 4])> {
+        let leader = self.leader(committee)?;
+        let followers: Vec<_> =
+            committee.members().into_iter().filter(|&it| it != leader).collect();
+        Ok((leader, followers.try_into().expect("there are five members")))
+    }
+
+    /// Offers `node` a payment of one unit. Whatever it says, a client then sees the payment through.
+    fn offer(&mut self, node: NodeId, payer: u64, payee: u64) -> Check<Response> {
+        let payment = self.clients.wallets.pay(account(payer), account(payee), 1);
+        let response = self.call(node, Request::Submit(payment.1.clone()))?;
+        self.clients.submit(self.world.now, payment);
+        Ok(response)
+    }
+
+    /// A payment that the leader must acknowledge.
+    fn pay(&mut self, payer: u64, payee: u64) -> Check<Recorded> {
+        let leader = self.leader(Committee::Shard(self.clients.wallets.home(account(payer))))?;
+        match self.offer(leader, payer, payee)? {
+            Some(Ok(Reply::Orders(answers))) if let [Answer::Recorded(it)] = answers[..] => Ok(it),
+            other => panic!("the payment is not acknowledged: {other:?}"),
+        }
+    }
+
+    fn has_arrived(&mut self, ticket: Ticket) -> Check<bool> {
+        let leader = self.leader(Committee::Shard(ticket.destination))?;
+        Ok(matches!(self.insist(leader, Request::Delivery(ticket))?, Reply::Record(Some(_))))
+    }
+
+    /// Runs until the receipt has arrived, and tells how long that took.
+    fn await_arrival(&mut self, ticket: Ticket) -> Check<Duration> {
+        let start = self.world.now;
+        while !self.has_arrived(ticket)? {
+            assert!(self.world.now < start + PATIENCE, "{ticket} never arrives");
+            self.run_for(millis(20))?;
+        }
+        Ok(self.world.now - start)
+    }
+
+    /// Runs until the very instant at which one of `nodes` gives `cue`.
+    fn await_cue(&mut self, cue: Cue, nodes: &[NodeId]) -> Check<NodeId> {
+        let is_it = |notice: &Notice| matches!(notice, Notice::Cue(it, by) if *it == cue && nodes.contains(by));
+        match self.run_until(self.world.now + PATIENCE, is_it)? {
+            Some(Notice::Cue(_, node)) => Ok(node),
+            _ => panic!("none of {nodes:?} gets to {cue:?}"),
+        }
+    }
+
+    fn cut_power(&mut self, nodes: &[NodeId]) -> Check {
+        nodes.iter().try_for_each(|&node| self.world.stop(node, Stop::PowerLoss))
+    }
+
+    fn restart_empty(&mut self, node: NodeId) -> Check {
+        self.world.stop(node, Stop::Crash)?;
+        let machine = self.world.machine(node);
+        (machine.disk, machine.index) = Default::default();
+        machine.soundness = Soundness::Recovering;
+        self.world.start(node)
+    }
+
+    /// A counter's sum over every process so far.
+    fn count(&self, name: &str) -> u64 {
+        let running = self.world.nodes().into_iter().filter_map(|node| self.world.status(node));
+        running.map(|status| status.counters.get(name)).sum::<u64>() + self.world.paths.get(name)
+    }
 }

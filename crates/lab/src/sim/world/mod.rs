@@ -61,6 +61,7 @@ pub(super) enum Cue {
     Acknowledgement,
     Seal,
     Proof,
+    Verdict,
     Candidate,
     MainSignature,
     Anchor,
@@ -378,12 +379,13 @@ impl Committee {
 }
 
 impl Cue {
-    pub(super) const ALL: [Self; 12] = [
+    pub(super) const ALL: [Self; 13] = [
         Self::Ready,
         Self::Vote,
         Self::Acknowledgement,
         Self::Seal,
         Self::Proof,
+        Self::Verdict,
         Self::Candidate,
         Self::MainSignature,
         Self::Anchor,
@@ -399,6 +401,7 @@ impl Cue {
             Message::Committee(it) if matches!(it.kind(), AskVote | Vote) => Self::Vote,
             Message::Shard(ToShard::Endorsement { .. }) => Self::Seal,
             Message::Verifier(_) => Self::Proof,
+            Message::Shard(ToShard::Verdict { .. }) => Self::Verdict,
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,
             Message::Main(ToMain::Signature(..)) => Self::MainSignature,
             Message::Shard(ToShard::Anchors(_)) => Self::Anchor,

@@ -1,0 +1,79 @@
+//! Parts that fall behind. New work is turned away, and nothing acknowledged is dropped.
+
+use kedge_ledger::{Decline, Height, Record, testing::shard};
+use kedge_service::{Overload, Refusal};
+
+use super::{Check, Committee, Plan, Run, committee, refusal, ticket};
+use crate::sim::agenda::{millis, seconds};
+
+/// Pays from account 0 until the leader refuses, and tells why, and after how many payments.
+fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
+    let leader = run.leader(committee(0))?;
+    for paid in 0..200 {
+        if let Some(Refusal::Overloaded { cause, .. }) = refusal(&run.offer(leader, 0, 1)?) {
+            return Ok((cause, paid));
+        }
+        run.run_for(millis(100))?;
+    }
+    panic!("the leader takes payments without end");
+}
+
+#[test]
+fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.proof.cpu_ms = 6000;
+    (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (16, 4);
+    let mut run = Run::started(plan)?;
+
+    assert_eq!(pay_until_refused(&mut run)?.0, Overload::BlockFull);
+    let leader = run.leader(committee(0))?;
+    assert_eq!(run.world.status(leader).map(|status| status.sealed), Some(Height(4)));
+    run.finish()
+}
+
+#[test]
+fn payments_to_a_flooded_merchant_are_declined_and_hold_up_no_others() -> Check {
+    let mut plan = Plan::quiet(3);
+    plan.settings.limits.channel_receipts = 5;
+    let mut run = Run::started(plan)?;
+    run.run_for(seconds(2))?;
+    for member in committee(1).members() {
+        run.world.pause(member, run.world.now + seconds(5));
+    }
+    (0..5).try_for_each(|_| run.pay(0, 1).map(ticket).map(drop))?;
+    run.run_for(seconds(1))?;
+
+    assert!(matches!(run.pay(0, 1)?.record, Record::Declined(_, Decline::DestinationBusy)));
+    let elsewhere = ticket(run.pay(0, 2)?);
+    assert!(run.await_arrival(elsewhere)? < seconds(1));
+
+    // The source hears how much has been credited only with the destination's next pull.
+    run.calm()?;
+    run.run_for(seconds(1))?;
+    ticket(run.pay(0, 1)?);
+    run.finish()
+}
+
+#[test]
+fn a_stopped_main_shard_delays_finality_and_then_stops_writes() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.limits.unanchored_ms = 2000;
+    let mut run = Run::started(plan)?;
+    run.cut_power(&Committee::Main.members()[..3])?;
+    let first = ticket(run.pay(0, 1)?);
+
+    let (cause, paid) = pay_until_refused(&mut run)?;
+    assert!(cause == Overload::Unanchored && paid >= 15, "{cause} after {paid}");
+    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+    assert!(!run.has_arrived(first)?);
+    run.finish()
+}
+
+#[test]
+fn a_follower_that_is_swamped_by_pieces_which_nobody_waits_for_applies_them() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.limits.backlog_bytes = 200;
+    let mut run = Run::started(plan)?;
+    (0..10).try_for_each(|_| run.pay(0, 1).map(drop))?;
+    run.finish()
+}

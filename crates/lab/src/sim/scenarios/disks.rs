@@ -1,0 +1,149 @@
+//! Disks that come back empty, fill up, fail, or hold a false entry.
+
+use kedge_ledger::{NodeId, Place, testing::account};
+use kedge_service::{Overload, Query, Readiness, Refusal, Reply, Request};
+
+use super::{Check, Cue, Plan, Run, Soundness, committee, refusal, ticket};
+use crate::sim::{
+    agenda::{Time, millis, seconds},
+    liars::Lie,
+    plan::RESERVE_BYTES,
+};
+
+fn leave_room(run: &mut Run, nodes: &[NodeId], free_bytes: u64) {
+    for &node in nodes {
+        let machine = run.world.machine(node);
+        machine.disk.set_capacity(Some(machine.disk.used_bytes() + free_bytes));
+        machine.is_disk_failing = true;
+    }
+}
+
+#[test]
+fn an_acknowledgement_outlasts_two_of_the_three_disks_that_held_it() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers @ [first, second, lagging @ ..]) =
+        run.leader_and_followers(committee(0))?;
+    run.world.network.cut(&[leader], &lagging, Time::MAX);
+    run.pay(0, 1)?;
+    run.world.network.separate(&[leader], &followers, Time::MAX);
+    [first, second].into_iter().try_for_each(|node| run.restart_empty(node))?;
+
+    run.run_loaded(seconds(5))?;
+    assert_eq!(run.world.leader(committee(0)), None);
+    run.finish()
+}
+
+#[test]
+fn an_acknowledgement_outlasts_a_loss_of_all_power_in_the_same_instant() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let sent = ticket(run.pay(0, 1)?);
+    run.cut_power(&run.world.nodes())?;
+
+    run.calm()?;
+    assert!(run.has_arrived(sent)?);
+    run.finish()
+}
+
+#[test]
+fn an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is_back() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let first = run.pay(0, 1)?;
+    run.run_loaded(seconds(5))?;
+    run.calm()?;
+
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.liars.lies.extend(committee(0).members().map(|member| (member, Lie::Archive)));
+    run.restart_empty(node)?;
+    run.await_cue(Cue::Install, &[node])?;
+    run.run_for(seconds(2))?;
+    assert_eq!(run.world.status(node).map(|it| it.readiness), Some(Readiness::FillingHistory));
+    assert!(matches!(run.call(node, Request::Account(account(0)))?, Some(Ok(_))));
+    let statement = Query::Statement { account: account(0), from: Place::default(), limit: 10 };
+    let order = first.record.order().expect("it is a payment").id();
+    for past in [Request::Order(order), Request::Query(statement)] {
+        assert_eq!(refusal(&run.call(node, past)?), Some(Refusal::HistoryIncomplete));
+    }
+
+    run.calm()?;
+    let outcome = run.call(node, Request::Order(order))?;
+    assert!(matches!(outcome, Some(Ok(Reply::Record(Some(it)))) if it.place == first.place));
+    run.finish()
+}
+
+#[test]
+fn nearly_full_disks_refuse_new_payments_finish_old_ones_and_recover() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.proof.cpu_ms = 2000;
+    let mut run = Run::started(plan)?;
+    let (leader, sent) = (run.leader(committee(0))?, ticket(run.pay(0, 1)?));
+    leave_room(&mut run, &committee(0).members(), RESERVE_BYTES - 1);
+    run.run_for(millis(1500))?;
+
+    let refused = refusal(&run.offer(leader, 0, 1)?);
+    assert!(matches!(refused, Some(Refusal::Overloaded { cause: Overload::Disk, .. })));
+    run.await_arrival(sent)?;
+    assert_eq!(run.count("halts_on_disk"), 0);
+
+    run.calm()?;
+    run.pay(0, 1)?;
+    run.finish()
+}
+
+#[test]
+fn disks_that_are_quite_full_stop_their_members_and_lose_nothing() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.disk.reserve_bytes = 0;
+    let mut run = Run::started(plan)?;
+    leave_room(&mut run, &committee(0).members(), 0);
+    run.run_loaded(seconds(10))?;
+    assert!(run.count("halts_on_disk") >= 3);
+    run.finish()
+}
+
+#[test]
+fn a_payment_whose_sync_fails_on_three_disks_is_not_acknowledged() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.disk.upkeep_ms = u32::MAX;
+    let mut run = Run::started(plan)?;
+    let (leader, [_, failing @ ..]) = run.leader_and_followers(committee(0))?;
+    for node in failing {
+        run.world.machine(node).disk.fail_next_sync();
+        run.world.machine(node).is_disk_failing = true;
+    }
+    run.offer(leader, 0, 1)?;
+    assert_eq!(run.count("halts_on_disk"), 3);
+    run.cut_power(&committee(0).members())?;
+    run.finish()
+}
+
+#[test]
+fn a_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.mislead(node);
+    run.wait_for(|run| run.world.is_healthy(node).then(|| "it notices nothing".into()))?;
+    assert!(run.world.status(node).is_some_and(|status| status.alarms[0].contains("differs")));
+
+    run.run_loaded(seconds(5))?;
+    assert!(run.world.is_sound(node));
+    assert_eq!(run.count("halts_on_divergence"), 1);
+    run.finish()
+}
+
+#[test]
+fn a_member_that_has_diverged_keeps_its_log_while_no_colleague_has_anything_better() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.liars.lies.extend(committee(0).members().map(|member| (member, Lie::Checkpoint)));
+    run.mislead(node);
+    run.wait_for(|run| run.world.is_healthy(node).then(|| "it notices nothing".into()))?;
+    let files = run.world.machine(node).disk.sizes();
+
+    run.run_for(seconds(8))?;
+    assert!(run.world.faults.get("forged_checkpoint") > 0);
+    assert_eq!(run.world.machine(node).disk.sizes(), files);
+    assert_eq!(run.world.machine(node).soundness, Soundness::Misled);
+    run.finish()
+}

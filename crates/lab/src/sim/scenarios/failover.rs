@@ -1,0 +1,137 @@
+//! Members that die, or are cut off, in the middle of their work.
+
+use kedge_host::Event;
+use kedge_ledger::{
+    Height, MainHeight,
+    testing::{account, shard},
+};
+use kedge_service::{Readiness, Refusal, Reply, Request};
+
+use super::{Check, Committee, Cue, Plan, Run, Stop, committee, refusal, ticket};
+use crate::sim::agenda::{Time, millis, seconds};
+
+#[test]
+fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let sent = ticket(run.pay(0, 1)?);
+    let prover = run.await_cue(Cue::Candidate, &committee(0).members())?;
+    run.cut_power(&[prover])?;
+
+    assert!(run.await_arrival(sent)? < seconds(1));
+    assert_eq!((run.count("provers_silent"), run.count("proofs_made")), (1, 2));
+    run.finish()
+}
+
+#[test]
+fn a_proof_goes_to_other_verifiers_when_its_own_die() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let sent = ticket(run.pay(0, 1)?);
+    let verifier = run.await_cue(Cue::Verdict, &Committee::Main.members())?;
+    run.cut_power(&[verifier])?;
+
+    assert!(run.await_arrival(sent)? < seconds(2));
+    assert!(run.count("verifiers_slow") > 0);
+    run.finish()
+}
+
+#[test]
+fn a_credit_arrives_once_though_the_source_leader_dies_between_the_anchor_and_its_log() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let leader = run.leader(committee(0))?;
+    let sent = ticket(run.pay(0, 1)?);
+    run.await_cue(Cue::Anchor, &Committee::Main.members())?;
+    run.cut_power(&[leader])?;
+    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+
+    assert!(run.await_arrival(sent)? < seconds(2));
+    run.finish()
+}
+
+#[test]
+fn a_credit_arrives_once_though_the_destination_leader_dies_as_it_takes_the_bundle() -> Check {
+    for survival_us in (0..6000).step_by(500) {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let leader = run.leader(committee(1))?;
+        let sent = ticket(run.pay(0, 1)?);
+        run.await_cue(Cue::Receipts, &committee(0).members())?;
+        run.run_for(Time::from_micros(survival_us))?;
+        run.world.stop(leader, Stop::Crash)?;
+
+        run.await_arrival(sent)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn finality_stands_when_the_main_leader_dies_between_the_signatures_and_their_entry() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+    run.pay(0, 1)?;
+    run.await_cue(Cue::MainSignature, &followers)?;
+    run.world.network.cut(&[leader], &followers, Time::MAX);
+    run.await_cue(Cue::Anchor, &[leader])?;
+    run.world.stop(leader, Stop::Crash)?;
+    run.run_for(millis(50))?;
+    assert_eq!(run.world.oracle.final_height(shard(0)), Height(1));
+    assert_eq!(run.world.status(followers[0]).map(|it| it.main_height), Some(MainHeight(0)));
+
+    let cut = run.insist(followers[0], Request::Cut(None))?;
+    assert!(matches!(cut, Reply::Cut(anchors) if anchors[0].header.height() == Height(1)));
+    run.finish()
+}
+
+#[test]
+fn a_deposed_leader_neither_serves_a_stale_read_nor_acknowledges() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (old, followers) = run.leader_and_followers(committee(0))?;
+    run.world.network.separate(&[old], &followers, Time::MAX);
+    run.run_for(millis(5))?;
+    followers.iter().for_each(|&node| run.world.tell(node, Event::LinkDown(old)));
+    run.wait_for(|run| (run.world.leader(committee(0)) == Some(old)).then(String::new))?;
+    run.pay(0, 1)?;
+    assert!(run.world.status(old).is_some_and(|status| status.leading));
+
+    run.world.ask(old, Request::Submit(run.clients.wallets.pay(account(1), account(0), 1).1));
+    let read = run.call(old, Request::Account(account(0)))?;
+    assert_eq!(refusal(&read), Some(Refusal::NoMajority));
+    assert!(run.count("answers_unknown") > 0);
+    run.finish()
+}
+
+#[test]
+fn a_shard_with_three_down_refuses_writes_stops_no_other_and_gets_its_credits_later() -> Check {
+    let mut run = Run::started(Plan::quiet(3))?;
+    let (leader, [survivor, dead @ ..]) = run.leader_and_followers(committee(0))?;
+    run.cut_power(&dead)?;
+    run.run_for(millis(1500))?;
+    for node in [leader, survivor] {
+        assert_eq!(refusal(&run.offer(node, 0, 3)?), Some(Refusal::NoMajority));
+    }
+
+    let (owed, unaffected) = (ticket(run.pay(1, 0)?), ticket(run.pay(1, 2)?));
+    assert!(run.await_arrival(unaffected)? < seconds(1));
+    run.run_for(seconds(20))?;
+
+    dead.iter().try_for_each(|&node| run.world.start(node))?;
+    assert!(run.await_arrival(owed)? < seconds(3));
+    run.finish()
+}
+
+#[test]
+fn one_dead_and_two_restarted_stop_a_shard_until_the_operator_vouches_for_a_disk() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.pay(0, 1)?;
+    let (leader, [first, second, ..]) = run.leader_and_followers(committee(0))?;
+    run.cut_power(&[leader, first, second])?;
+    [first, second].into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(10))?;
+    assert_eq!(run.world.leader(committee(0)), None);
+    assert_eq!(run.world.status(first).map(|it| it.readiness), Some(Readiness::Waiting));
+    assert_eq!(refusal(&run.call(first, Request::Account(account(0)))?), Some(Refusal::CatchingUp));
+
+    run.call(first, Request::Vouch)?;
+    run.pay(0, 1)?;
+    run.wait_for(|run| (!run.world.is_healthy(second)).then(|| "the other stays out".into()))?;
+    run.finish()
+}

@@ -1,0 +1,76 @@
+//! Members and verifiers that lie.
+
+use kedge_ledger::{Height, NodeId, testing::shard};
+
+use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
+use crate::sim::{agenda::seconds, liars::Lie};
+
+fn all_lie(run: &mut Run, committee: Committee, lie: Lie) {
+    run.world.liars.lies.extend(committee.members().map(|member| (member, lie)));
+}
+
+#[test]
+fn a_bad_proof_is_rejected_reported_and_redone_by_another_member() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    all_lie(&mut run, committee(0), Lie::Proof);
+    let sent = ticket(run.pay(0, 1)?);
+    let cheat = run.await_cue(Cue::Proof, &committee(0).members())?;
+    run.world.liars.lies.retain(|&(liar, _)| liar == cheat);
+
+    assert_ne!(run.await_cue(Cue::Candidate, &committee(0).members())?, cheat);
+    run.await_arrival(sent)?;
+    for member in committee(0).members() {
+        assert!(run.world.status(member).is_some_and(|it| it.alarms[0].contains("rejected")));
+    }
+    run.finish()
+}
+
+#[test]
+fn nothing_is_anchored_for_cheating_provers_with_one_verifier_on_their_side() -> Check {
+    for lie in [Lie::Proof, Lie::Candidate] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        all_lie(&mut run, committee(0), lie);
+        let accomplice = NodeId::of_verifier(run.world.liars.verifier);
+        run.world.liars.lies.insert((accomplice, Lie::Verdict));
+        run.pay(0, 1)?;
+        run.run_for(seconds(10))?;
+
+        assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let liar = NodeId::of_verifier(run.world.liars.verifier);
+    run.world.liars.lies.insert((liar, Lie::Verdict));
+    run.run_loaded(seconds(4))?;
+    run.wait_for(|run| run.unfinished(None))?;
+    assert!(run.count("proofs_rejected") > 0);
+    run.finish()
+}
+
+#[test]
+fn a_false_anchor_makes_nothing_final() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    all_lie(&mut run, Committee::Main, Lie::Anchor);
+    let sent = ticket(run.pay(0, 1)?);
+    run.run_for(seconds(3))?;
+
+    assert!(run.world.faults.get("forged_anchor") > 0);
+    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+    assert!(!run.has_arrived(sent)?);
+    run.finish()
+}
+
+#[test]
+fn forged_and_repeated_bundles_credit_nothing_but_what_was_sent() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    all_lie(&mut run, committee(0), Lie::Bundle);
+    run.world.network.weather.duplicate_percent = 50;
+    run.run_loaded(seconds(5))?;
+    assert!(run.count("bundles_refused") > 0);
+    run.finish()
+}

@@ -1,0 +1,42 @@
+//! The simulator itself.
+
+use indicatif::ProgressBar;
+use kedge_service::Request;
+
+use super::{Check, Plan, Run, committee};
+use crate::sim::{
+    Options,
+    agenda::{Time, seconds},
+    run, run_seed,
+};
+
+#[test]
+fn every_promise_holds_in_a_few_dozen_storms() {
+    let options = Options { seeds: 0..36, trace: false, threads: None };
+    let report = run(&options, &ProgressBar::hidden());
+    assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let outcomes = [100, 101, 102, 103].map(|seed| run_seed(seed, false));
+    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| run_seed(seed, false)));
+    assert_ne!(outcomes[0].digest, outcomes[1].digest);
+}
+
+/// An operator who vouches for an empty disk is outside the fault model, and does lose a payment.
+#[test]
+fn the_oracle_notices_an_acknowledgement_that_is_rolled_back() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [first, second, lagging @ ..]) = run.leader_and_followers(committee(0))?;
+    run.world.network.cut(&[leader], &lagging, Time::MAX);
+    run.pay(0, 1)?;
+    run.cut_power(&[leader])?;
+    for node in [first, second] {
+        run.restart_empty(node)?;
+        run.call(node, Request::Vouch)?;
+    }
+    let verdict = run.run_loaded(seconds(2)).and_then(|()| run.finish());
+    assert_eq!(verdict.expect_err("the payment was lost").promise, "P3");
+    Ok(())
+}
