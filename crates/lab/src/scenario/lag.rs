@@ -99,7 +99,6 @@ fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble
     };
     let megabytes = |it: &Sample| Some(it.gauge("limits.unanchored_bytes")?.used as f64 / 1e6);
     compare("unanchored work", peaks(run, megabytes), "MB");
-    compare("memory", peaks(run, member_memory), "MB");
     let admitted = halves.clone().map(|half| run.payments().due(half).only(Row::was_applied));
     if cause == Cause::MainStopped {
         // Nothing can be credited, so the waits level off by there being no more of them.
@@ -107,7 +106,12 @@ fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble
     } else {
         compare("p99 to credit", admitted.map(|half| half.ack_to_credit().p99()), "ms");
     }
-    report.note(format!("memory in the calm run's halves: {:.1?} MB", peaks(calm, member_memory)));
+    // A new ledger's memory grows for minutes anyway, until its logs are first cut.
+    let ([first, second], usual) = (peaks(run, member_memory), peaks(calm, member_memory));
+    let bound = SAME * first + (usual[1] - usual[0]).max(0.0);
+    let what =
+        format!("second half's memory (first: {first:.1}; calm: {:.1}, {:.1})", usual[0], usual[1]);
+    report.at_most(what, second, bound, "MB");
 }
 
 impl Cause {
