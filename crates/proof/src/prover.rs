@@ -29,8 +29,13 @@ impl Cost {
     /// The CPU time that proving `block` takes.
     pub fn of(&self, block: &Block) -> Duration {
         let orders = block.records.iter().filter(|record| record.order().is_some()).count();
+        self.of_orders(orders as u64)
+    }
+
+    /// The same, for a block that has this many orders.
+    pub fn of_orders(&self, orders: u64) -> Duration {
         Duration::from_millis(self.cpu_ms.into())
-            + Duration::from_micros(u64::from(self.cpu_us_per_transfer) * orders as u64)
+            + Duration::from_micros(u64::from(self.cpu_us_per_transfer) * orders)
     }
 }
 

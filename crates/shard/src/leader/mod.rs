@@ -124,9 +124,9 @@ impl Leader {
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
-            self.room.seal();
+            let cost = context.settings.proof.of_orders(self.room.seal().operations);
             self.last_seal = index;
-            self.next_seal = context.now + millis(context.settings.block.interval_ms);
+            self.next_seal = context.now + self.turns.pace(context, cost, &followers);
         }
     }
 

@@ -51,8 +51,10 @@ impl Room {
         self.credits = self.credits + size;
     }
 
-    pub(crate) fn seal(&mut self) {
-        (self.orders, self.credits) = Default::default();
+    /// Empties the open block, and gives the size of its orders.
+    pub(crate) fn seal(&mut self) -> Size {
+        self.credits = Size::default();
+        std::mem::take(&mut self.orders)
     }
 
     pub(crate) fn note_disk(&mut self, context: &Context, seat: Seat, low: bool) {

@@ -83,6 +83,13 @@ impl Turns {
             && self.provers(context, followers).any(|seat| self.is_free(seat))
     }
 
+    /// How long after a block of this cost the next may be sealed. Were dear blocks sealed whenever a
+    /// prover is free, all would start together, and the block after them wait for a whole proof.
+    pub(crate) fn pace(&self, context: &Context, cost: Duration, followers: &[Seat]) -> Duration {
+        let provers = self.provers(context, followers).count().max(1) as u32;
+        millis(context.settings.block.interval_ms).max(cost / provers)
+    }
+
     pub(crate) fn advance(
         &mut self,
         context: &mut Context,
