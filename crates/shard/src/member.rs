@@ -147,6 +147,9 @@ impl Member {
             self.prover.handle_link_down(&self.context, verifier);
         }
         if let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) {
+            if shard == self.context.shard {
+                leader.turns.handle_link_down(seat);
+            }
             leader.inbox.handle_link_down(&self.context, (shard, seat));
         }
     }

@@ -68,6 +68,11 @@ impl Turns {
         }
     }
 
+    /// A prover whose connection has closed is not waited for. Should it live, its proof still counts.
+    pub(crate) fn handle_link_down(&mut self, seat: Seat) {
+        self.unproved.values_mut().filter(|it| it.prover == Some(seat)).for_each(Turn::vacate);
+    }
+
     pub(crate) fn handle_rejection(&mut self, height: Height, prover: Seat) {
         if let Some(turn) = self.unproved.get_mut(&height) {
             turn.failed[prover.index()] = true;
