@@ -40,6 +40,8 @@ pub(crate) struct Turns {
     /// Blocks up to here were sealed by earlier leaders, and somebody may be proving them.
     inherited: Height,
     last_chosen: Seat,
+    /// How long the latest proof took, from its turn until it went to the verifiers.
+    last_took: Duration,
     shunned_until: [Moment; SEATS],
 }
 
@@ -50,6 +52,7 @@ impl Turns {
             known: Height(0),
             inherited: chain.closed(),
             last_chosen: context.seat,
+            last_took: Duration::ZERO,
             shunned_until: Default::default(),
         }
     }
@@ -60,6 +63,9 @@ impl Turns {
             if let Some(turn) = self.unproved.get_mut(height)
                 && turn.prover.map_or(!turn.failed[seat.index()], |prover| prover == seat)
             {
+                if submitted && !turn.submitted {
+                    self.last_took = context.now.since(turn.assigned_at);
+                }
                 turn.prover = Some(seat);
                 turn.heard_at = Some(context.now);
                 turn.remind_at = None;
@@ -119,7 +125,7 @@ impl Turns {
         }
         self.unproved.retain(|&height, _| height > anchored && prover.candidate(height).is_none());
 
-        self.replace_failing(context);
+        self.replace_failing(context, followers);
         let vacant = |(height, turn): (&Height, &Turn)| turn.heard_at.is_none().then_some(*height);
         for height in self.unproved.iter().filter_map(vacant).collect::<Vec<_>>() {
             self.assign(context, height, followers);
@@ -134,8 +140,9 @@ impl Turns {
         }
     }
 
-    fn replace_failing(&mut self, context: &mut Context) {
+    fn replace_failing(&mut self, context: &mut Context, followers: &[Seat]) {
         let now = context.now;
+        let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
         for (rank, turn) in self.unproved.values_mut().enumerate() {
             if turn.heard_at.is_some_and(|heard_at| now.since(heard_at) >= SILENCE) {
                 if let Some(seat) = turn.prover {
@@ -144,9 +151,10 @@ impl Turns {
                 }
                 turn.vacate();
             }
-            // Only the oldest block: if all are late, the cause is not one that provers can mend.
-            if let (0, Some(seat)) = (rank, turn.prover)
-                && now.since(turn.assigned_at) >= 3 * turn.cost + DAWDLING
+            // Only the oldest block, and only if a colleague would do better: when all are slow,
+            // proving anything twice makes them slower still.
+            if let (0, true, Some(seat)) = (rank, has_spare, turn.prover)
+                && now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
             {
                 context.counters.count("provers_slow");
                 turn.failed[seat.index()] = true;
