@@ -10,7 +10,7 @@ mod room;
 mod turns;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
-use kedge_ledger::{Checked, Piece, Seat, ShardId, Timestamp};
+use kedge_ledger::{Checked, MAJORITY, Piece, Seat, ShardId, Timestamp};
 use kedge_service::{Gauges, Refusal, RequestId};
 use kedge_wire::Pulse;
 
@@ -60,6 +60,8 @@ pub(crate) struct Leader {
     /// The earliest time for the next seal, and where the last one was proposed.
     next_seal: Moment,
     last_seal: LogIndex,
+    /// Whether enough followers are in step for a new entry to be committed.
+    has_majority: bool,
 }
 
 impl Leader {
@@ -78,6 +80,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             next_seal: chain.unanchored().last().map_or(context.now, |it| it.sealed_at + interval),
             last_seal: LogIndex::default(),
+            has_majority: true,
         }
     }
 
@@ -88,6 +91,11 @@ impl Leader {
         id: RequestId,
         it: Checked,
     ) {
+        // What it proposed now could only end as unknown. A refusal is certain, and comes at once.
+        if !self.has_majority {
+            context.counters.count("refused_no_majority");
+            return context.fail(id, Refusal::NoMajority);
+        }
         self.admission.submit(context, chain, &self.room, id, it);
     }
 
@@ -116,6 +124,7 @@ impl Leader {
         self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
 
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
+        self.has_majority = followers.len() + 1 >= MAJORITY;
         self.turns.advance(context, chain, prover, &followers);
         let sealing = self.may_seal(context, chain, &followers);
         if sealing || self.admission.is_due(context) {
