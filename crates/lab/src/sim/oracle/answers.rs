@@ -83,7 +83,9 @@ impl Judge<'_> {
             }
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
-            | (Request::Vouch | Request::HandOver, Reply::Done) => Some(0),
+            | (Request::Vouch | Request::HandOver | Request::SetProofCost { .. }, Reply::Done) => {
+                Some(0)
+            }
             _ => None,
         };
         Some(needed?.max(shown).max(self.floor))

@@ -1,0 +1,262 @@
+//! The scenarios of `kedge-lab scenario`, small and in simulated time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_ledger::{Checked, Decline, Height, NodeId, Record, ShardId, testing::account};
+use kedge_service::{Failure, Refusal, Reply, Request};
+
+use crate::sim::{
+    agenda::{Time, millis, seconds},
+    oracle::{Check, broken, records_in},
+    plan::Plan,
+    run::Run,
+    world::{Committee, Stop},
+};
+
+/// The time between two payments of a steady load.
+const GAP: Duration = millis(50);
+
+/// A ledger with the usual pace and limits, and one client whose payer lives on the first shard.
+struct Story {
+    run: Run,
+    shard: ShardId,
+    /// The payment that was refused last, and goes first.
+    refused: Option<Checked>,
+    unfinal: VecDeque<(Time, Height)>,
+}
+
+/// What came of a stretch of steady load.
+#[derive(Debug, Default)]
+struct Tally {
+    admitted: u64,
+    refused: u64,
+    finals: u64,
+    longest_wait: Duration,
+}
+
+impl Story {
+    fn new(shards: usize, change: impl FnOnce(&mut Plan)) -> Check<Self> {
+        let mut plan = Plan::quiet(shards);
+        (plan.settings.block, plan.settings.proof) = Default::default();
+        plan.setup = kedge_ledger::testing::Setup::new(shards, vec![1 << 30; 4 * shards]);
+        change(&mut plan);
+        let mut run = Run::new(plan, false);
+        run.calm()?;
+        run.run_for(seconds(2))?;
+        let shard = run.world.shards()[0];
+        Ok(Self { run, shard, refused: None, unfinal: VecDeque::new() })
+    }
+
+    fn leader(&self) -> NodeId {
+        self.run.world.leader(Committee::Shard(self.shard)).expect("the shard has a leader")
+    }
+
+    fn followers(&self) -> Vec<NodeId> {
+        let leader = self.leader();
+        Committee::Shard(self.shard).members().into_iter().filter(|&it| it != leader).collect()
+    }
+
+    fn count(&self, nodes: &[NodeId], counter: &str) -> u64 {
+        let statuses = nodes.iter().filter_map(|&node| self.run.world.status(node));
+        statuses.map(|status| status.counters.get(counter)).sum()
+    }
+
+    fn set_cost(&mut self, nodes: &[NodeId], cpu_ms: u32, cpu_us_per_transfer: u32) -> Check {
+        let request = Request::SetProofCost { cpu_ms, cpu_us_per_transfer };
+        nodes.iter().try_for_each(|&node| self.run.call(node, request.clone()).map(drop))
+    }
+
+    /// Pays once, unless the leader says that it is overloaded.
+    fn pay(&mut self, payee: u64) -> Check<Option<Record>> {
+        let wallets = &mut self.run.clients.wallets;
+        let fresh = || wallets.pay(account(0), account(payee), 1).1;
+        let input = self.refused.take().unwrap_or_else(fresh);
+        match self.run.call(self.leader(), Request::Submit(input.clone()))? {
+            Some(Ok(reply @ Reply::Orders(_))) => {
+                let recorded = records_in(&reply)[0];
+                self.unfinal.push_back((self.run.world.now, recorded.place.height));
+                Ok(Some(recorded.record))
+            }
+            Some(Err(Failure::Refused(Refusal::Overloaded { retry_after, .. }))) => {
+                assert!(!retry_after.is_zero());
+                self.refused = Some(input);
+                Ok(None)
+            }
+            other => broken!("overload", "a payment is answered with {other:?}"),
+        }
+    }
+
+    fn load(&mut self, length: Duration) -> Check<Tally> {
+        let (mut tally, start) = (Tally::default(), self.run.world.now);
+        for round in 1..=length.div_duration_f64(GAP) as u32 {
+            *if self.pay(1)?.is_some() { &mut tally.admitted } else { &mut tally.refused } += 1;
+            self.run.run_for((start + GAP * round).saturating_sub(self.run.world.now))?;
+            let height = self.run.world.oracle.final_height(self.shard);
+            while let Some((acked, _)) = self.unfinal.pop_front_if(|it| it.1 <= height) {
+                tally.finals += 1;
+                tally.longest_wait = tally.longest_wait.max(self.run.world.now - acked);
+            }
+        }
+        Ok(tally)
+    }
+
+    /// Ten seconds on, waits are as they always were, and in the end the books are right.
+    fn recovers(mut self) -> Check {
+        self.load(seconds(10))?;
+        let tally = self.load(seconds(3))?;
+        assert!(tally.refused == 0 && tally.longest_wait < millis(1650), "{tally:?}");
+        self.end()
+    }
+
+    fn end(mut self) -> Check {
+        // No client follows the story's own receipts, so the calm would not wait for them.
+        self.run.run_for(seconds(10))?;
+        self.run.calm()?;
+        self.run.audit()
+    }
+}
+
+#[test]
+fn dearer_proofs_make_larger_blocks_at_an_even_pace() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let members = Committee::Shard(story.shard).members();
+    story.set_cost(&members, 4000, 0)?;
+    let tally = story.load(seconds(20))?;
+    // Four provers can take a block each second.
+    assert!(tally.refused == 0 && tally.longest_wait < millis(4000 + 1000 + 150), "{tally:?}");
+    story.set_cost(&members, 1000, 0)?;
+    story.recovers()
+}
+
+#[test]
+fn provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let members = Committee::Shard(story.shard).members();
+    story.set_cost(&members, 1000, 400_000)?;
+    story.load(seconds(14))?;
+    let [first, second] = [story.load(seconds(21))?, story.load(seconds(21))?];
+    assert!(second.finals >= 21 * 10 * 8 / 10 && second.refused > 0, "{second:?}");
+    assert!(second.longest_wait <= first.longest_wait + 2 * GAP, "{first:?}, {second:?}");
+    story.set_cost(&members, 1000, 0)?;
+    story.recovers()
+}
+
+#[test]
+fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others_blocks() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let followers = story.followers();
+    story.set_cost(&followers, 8000, 0)?;
+    let tally = story.load(seconds(40))?;
+    assert_eq!(story.count(&[story.leader()], "provers_slow"), 0);
+    assert!(tally.refused == 0 && tally.longest_wait < seconds(15), "{tally:?}");
+    story.set_cost(&followers, 1000, 0)?;
+    story.recovers()
+}
+
+#[test]
+fn one_prover_that_dawdles_is_replaced() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    story.set_cost(&story.followers()[..1], 30_000, 0)?;
+    let tally = story.load(seconds(20))?;
+    assert!(tally.refused == 0 && tally.longest_wait < seconds(9), "{tally:?}");
+    story.end()
+}
+
+#[test]
+fn a_stopped_main_shard_stops_admission_and_loses_nothing() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let until = story.run.world.now + seconds(30);
+    Committee::Main.members().into_iter().for_each(|node| story.run.world.pause(node, until));
+    let [first, second] = [story.load(seconds(15))?, story.load(seconds(15))?];
+    assert!(first.admitted > 0 && second.admitted == 0, "{first:?}, {second:?}");
+    story.recovers()
+}
+
+#[test]
+fn a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    story.pay(1)?;
+    story.run.run_for(millis(950))?;
+    let NodeId::Shard(shard, seat) = story.leader() else { unreachable!() };
+    story.run.world.stop(NodeId::Shard(shard, seat.next()), Stop::Crash)?;
+    story.run.run_for(millis(900))?;
+    assert_eq!(story.run.world.oracle.final_height(shard), Height(0), "that was not the prover");
+    story.run.run_for(millis(200))?;
+    assert_eq!(story.run.world.oracle.final_height(shard), Height(1));
+    story.end()
+}
+
+#[test]
+fn a_leader_whose_majority_is_killed_refuses_at_once() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let leader = story.leader();
+    story.followers()[..3].iter().try_for_each(|&node| story.run.world.stop(node, Stop::Crash))?;
+    story.run.run_for(millis(50))?;
+    let payment = story.run.clients.wallets.pay(account(0), account(1), 1).1;
+    let answer = story.run.call(leader, Request::Submit(payment))?;
+    assert!(matches!(answer, Some(Err(Failure::Refused(Refusal::NoMajority)))), "{answer:?}");
+    story.end()
+}
+
+#[test]
+fn a_full_channel_declines_only_payments_to_its_destination() -> Check {
+    let mut story = Story::new(3, |plan| plan.settings.limits.channel_receipts = 20)?;
+    let until = story.run.world.now + seconds(8);
+    let stuck = Committee::Shard(story.run.world.shards()[1]);
+    stuck.members().into_iter().for_each(|node| story.run.world.pause(node, until));
+    story.load(seconds(4))?;
+    assert!(matches!(story.pay(1)?, Some(Record::Declined(_, Decline::DestinationBusy))));
+    assert!(matches!(story.pay(2)?, Some(Record::Sent(..))));
+    assert!(matches!(story.pay(3)?, Some(Record::Paid(_))));
+    story.run.run_for(seconds(8))?;
+    assert!(matches!(story.pay(1)?, Some(Record::Sent(..))));
+    story.end()
+}
+
+#[test]
+fn a_flooded_shard_serves_its_own_payers_and_every_source() -> Check {
+    let mut story = Story::new(3, |plan| {
+        (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (24, 2);
+    })?;
+    let (now, shards) = (story.run.world.now, story.run.world.shards());
+    for payer in [1, 2].repeat(150) {
+        let payment = story.run.clients.wallets.pay(account(payer), account(0), 1);
+        story.run.clients.submit(now, payment);
+    }
+    story.run.run_for(seconds(2))?;
+    for _ in 0..25 {
+        assert!(story.pay(3)?.is_some());
+        story.run.run_for(millis(120))?;
+    }
+    let feed = kedge_service::Query::Feed { from: Default::default(), limit: 1000 };
+    let reply = story.run.call(story.leader(), Request::Query(feed))?;
+    let Some(Ok(Reply::Feed(page))) = reply else { broken!("overload", "the feed is {reply:?}") };
+    let arrivals = || page.items.iter().filter_map(|item| item.record.arrival());
+    let [one, other] = [1, 2].map(|at| arrivals().filter(|it| it.source == shards[at]).count());
+    assert!(one + other < 300 && 3 * one.min(other) > 2 * one.max(other), "{one} and {other}");
+    story.end()
+}
+
+#[test]
+fn one_payers_orders_keep_their_order_through_a_failover() -> Check {
+    let mut story = Story::new(2, |_| ())?;
+    for (nth, payee) in (0..200).zip([1, 2].into_iter().cycle()) {
+        let payment = story.run.clients.wallets.pay(account(0), account(payee), 1);
+        story.run.clients.submit(story.run.world.now + millis(nth), payment);
+    }
+    story.run.run_for(millis(100))?;
+    story.run.world.stop(story.leader(), Stop::Crash)?;
+    story.end()
+}
+
+#[test]
+fn a_lone_payment_waits_for_its_proof_and_little_else() -> Check {
+    let mut story = Story::new(2, |_| ())?;
+    let start = story.run.world.now;
+    let Some(Record::Sent(_, ticket)) = story.pay(1)? else { panic!("it crosses shards") };
+    let leader = story.run.world.leader(Committee::Shard(ticket.destination)).unwrap();
+    let arrival = story.run.call(leader, Request::AwaitDelivery(ticket))?;
+    assert!(matches!(arrival, Some(Ok(Reply::Record(Some(_))))));
+    assert!(story.run.world.now - start <= millis(1150));
+    story.end()
+}
