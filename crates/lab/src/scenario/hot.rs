@@ -54,7 +54,7 @@ pub(super) async fn merchant(flags: &Flags) -> Result<Report> {
 /// can make fills blocks of the usual size, so this ledger's are made small.
 pub(super) async fn flooded(flags: &Flags) -> Result<Report> {
     let quick = Size {
-        shards: 3,
+        shards: 4,
         rate: 6000.0,
         settings: vec!["limits.channel_receipts=4096".into()],
         ..Size::small(20.0)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use kedge_ledger::NodeId;
-use kedge_load::{Outcome, Row};
+use kedge_load::Outcome;
 
 use super::{
     Fault, Flags, Load, Report, Run, Sample, Size, Stage, failover::SAME, plot::member_memory,
@@ -99,12 +99,16 @@ fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble
     };
     let megabytes = |it: &Sample| Some(it.gauge("limits.unanchored_bytes")?.used as f64 / 1e6);
     compare("unanchored work", peaks(run, megabytes), "MB");
-    let admitted = halves.clone().map(|half| run.payments().due(half).only(Row::was_applied));
     if cause == Cause::MainStopped {
         // Nothing can be credited, so the waits level off by there being no more of them.
-        report.at_most("admitted in the second half", admitted[1].count(), 0.0, "");
+        let rate = run.payments().rate(|row| row.acked_us, halves[1].clone());
+        report.at_most("admitted in the second half", rate, 0.0, "a second");
     } else {
-        compare("p99 to credit", admitted.map(|half| half.ack_to_credit().p99()), "ms");
+        compare(
+            "p99 to credit",
+            halves.clone().map(|half| run.payments().due(half).ack_to_credit().p99()),
+            "ms",
+        );
     }
     // A new ledger's memory grows for minutes anyway, until its logs are first cut.
     let ([first, second], usual) = (peaks(run, member_memory), peaks(calm, member_memory));

@@ -46,7 +46,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     .await?;
 
     let mut report = Report::new("shard-down", &size);
-    report.at_most("until both survivors say \"no majority\"", refusing_ms, PROMPTLY_MS, "ms");
+    report.at_most("until writes are refused with \"no majority\"", refusing_ms, PROMPTLY_MS, "ms");
     let elsewhere = |source, destination| source != down && destination != down;
     let [others, usual] =
         [&run, &calm].map(|it| it.payments().due(WARM_UP..back).between(elsewhere));
@@ -71,6 +71,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
 }
 
 /// Asks with a payment of nothing, which no leader would admit, so that asking changes nothing.
+/// Like any client, it goes where a follower points.
 async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Result<bool> {
     let (cluster, payer) = (&stage.ledger.cluster, AccountId::TREASURY);
     let (nonce, amount, reference) = (Nonce(0), Amount::ZERO, Reference::default());
@@ -79,7 +80,10 @@ async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Res
     let key = cluster.trial.context("`kedge dev` makes trial accounts")?.key(payer);
     let input = Input::Orders(Signed::new(cluster.genesis.id(), orders, &key));
     let refuses = async |node| {
-        let answer = stage.ledger.client.node(node).submit(&input).await;
+        let mut answer = stage.ledger.client.node(node).submit(&input).await;
+        if let Err(Error::Refused(Refusal::NotLeader(seat))) = answer {
+            answer = stage.ledger.client.node(NodeId::Shard(shard, seat)).submit(&input).await;
+        }
         matches!(answer, Err(Error::Refused(Refusal::NoMajority)))
     };
     let survivors = Stage::members(Some(shard)).into_iter().filter(|node| !dead.contains(node));

@@ -3,11 +3,11 @@
 //! The oracle watches each as it watches a storm, and each ends with the same calm and audit. So a
 //! scenario need only assert what is particular to it. Account `n` lives on shard `n mod shards`.
 
-mod overload;
 mod backpressure;
 mod disks;
 mod failover;
 mod lies;
+mod overload;
 mod seeds;
 
 use std::time::Duration;
