@@ -5,9 +5,7 @@
 
 mod disks;
 mod faults;
-mod fleet;
 mod nemesis;
-mod network;
 
 use std::{
     env,
@@ -19,15 +17,33 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use kedge_client::{Client, Cluster};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::{fleet::Fleet, nemesis::Nemesis, network::Network};
+use self::nemesis::Nemesis;
 use crate::{
     Findings,
     check::{self, Report},
     history::Promise,
+    local::{
+        fleet::{Fleet, Shape},
+        network::Network,
+    },
     record::{self, Load, Session},
 };
 
 const HISTORY: &str = "history.bin";
+
+/// Small files, and frequent blocks and checkpoints, so that a short run fills and cuts many, and
+/// a member that was down for seconds needs a checkpoint.
+const SETTINGS: &str = "
+[settings]
+block.interval_ms = 200
+disk = { checkpoint_log_bytes = 131072, reserve_bytes = 16777216 }
+store = { log_segment_bytes = 262144, checkpoint_chunk_bytes = 16384, archive_segment_heights = 32, index_memtable_bytes = 262144 }
+[limits]
+bundle_receipts = 64
+[trial]
+accounts = 100
+balance = 1000
+";
 
 /// What to run.
 #[derive(clap::Args)]
@@ -84,7 +100,10 @@ pub fn run(options: &Options) -> Result<Report> {
 }
 
 async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
-    let (mut fleet, direct) = Fleet::create(kedge, folder, options)?;
+    let proof = format!("proof.cpu_ms={}", options.proof_ms);
+    let settings = [proof].into_iter().chain(options.set.clone()).collect();
+    let shape = Shape { shards: options.shards, verifiers: 1, topology: SETTINGS.into(), settings };
+    let (mut fleet, direct) = Fleet::create(kedge, folder, &shape)?;
     let (network, nodes) = Network::interpose(&fleet)?;
     direct.nodes.keys().try_for_each(|&node| fleet.start(node))?;
     // The runner's own questions go round the network, so that it can see what it has cut off.

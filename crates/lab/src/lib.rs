@@ -7,6 +7,7 @@ pub mod check;
 pub mod crowd;
 mod findings;
 pub mod history;
+mod local;
 pub mod record;
 pub mod scenario;
 pub mod sim;

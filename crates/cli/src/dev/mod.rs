@@ -68,9 +68,6 @@ struct Shape {
     /// How many verifiers to add to the main shard's five [default: 0]
     #[arg(long, value_name = "V")]
     verifiers: Option<u16>,
-    /// The most transfers and credits in a block [default: 262144]
-    #[arg(long, value_name = "N")]
-    block_operations: Option<u64>,
     /// Give all the accounts one owner, who can sign for many at once
     #[arg(long)]
     custodial: bool,
@@ -193,7 +190,6 @@ impl Shape {
     /// A topology whose nodes have yet to be given ports.
     fn topology(&self) -> Topology {
         let committee = || array::from_fn(|_| Address::loopback(0));
-        let block_operations = self.block_operations.unwrap_or(Limits::default().block_operations);
         Topology {
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
@@ -204,7 +200,7 @@ impl Shape {
                 balance: self.balance.unwrap_or(DEFAULT_TRIAL.balance),
                 custodial: self.custodial,
             },
-            limits: Limits { block_operations, ..Limits::default() },
+            limits: Limits::default(),
             settings: toml::Table::new(),
         }
     }
@@ -219,7 +215,6 @@ impl Shape {
         agree("accounts", self.accounts, topology.trial.accounts)?;
         agree("balance", self.balance, topology.trial.balance)?;
         agree("verifiers", self.verifiers.map(usize::from), topology.verifiers.len())?;
-        agree("block-operations", self.block_operations, topology.limits.block_operations)?;
         ensure!(!self.custodial || topology.trial.custodial, "it was made without --custodial");
         Ok(())
     }

@@ -11,7 +11,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 
-use super::network::{Condition, Dialler};
+use crate::local::network::{Condition, Dialler};
 
 /// A kind of fault. One that names no committee hits any, the main shard's included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -23,11 +23,13 @@ use tokio::time::sleep;
 use super::{
     disks,
     faults::{Damage, Fault, Plan, Scene},
-    fleet::Fleet,
-    network::{Condition, Links},
 };
 use crate::{
     history::{Promise, Seen},
+    local::{
+        fleet::Fleet,
+        network::{Condition, Links},
+    },
     record::{self, Session},
 };
 

@@ -67,6 +67,7 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
 /// Shard leaders are struck in turn, and acknowledgements must resume.
 pub(super) async fn leaders(flags: &Flags, fault: Fault) -> Result<Report> {
     let size = flags.size(Size::peak(10.0 * PERIOD), Size::small(4.0 * PERIOD));
+    let size = Size { relayed: fault == Fault::CutOff, ..size };
     let count = (size.seconds / PERIOD).round() as usize;
     let load = Load::peak(&size, WARM_UP + size.seconds)?;
     let calm = Run::calm(&size, &load).await?;
@@ -89,6 +90,7 @@ pub(super) async fn leaders(flags: &Flags, fault: Fault) -> Result<Report> {
     let mut report = match fault {
         Fault::Killed => Report::new("leader-killed", &size),
         Fault::Paused => Report::new("leader-paused", &size),
+        Fault::CutOff => Report::new("leader-cut-off", &size),
     };
     if fault == Fault::Killed {
         report.at_most("acknowledgements resume, median", resumed.p50(), 300.0, "ms");

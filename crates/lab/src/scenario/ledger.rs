@@ -1,51 +1,37 @@
-//! A ledger that `kedge dev` runs in a temporary folder, and the ways to hurt its nodes.
+//! A ledger in a temporary folder, and the ways to lose its nodes.
 
-use std::{
-    collections::BTreeMap,
-    env,
-    fs::{self, File},
-    io::{BufRead, BufReader, Read},
-    path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
-    time::Duration,
-};
+use std::{env, path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::NodeId;
+use kedge_ledger::{Limits, NodeId};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
+use rustix::process::Signal;
 use tempfile::TempDir;
-use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use super::{Size, load::BALANCE};
+use crate::{
+    local::{
+        fleet::{Fleet, Shape},
+        network::{Condition, Dialler, Network},
+    },
+    record::ailment,
+};
 
-/// Long enough to download a shard's accounts on a busy machine.
+/// Long enough to load or download a shard's accounts on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// A running ledger. Dropping it stops every node and deletes the folder.
+/// A running ledger. Dropping it kills every node and deletes the folder.
 pub struct Ledger {
     /// The operator's cluster file.
     pub cluster: Cluster,
     /// A client with the operator's rights.
     pub client: Client,
-    nodes: Mutex<BTreeMap<NodeId, Process>>,
-    _dev: Dev,
+    fleet: Mutex<Fleet>,
+    network: Option<Network>,
     folder: TempDir,
 }
-
-/// An entry of `nodes.json`.
-#[derive(Deserialize)]
-struct Process {
-    name: NodeId,
-    pid: Option<i32>,
-    argv: Vec<PathBuf>,
-    #[serde(skip)]
-    restarted: Option<Child>,
-}
-
-struct Dev(Child);
 
 /// A way to lose a node.
 #[derive(Clone, Copy, Debug, derive_more::Display, PartialEq, Eq)]
@@ -55,44 +41,37 @@ pub enum Fault {
     Killed,
     /// Its process is frozen, and its connections stay open and silent.
     Paused,
+    /// No other node hears it, or is heard by it. Clients still reach it, which misleads them most.
+    #[display("cut off")]
+    CutOff,
 }
 
 impl Ledger {
-    /// Makes a new ledger with the `kedge` that is beside this program, and waits until it is ready.
+    /// Makes a new ledger with the `kedge` that is beside this program, and waits until every node
+    /// is healthy and every committee has a leader.
     pub async fn start(size: &Size) -> Result<Self> {
         let folder = TempDir::with_prefix("kedge-scenario-")?;
-        let (home, log) = (folder.path().join("ledger"), folder.path().join("dev.log"));
-        let program = env::current_exe()?.with_file_name("kedge");
-        let mut command = Command::new(&program);
-        command.arg("dev").arg("--dir").arg(&home).args([
-            format!("--shards={}", size.shards),
-            format!("--verifiers={}", size.verifiers),
-            format!("--accounts={}", size.accounts),
-            format!("--balance={BALANCE}"),
-            format!("--proof-ms={}", size.proof_ms),
-        ]);
-        command.args(size.block_operations.map(|most| format!("--block-operations={most}")));
-        command.args(size.settings.iter().map(|setting| format!("--set={setting}")));
-        let started = command.stdout(Stdio::piped()).stderr(File::create(&log)?).spawn();
-        let mut dev = Dev(started.with_context(|| format!("cannot run {}", program.display()))?);
+        let kedge = env::current_exe()?.with_file_name("kedge");
+        let (mut fleet, cluster) = Fleet::create(&kedge, folder.path(), &shape(size))
+            .with_context(|| format!("cannot make a ledger with {}", kedge.display()))?;
+        let network = size.relayed.then(|| Network::interpose(&fleet)).transpose()?;
+        cluster.nodes.keys().try_for_each(|&node| fleet.start(node))?;
 
-        let mut output = BufReader::new(dev.0.stdout.take().context("its output was piped")?);
-        let (is_ready, output) = spawn_blocking(move || {
-            let mut lines = output.by_ref().lines().map_while(Result::ok);
-            (lines.any(|line| line.starts_with("ready")), output)
-        })
-        .await?;
-        dev.0.stdout = Some(output.into_inner());
-        ensure!(is_ready, "`kedge dev` did not start:\n{}", fs::read_to_string(log)?);
-
-        let nodes: Vec<Process> = serde_json::from_slice(&fs::read(home.join("nodes.json"))?)?;
-        let nodes = Mutex::new(nodes.into_iter().map(|node| (node.name, node)).collect());
-        let cluster = Cluster::load(&home.join("cluster.toml"))?;
         let client = Client::connect(&cluster)?.with_timeout(TIMEOUT);
-        Ok(Self { cluster, client, nodes, _dev: dev, folder })
+        let give_up = Instant::now() + TIMEOUT;
+        while let Some(obstacle) = obstacle(&client, size).await {
+            if let Some(why) =
+                fleet.deaths().pop().or((Instant::now() > give_up).then_some(obstacle))
+            {
+                bail!("the ledger did not start: {why}");
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        let (fleet, network) = (Mutex::new(fleet), network.map(|(network, _)| network));
+        Ok(Self { cluster, client, fleet, network, folder })
     }
 
-    /// A folder for scratch files, in which `ledger` is that of `kedge dev`.
+    /// Its folder, which has room for scratch files too.
     pub fn folder(&self) -> &Path {
         self.folder.path()
     }
@@ -103,67 +82,60 @@ impl Ledger {
     }
 
     /// A node's process, unless it has been killed.
-    pub fn pid(&self, node: NodeId) -> Option<i32> {
-        self.nodes.lock().get(&node)?.pid
+    pub fn pid(&self, node: NodeId) -> Option<u32> {
+        self.fleet.lock().pid(node)
     }
 
     /// Loses a node, until it is [revived](Self::revive).
     pub fn strike(&self, fault: Fault, node: NodeId) -> Result<()> {
         match fault {
-            Fault::Killed => self.kill(node),
-            Fault::Paused => self.pause(node),
+            Fault::Killed => self.fleet.lock().end(&[node], Signal::KILL),
+            Fault::Paused => self.fleet.lock().pause(node),
+            Fault::CutOff => {
+                let network = self.network.as_ref().context("this ledger has no relays")?;
+                set_links(network, node, Condition::Silent);
+                Ok(())
+            }
         }
     }
 
-    /// Ends a node at once. Its connections close.
-    pub fn kill(&self, node: NodeId) -> Result<()> {
-        self.signal(node, Signal::KILL)?;
-        let mut nodes = self.nodes.lock();
-        let process = nodes.get_mut(&node).context("no such node")?;
-        process.pid = None;
-        process.restarted.take().map(|mut child| child.wait()).transpose()?;
-        Ok(())
-    }
-
-    /// Freezes a node. Its connections stay open and silent.
-    pub fn pause(&self, node: NodeId) -> Result<()> {
-        self.signal(node, Signal::STOP)
-    }
-
-    /// Wakes a node that was paused, or starts one again that was killed.
+    /// Undoes whichever fault a node has.
     pub fn revive(&self, node: NodeId) -> Result<()> {
-        if self.pid(node).is_some() {
-            return self.signal(node, Signal::CONT);
-        }
-        let mut nodes = self.nodes.lock();
-        let process = nodes.get_mut(&node).context("no such node")?;
-        let log = self.folder().join(format!("ledger/logs/{node}.log"));
-        let log = File::options().append(true).open(log)?;
-        let child = Command::new(&process.argv[0]).args(&process.argv[1..]).stderr(log).spawn()?;
-        process.pid = Some(Pid::from_child(&child).as_raw_pid());
-        process.restarted = Some(child);
-        Ok(())
+        self.network.iter().for_each(|network| set_links(network, node, Condition::Whole));
+        let mut fleet = self.fleet.lock();
+        fleet.resume(node).and_then(|()| fleet.start(node))
     }
 
-    fn signal(&self, node: NodeId, signal: Signal) -> Result<()> {
-        let pid = self.pid(node).and_then(Pid::from_raw);
-        Ok(kill_process(pid.with_context(|| format!("{node} is not running"))?, signal)?)
+    /// The nodes that ended by themselves, and whatever their logs should not say.
+    pub(super) fn troubles(&self) -> Result<Vec<String>> {
+        let mut fleet = self.fleet.lock();
+        Ok([fleet.deaths(), fleet.troubles_in_logs()?].concat())
     }
 }
 
-impl Drop for Ledger {
-    fn drop(&mut self) {
-        for mut child in self.nodes.lock().values_mut().filter_map(|it| it.restarted.take()) {
-            // It fails only if the node has ended already.
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+fn shape(size: &Size) -> Shape {
+    let (accounts, proof) = (size.accounts, format!("proof.cpu_ms={}", size.proof_ms));
+    let most = size.block_operations.unwrap_or(Limits::default().block_operations);
+    Shape {
+        shards: size.shards,
+        verifiers: size.verifiers,
+        topology: format!(
+            "trial = {{ accounts = {accounts}, balance = {BALANCE} }}\nlimits.block_operations = {most}"
+        ),
+        settings: [proof].into_iter().chain(size.settings.clone()).collect(),
     }
 }
 
-impl Drop for Dev {
-    fn drop(&mut self) {
-        if kill_process(Pid::from_child(&self.0), Signal::TERM).is_ok() {
-            let _ = self.0.wait();
+async fn obstacle(client: &Client, size: &Size) -> Option<String> {
+    let leaders = client.status().await.into_values().flatten().filter(|it| it.leading).count();
+    let is_leaderless = leaders <= size.shards.into();
+    ailment(client).await.or(is_leaderless.then(|| "a committee has no leader".into()))
+}
+
+fn set_links(network: &Network, node: NodeId, condition: Condition) {
+    for (&(from, to), link) in network.links().iter() {
+        if from == Dialler::Node(node) || to == node {
+            link.send_replace(condition);
         }
     }
 }

@@ -56,6 +56,8 @@ enum Scenario {
     LeaderKilled,
     /// Ten shard leaders are paused, one after another.
     LeaderPaused,
+    /// Ten shard leaders are cut off from the other nodes, one after another.
+    LeaderCutOff,
     /// A leader, a prover, a verifier and the main leader are each killed, and each paused.
     MachineDeath,
     /// Three members of one shard are killed, and started again.
@@ -84,6 +86,7 @@ impl Scenario {
             Self::FollowerDeath => failover::followers(flags).await,
             Self::LeaderKilled => failover::leaders(flags, Fault::Killed).await,
             Self::LeaderPaused => failover::leaders(flags, Fault::Paused).await,
+            Self::LeaderCutOff => failover::leaders(flags, Fault::CutOff).await,
             Self::MachineDeath => failover::machines(flags).await,
             Self::ShardDown => outage::play(flags).await,
             Self::Steady => failover::steady(flags).await,

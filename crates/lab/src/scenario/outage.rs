@@ -77,7 +77,7 @@ async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Res
     let (nonce, amount, reference) = (Nonce(0), Amount::ZERO, Reference::default());
     let orders =
         Orders(vec![Order::Pay(Transfer { payer, nonce, payee: payer, amount, reference })]);
-    let key = cluster.trial.context("`kedge dev` makes trial accounts")?.key(payer);
+    let key = cluster.trial.context("the ledger has trial accounts")?.key(payer);
     let input = Input::Orders(Signed::new(cluster.genesis.id(), orders, &key));
     let refuses = async |node| {
         let mut answer = stage.ledger.client.node(node).submit(&input).await;

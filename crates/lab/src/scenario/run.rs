@@ -50,11 +50,12 @@ pub struct Run {
     map: BucketMap,
 }
 
-/// A ledger's every account against what its clients were told, and its audit.
+/// A ledger's every account against what its clients were told, its audit, and its nodes' logs.
 #[derive(Debug, Serialize)]
 pub struct Check {
     accounts: Reconciliation,
     audit: Audit,
+    troubles: Vec<String>,
 }
 
 /// Where a script makes trouble. Times are seconds from when the load starts.
@@ -97,7 +98,7 @@ impl Run {
         let load_average = load_average();
 
         let rows = Row::read(&outcomes)?.collect::<Result<Vec<_>, _>>()?;
-        let check = Check::new(&stage.ledger.client, before, &rows).await?;
+        let check = Check::new(&stage.ledger, before, &rows).await?;
         let (marks, samples) = (stage.marks.into_inner(), samples.into_inner());
         let bench = measured.report();
         Ok(Self { name, bench, marks, check, load_average, samples, rows, map: size.map() })
@@ -118,7 +119,7 @@ impl Run {
 async fn prepare(ledger: &Ledger, load: &Load) -> Result<Bench> {
     let trace = ledger.folder().join("trace.csv");
     load.write_trace(&trace)?;
-    let trial = ledger.cluster.trial.context("`kedge dev` makes trial accounts")?;
+    let trial = ledger.cluster.trial.context("the ledger has trial accounts")?;
     let (give_up, step) = (load.give_up, Duration::from_secs(1));
     let options = Options { part: Part::WHOLE, start_at: None, give_up, drain: DRAIN, step };
     let client = Client::connect(&ledger.cluster)?.with_timeout(DRAIN);
@@ -126,22 +127,27 @@ async fn prepare(ledger: &Ledger, load: &Load) -> Result<Bench> {
 }
 
 impl Check {
-    async fn new(client: &Client, before: Standings, rows: &[Row]) -> Result<Self> {
+    async fn new(ledger: &Ledger, before: Standings, rows: &[Row]) -> Result<Self> {
+        let client = &ledger.client;
         let mut expected = Expected::new(before);
         rows.iter().for_each(|row| expected.add(row));
         let cut = client.cut(None).await?;
         let accounts = expected.compare(&export(client, &cut, || ()).await?);
-        Ok(Self { accounts, audit: audit(client, &cut, || ()).await? })
+        Ok(Self {
+            accounts,
+            audit: audit(client, &cut, || ()).await?,
+            troubles: ledger.troubles()?,
+        })
     }
 
     fn is_ok(&self) -> bool {
-        self.accounts.mismatches == 0 && self.audit.ok
+        self.accounts.mismatches == 0 && self.audit.ok && self.troubles.is_empty()
     }
 }
 
 impl Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (counts, Check { accounts, audit }) = (self.bench.counts, &self.check);
+        let (counts, Check { accounts, audit, troubles }) = (self.bench.counts, &self.check);
         write!(out, "{}: {} offered, {} credited", self.name, counts.offered, counts.credited)?;
         let others = [
             (counts.declined, "declined"),
@@ -160,6 +166,7 @@ impl Display for Run {
             (self.bench.generator.fell_behind, "generator late"),
         ];
         remarks.iter().filter(|it| it.0).try_for_each(|(_, remark)| write!(out, "; {remark}"))?;
+        troubles.iter().take(1).try_for_each(|trouble| write!(out, "; {trouble}"))?;
         self.load_average.iter().try_for_each(|load| write!(out, "; load {load:.0}"))
     }
 }

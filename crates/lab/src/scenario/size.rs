@@ -44,12 +44,15 @@ pub struct Size {
     pub shards: u16,
     pub verifiers: u16,
     pub accounts: u64,
+    /// The most that a block holds, if that is not the default.
     pub block_operations: Option<u64>,
     pub proof_ms: u32,
     pub rate: f64,
     pub seconds: f64,
     pub seed: u64,
     pub settings: Vec<String>,
+    /// Whether nodes reach each other through relays, which cost time and can be cut.
+    pub relayed: bool,
 }
 
 impl Size {
@@ -65,6 +68,7 @@ impl Size {
             seconds,
             seed: 1,
             settings: Vec::new(),
+            relayed: false,
         }
     }
 
@@ -98,6 +102,7 @@ impl Flags {
             seconds: self.seconds.unwrap_or(size.seconds),
             seed: self.seed.unwrap_or(size.seed),
             settings: [size.settings, self.set.clone()].concat(),
+            relayed: size.relayed,
         }
     }
 }
@@ -109,6 +114,9 @@ impl fmt::Display for Size {
         write!(out, "{rate}/s, {seconds} s")?;
         if self.verifiers > 0 {
             write!(out, ", {} added verifiers", self.verifiers)?;
+        }
+        if self.relayed {
+            write!(out, ", relayed")?;
         }
         if let Some(most) = self.block_operations {
             write!(out, ", blocks of {most}")?;

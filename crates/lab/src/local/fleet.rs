@@ -14,22 +14,6 @@ use kedge_client::Cluster;
 use kedge_ledger::NodeId;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::Options;
-
-/// Small files, and frequent blocks and checkpoints, so that a short run fills and cuts many, and
-/// a member that was down for seconds needs a checkpoint.
-const SETTINGS: &str = "
-[settings]
-block.interval_ms = 200
-disk = { checkpoint_log_bytes = 131072, reserve_bytes = 16777216 }
-store = { log_segment_bytes = 262144, checkpoint_chunk_bytes = 16384, archive_segment_heights = 32, index_memtable_bytes = 262144 }
-[limits]
-bundle_receipts = 64
-[trial]
-accounts = 100
-balance = 1000
-";
-
 /// No node here lies or has a twin, and a damaged disk must be noticed by its own node. So a log
 /// that says any of this shows a fault in the system, even if it was then survived.
 const TROUBLES: [&str; 8] = [
@@ -43,11 +27,22 @@ const TROUBLES: [&str; 8] = [
     "not the anchored one",
 ];
 
+/// What kind of ledger to make.
+pub(crate) struct Shape {
+    pub(crate) shards: u16,
+    /// Those besides the main shard's members.
+    pub(crate) verifiers: u16,
+    /// All of the topology file but its addresses.
+    pub(crate) topology: String,
+    /// For every node, each as `key=value`.
+    pub(crate) settings: Vec<String>,
+}
+
 /// Dropping it kills every node.
-pub(super) struct Fleet {
+pub(crate) struct Fleet {
     /// The loopback address of every node. It is this run's own, and so are the 254 after it.
-    pub(super) host: Ipv4Addr,
-    pub(super) nodes: Vec<NodeId>,
+    pub(crate) host: Ipv4Addr,
+    pub(crate) nodes: Vec<NodeId>,
     kedge: PathBuf,
     folder: PathBuf,
     settings: Vec<String>,
@@ -58,19 +53,16 @@ pub(super) struct Fleet {
 
 impl Fleet {
     /// Makes the ledger, and starts nothing.
-    pub(super) fn create(
-        kedge: &Path,
-        folder: &Path,
-        options: &Options,
-    ) -> Result<(Self, Cluster)> {
+    pub(crate) fn create(kedge: &Path, folder: &Path, shape: &Shape) -> Result<(Self, Cluster)> {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
         let mut addresses = (11_000..).step_by(2).map(|port| format!("{host}:{port}"));
         let mut take = |count| addresses.by_ref().take(count).collect::<Vec<_>>();
-        let shards: Vec<_> = (0..options.shards).map(|_| take(5)).collect();
+        let shards: Vec<_> = (0..shape.shards).map(|_| take(5)).collect();
         let topology = format!(
-            "main = {:?}\nshards = {shards:?}\nverifiers = {:?}\n{SETTINGS}",
+            "main = {:?}\nshards = {shards:?}\nverifiers = {:?}\n{}",
             take(5),
-            take(1)
+            take(shape.verifiers.into()),
+            shape.topology
         );
         fs::write(folder.join("topology.toml"), topology)?;
         fs::create_dir(folder.join("logs"))?;
@@ -85,13 +77,12 @@ impl Fleet {
             String::from_utf8_lossy(&made.stderr)
         );
         let cluster = Cluster::load(&folder.join("cluster.toml"))?;
-        let proof = format!("proof.cpu_ms={}", options.proof_ms);
         let fleet = Self {
             host,
             nodes: cluster.nodes.keys().copied().collect(),
             kedge,
             folder: folder.into(),
-            settings: [proof].into_iter().chain(options.set.clone()).collect(),
+            settings: shape.settings.clone(),
             running: BTreeMap::new(),
             paused: BTreeSet::new(),
             deaths: Vec::new(),
@@ -100,12 +91,12 @@ impl Fleet {
     }
 
     /// The folder with a node's settings, and its data folder.
-    pub(super) fn folder(&self, node: NodeId) -> PathBuf {
+    pub(crate) fn folder(&self, node: NodeId) -> PathBuf {
         self.folder.join("nodes").join(node.to_string())
     }
 
     /// Starts a node, unless it is running.
-    pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
+    pub(crate) fn start(&mut self, node: NodeId) -> Result<()> {
         self.reap();
         if self.running.contains_key(&node) {
             return Ok(());
@@ -122,7 +113,7 @@ impl Fleet {
     }
 
     /// Ends all of `nodes` at once with `signal`, and waits until they have gone.
-    pub(super) fn end(&mut self, nodes: &[NodeId], signal: Signal) -> Result<()> {
+    pub(crate) fn end(&mut self, nodes: &[NodeId], signal: Signal) -> Result<()> {
         self.reap();
         let children: Vec<_> =
             nodes.iter().filter_map(|it| self.running.remove_entry(it)).collect();
@@ -136,7 +127,7 @@ impl Fleet {
     }
 
     /// Stops a node where it is, and waits until it has stopped.
-    pub(super) fn pause(&mut self, node: NodeId) -> Result<()> {
+    pub(crate) fn pause(&mut self, node: NodeId) -> Result<()> {
         if let Some(pid) = self.running.get(&node).map(Pid::from_child) {
             kill_process(pid, Signal::STOP)?;
             let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -146,24 +137,28 @@ impl Fleet {
         Ok(())
     }
 
-    pub(super) fn is_paused(&self, node: NodeId) -> bool {
+    pub(crate) fn pid(&self, node: NodeId) -> Option<u32> {
+        self.running.get(&node).map(Child::id)
+    }
+
+    pub(crate) fn is_paused(&self, node: NodeId) -> bool {
         self.paused.contains(&node)
     }
 
-    pub(super) fn resume(&mut self, node: NodeId) -> Result<()> {
+    pub(crate) fn resume(&mut self, node: NodeId) -> Result<()> {
         self.paused.remove(&node);
         let pid = self.running.get(&node).map(Pid::from_child);
         Ok(pid.map_or(Ok(()), |pid| kill_process(pid, Signal::CONT))?)
     }
 
     /// The nodes that have ended by themselves since the last call, in words.
-    pub(super) fn deaths(&mut self) -> Vec<String> {
+    pub(crate) fn deaths(&mut self) -> Vec<String> {
         self.reap();
         std::mem::take(&mut self.deaths)
     }
 
     /// The first line of each node's log that should not be there.
-    pub(super) fn troubles_in_logs(&self) -> Result<Vec<String>> {
+    pub(crate) fn troubles_in_logs(&self) -> Result<Vec<String>> {
         let mut troubles = Vec::new();
         for &node in &self.nodes {
             let log = String::from_utf8_lossy(&fs::read(self.log(node))?).into_owned();

@@ -33,7 +33,7 @@ const LAG: Duration = Duration::from_millis(40);
 
 /// Who dials a link.
 #[derive(Clone, Copy, Debug, derive_more::Display, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Dialler {
+pub(crate) enum Dialler {
     Node(NodeId),
     #[display("the clients")]
     Clients,
@@ -41,7 +41,7 @@ pub(super) enum Dialler {
 
 /// What a link does with what it is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Condition {
+pub(crate) enum Condition {
     Whole,
     /// It passes bytes on late, and few at a time.
     Slow,
@@ -54,9 +54,9 @@ pub(super) enum Condition {
 }
 
 /// The condition of each link, by who dials it and whom.
-pub(super) type Links = Arc<BTreeMap<(Dialler, NodeId), watch::Sender<Condition>>>;
+pub(crate) type Links = Arc<BTreeMap<(Dialler, NodeId), watch::Sender<Condition>>>;
 
-pub(super) struct Network {
+pub(crate) struct Network {
     links: Links,
     /// The relays have threads of their own, so that busy clients delay no heartbeat.
     runtime: Option<Runtime>,
@@ -64,7 +64,7 @@ pub(super) struct Network {
 
 impl Network {
     /// Starts the relays and rewrites the nodes' address files. Gives the addresses for clients.
-    pub(super) fn interpose(fleet: &Fleet) -> Result<(Self, BTreeMap<NodeId, String>)> {
+    pub(crate) fn interpose(fleet: &Fleet) -> Result<(Self, BTreeMap<NodeId, String>)> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let runtime =
@@ -101,7 +101,7 @@ impl Network {
         Ok((network, for_clients.into_iter().map(|(node, it)| (node, it.to_string())).collect()))
     }
 
-    pub(super) fn links(&self) -> Links {
+    pub(crate) fn links(&self) -> Links {
         self.links.clone()
     }
 }
