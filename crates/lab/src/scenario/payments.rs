@@ -100,11 +100,19 @@ impl<'a> Payments<'a> {
         let debited = crossing.rows().filter(|row| row.was_applied());
         debited.filter_map(|row| Some(wait_ms(row.acked_us?, row.credited_us))).collect()
     }
+
+    /// From final to credited, of the same. It is the channel's part of the wait, with no proof in it.
+    pub fn delivery(&self) -> Waits {
+        let crossing = self.between(|source, destination| source != destination);
+        let debited = crossing.rows().filter(|row| row.was_applied());
+        debited.filter_map(|row| Some(wait_ms(row.final_us?, row.credited_us))).collect()
+    }
 }
 
 impl fmt::Display for Payments<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "ack {}, credit {} ms (p50/p99/max)", self.ack(), self.credit())
+        let (ack, credit, delivery) = (self.ack(), self.credit(), self.delivery());
+        write!(out, "ack {ack}, credit {credit}, final to credited {delivery} ms (p50/p99/max)")
     }
 }
 
