@@ -18,7 +18,7 @@ use kedge_wire::{CatchUp, Message, Receipts, ToMain, ToShard, ToVerifier};
 
 use super::{clients::MARK, dice::Dice};
 
-/// What a transfer's [`MARK`] becomes in a corrupted entry, which voids its signature.
+/// What is written over part of a corrupted entry. It voids some signature there.
 const CORRUPTED: [u8; 8] = *b"corrupt!";
 
 /// Either kind of archived record starts with this much that the main shard has signed. A record
@@ -40,7 +40,7 @@ pub(super) enum Lie {
 
 pub(super) struct Liars {
     pub(super) lies: BTreeSet<(NodeId, Lie)>,
-    /// The next append with a transfer that is sent to this member is corrupted.
+    /// The next append with a transfer or a header that is sent to this member is corrupted.
     pub(super) mislead: Option<NodeId>,
     /// The only verifier that ever lies. Two could get anything anchored that a committee signed.
     pub(super) verifier: VerifierId,
@@ -63,7 +63,7 @@ impl Liars {
         mut message: Message,
         faults: &mut Counters,
     ) -> Vec<(NodeId, Message)> {
-        if self.mislead == Some(to) && corrupt(&mut message) {
+        if self.mislead == Some(to) && self.corrupt(to, &mut message) {
             self.mislead = None;
             faults.count("entry_corrupted");
         }
@@ -101,7 +101,9 @@ impl Liars {
                 self.anchors(from, anchors)
             }
             Message::CatchUp(CatchUp::Chunk { bytes, .. }) if lies(Lie::Checkpoint) => {
-                self.spoil(bytes, usize::MAX);
+                // Most of a shard's checkpoint is its bucket map, and all that is subtle comes first.
+                let within = self.dice.pick(&[50, 500, 2000, usize::MAX]);
+                self.spoil(bytes, within);
                 "forged_checkpoint"
             }
             Message::CatchUp(CatchUp::Archive { records, .. }) if lies(Lie::Archive) => {
@@ -118,6 +120,18 @@ impl Liars {
         faults.count(told);
         more.push((to, message));
         more
+    }
+
+    /// Spoils a transfer's reference, or the ledger's id in the main log. The append still decodes.
+    fn corrupt(&self, to: NodeId, message: &mut Message) -> bool {
+        let is_append =
+            matches!(message, Message::Committee(it) if it.kind() == MessageKind::Append);
+        let mark = if matches!(to, NodeId::Main(_)) { &self.ledger.0.0[..] } else { &MARK };
+        let mut bytes = message.encode();
+        let Some(at) = find(&bytes, mark).filter(|_| is_append) else { return false };
+        bytes[at..at + CORRUPTED.len()].copy_from_slice(&CORRUPTED);
+        *message = Message::decode(&bytes).expect("either can hold any bytes");
+        true
     }
 
     fn proof(&mut self, request: &mut ToVerifier) -> &'static str {
@@ -222,19 +236,9 @@ impl Liars {
 }
 
 pub(super) fn is_corrupted(payload: &[u8]) -> bool {
-    find(payload, CORRUPTED).is_some()
+    find(payload, &CORRUPTED).is_some()
 }
 
-/// Spoils a transfer in an append, if it is one and has one. It still decodes.
-fn corrupt(message: &mut Message) -> bool {
-    let is_append = matches!(message, Message::Committee(it) if it.kind() == MessageKind::Append);
-    let mut bytes = message.encode();
-    let Some(at) = find(&bytes, MARK).filter(|_| is_append) else { return false };
-    bytes[at..at + MARK.len()].copy_from_slice(&CORRUPTED);
-    *message = Message::decode(&bytes).expect("a reference can hold any bytes");
-    true
-}
-
-fn find(bytes: &[u8], mark: [u8; 8]) -> Option<usize> {
+fn find(bytes: &[u8], mark: &[u8]) -> Option<usize> {
     bytes.windows(mark.len()).position(|window| window == mark)
 }

@@ -46,6 +46,8 @@ faults! {
     PowerLossOfAll = "power_loss_all",
     Pause = "pause",
     HandOver = "hand_over",
+/// The followers' disks stall, so that no heir catches up and the leader has to carry on.
+FutileHandOver = "hand_over_futile",
     /// The operator vouches for a disk, and is right.
     Vouch = "vouch",
     Isolation = "partition_node",
@@ -62,6 +64,7 @@ faults! {
     ClockDrift = "clock_drift",
     OldDisk = "disk_old",
     EmptyDisk = "disk_empty",
+LostIndex = "index_lost",
     BitFlip = "disk_bit_flip",
     FullDisk = "disk_full",
     FailedSync = "disk_failed_sync",
@@ -85,6 +88,7 @@ enum Due {
     Repent(NodeId),
     /// The second half of [`Fault::Amnesia`]: the leader, and the followers that kept up.
     Forget(NodeId, Vec<NodeId>),
+    HandOver(NodeId),
 }
 
 pub(super) struct Nemesis {
@@ -139,6 +143,7 @@ impl Nemesis {
             }
             Some(Due::Reveal(node)) => reveal(world, node)?,
             Some(Due::Mend(node)) => mend(world, node),
+            Some(Due::HandOver(leader)) => ask_all(world, &[leader], &Request::HandOver),
             Some(Due::ClearUp) => world.network.weather = Weather::default(),
             Some(Due::Repent(node)) => world.liars.lies.retain(|&(liar, _)| liar != node),
             Some(Due::Forget(leader, followers)) => {
@@ -197,6 +202,11 @@ impl Nemesis {
             Fault::PowerLossOfAll => self.stop(world, &world.nodes(), Stop::PowerLoss, length)?,
             Fault::OldDisk | Fault::EmptyDisk => self.replace_disk(world, node, fault, length)?,
             Fault::Amnesia => self.amnesia(world, node),
+            Fault::FutileHandOver => self.hand_over_in_vain(world, node),
+            Fault::LostIndex => {
+                world.machine(node).index = MemoryIndex::new();
+                self.stop(world, &[node], Stop::Crash, length)?
+            }
             Fault::BitFlip => self.flip_bits(world, node, length),
             Fault::Vouch => vouch(world),
             Fault::TamperingProver | Fault::TamperingMember | Fault::LyingVerifier => {
@@ -290,7 +300,7 @@ impl Nemesis {
                 Fault::ClockDrift => {
                     machine.clock.set_rate(now, self.dice.pick(&[30, 90, 110, 400]))
                 }
-                Fault::SlowDisk => machine.disk_slowness = self.dice.pick(&[10, 100]),
+                Fault::SlowDisk => machine.disk_delay = millis(self.dice.pick(&[30, 300, 2000])),
                 Fault::SlowProcessor => machine.processor_slowness = self.dice.pick(&[3, 10]),
                 Fault::FailedSync => machine.disk.fail_next_sync(),
                 Fault::FullDisk => {
@@ -326,6 +336,12 @@ impl Nemesis {
         let machine = world.machine(node);
         (machine.disk, machine.index) = (disk.fork(), index.fork());
         machine.soundness = Soundness::Recovering;
+        // Checkpoints and archives are asked for too seldom for a liar to come upon one by chance.
+        if self.faults.contains(&Fault::TamperingMember) {
+            let members =
+                self.dice.shuffled(Committee::of(node).into_iter().flat_map(Committee::members));
+            self.lie(world, Fault::TamperingMember, &members, length + millis(500));
+        }
         Ok(true)
     }
 
@@ -339,6 +355,18 @@ impl Nemesis {
         }
         machine.soundness = Soundness::Rotting;
         self.agenda.add(world.now + length, Due::Reveal(node));
+        true
+    }
+
+    fn hand_over_in_vain(&mut self, world: &mut World, node: NodeId) -> bool {
+        let Some(committee) = Committee::of(node) else { return false };
+        let Some(leader) = world.leader(committee) else { return false };
+        let at = world.now + self.dice.millis(50..600);
+        for follower in committee.members().into_iter().filter(|&it| it != leader) {
+            world.machine(follower).disk_delay = millis(4000);
+            self.agenda.add(at, Due::Mend(follower));
+        }
+        self.agenda.add(at, Due::HandOver(leader));
         true
     }
 
@@ -400,7 +428,7 @@ fn reveal(world: &mut World, node: NodeId) -> Check {
 fn mend(world: &mut World, node: NodeId) {
     let now = world.now;
     let machine = world.machine(node);
-    (machine.disk_slowness, machine.processor_slowness) = (1, 1);
+    (machine.disk_delay, machine.processor_slowness) = (Duration::ZERO, 1);
     machine.clock.set_rate(now, 100);
     machine.disk.set_capacity(None);
 }

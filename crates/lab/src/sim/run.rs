@@ -197,24 +197,30 @@ impl Run {
     /// member that came to lead could pass its false entry on.
     fn diverge(&mut self) -> Check {
         self.run_for(seconds(4))?;
-        let shard = self.dice.pick(&self.world.shards());
-        let leader = self.world.leader(Committee::Shard(shard));
-        let mut followers = self.dice.shuffled(Committee::Shard(shard).members());
+        let shard = Committee::Shard(self.dice.pick(&self.world.shards()));
+        let committee = self.dice.pick(&[shard, Committee::Main]);
+        let leader = self.world.leader(committee);
+        let mut followers = self.dice.shuffled(committee.members());
         followers.retain(|&node| Some(node) != leader);
         self.mislead(followers[0]);
-        self.run_loaded(millis(500))?;
+        let length = self.dice.millis(300..1500);
+        self.run_loaded(length)?;
+        if self.dice.percent(30) {
+            self.world.stop(followers[0], Stop::Crash)?;
+            self.world.start(followers[0])?;
+        }
         self.wait_for(|run| {
             let is_misled = run.world.machine(followers[0]).soundness == Soundness::Misled;
             is_misled.then(|| format!("{} goes on with a false entry", followers[0]))
         })
     }
 
-    /// Corrupts the next transfer on its way into a follower's log, and sees that there is one.
+    /// Corrupts the next payment, or its header, on the way into a follower's log, and makes one.
     pub(super) fn mislead(&mut self, follower: NodeId) {
-        let NodeId::Shard(shard, _) = follower else { unreachable!("only shards log transfers") };
+        let payer = if let NodeId::Shard(shard, _) = follower { shard.get() } else { 0 };
         self.world.liars.mislead = Some(follower);
         self.world.machine(follower).soundness = Soundness::Misled;
-        let payment = self.clients.wallets.pay(account(shard.get()), account(0), 1);
+        let payment = self.clients.wallets.pay(account(payer), account(0), 1);
         self.clients.submit(self.world.now, payment);
     }
 }

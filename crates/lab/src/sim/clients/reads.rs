@@ -8,6 +8,9 @@ use kedge_service::{Query, Recorded, Request};
 use super::Clients;
 use crate::sim::world::World;
 
+/// More than a member lets wait for its disk.
+const FLOOD_READS: usize = 400;
+
 impl Clients {
     pub(super) fn read(&mut self, world: &mut World) {
         let dice = &mut self.dice;
@@ -42,7 +45,11 @@ impl Clients {
             10 => Request::Query(Query::RecordEvidence(place)),
             _ => Request::Query(Query::BalanceInclusion { height, account }),
         };
-        world.ask(NodeId::Shard(shard, seat), request);
+        let is_flood =
+            matches!(request, Request::Query(Query::AccountsAt { .. })) && dice.percent(1);
+        for _ in 0..if is_flood { FLOOD_READS } else { 1 } {
+            world.ask(NodeId::Shard(shard, seat), request.clone());
+        }
     }
 
     /// Asks about something that has been acknowledged, in a way that must show it.

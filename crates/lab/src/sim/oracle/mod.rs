@@ -274,6 +274,7 @@ fn count(answer: &Result<Reply, Failure>, paths: &mut Counters) {
         Err(Failure::Refused(Refusal::HistoryIncomplete)) => "answers_history_incomplete",
         Err(Failure::Refused(Refusal::NoMajority)) => "answers_no_majority",
         Err(Failure::Refused(Refusal::NonceGap(_))) => "answers_nonce_gap",
+        Err(Failure::Refused(Refusal::Overloaded { .. })) => "answers_overloaded",
         Err(Failure::Refused(_)) => "answers_refused_otherwise",
     });
 }

@@ -2,9 +2,10 @@
 
 use kedge_ledger::{Decline, Height, Record, testing::shard};
 use kedge_service::{Overload, Refusal};
+use kedge_wire::ANCHORS_KEPT;
 
 use super::{Check, Committee, Plan, Run, committee, refusal, ticket};
-use crate::sim::agenda::{millis, seconds};
+use crate::sim::agenda::{Time, millis, seconds};
 
 /// Pays from account 0 until the leader refuses, and tells why, and after how many payments.
 fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
@@ -75,5 +76,28 @@ fn a_follower_that_is_swamped_by_pieces_which_nobody_waits_for_applies_them() ->
     plan.settings.limits.backlog_bytes = 200;
     let mut run = Run::started(plan)?;
     (0..10).try_for_each(|_| run.pay(0, 1).map(drop))?;
+    run.finish()
+}
+
+#[test]
+fn more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final() -> Check {
+    let mut plan = Plan::quiet(1);
+    (plan.settings.block.interval_ms, plan.settings.proof.cpu_ms) = (50, 10);
+    plan.settings.limits.unanchored_blocks = 3 * ANCHORS_KEPT;
+    let mut run = Run::started(plan)?;
+    let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+    run.world.network.separate(&Committee::Main.members(), &Committee::Main.members(), Time::MAX);
+    for _ in 0..2 * ANCHORS_KEPT {
+        run.pay(0, 1)?;
+        run.run_for(millis(100))?;
+    }
+    assert!(run.clients.acknowledged(shard(0)).0 > ANCHORS_KEPT);
+
+    // The main shard anchors all that it was sent, and the shard hears nothing of that.
+    run.world.network.heal();
+    run.world.network.cut(&Committee::Main.members(), &committee(0).members(), Time::MAX);
+    run.run_for(seconds(2))?;
+    run.cut_power(&committee(0).members())?;
+    run.cut_power(&[leader, followers[0]])?;
     run.finish()
 }

@@ -3,7 +3,7 @@
 use kedge_ledger::{NodeId, Place, testing::account};
 use kedge_service::{Overload, Query, Readiness, Refusal, Reply, Request};
 
-use super::{Check, Cue, Plan, Run, Soundness, committee, refusal, ticket};
+use super::{Check, Committee, Cue, Plan, Run, Soundness, committee, refusal, ticket};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     liars::Lie,
@@ -120,8 +120,17 @@ fn a_payment_whose_sync_fails_on_three_disks_is_not_acknowledged() -> Check {
 
 #[test]
 fn a_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Check {
+    diverge_and_rebuild(committee(0))
+}
+
+#[test]
+fn a_main_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Check {
+    diverge_and_rebuild(Committee::Main)
+}
+
+fn diverge_and_rebuild(committee: Committee) -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
-    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    let (_, [node, ..]) = run.leader_and_followers(committee)?;
     run.mislead(node);
     run.wait_for(|run| run.world.is_healthy(node).then(|| "it notices nothing".into()))?;
     assert!(run.world.status(node).is_some_and(|status| status.alarms[0].contains("differs")));

@@ -135,3 +135,23 @@ fn one_dead_and_two_restarted_stop_a_shard_until_the_operator_vouches_for_a_disk
     run.wait_for(|run| (!run.world.is_healthy(second)).then(|| "the other stays out".into()))?;
     run.finish()
 }
+
+#[test]
+fn a_bundle_that_gets_into_the_log_twice_is_credited_once() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, followers) = run.leader_and_followers(committee(1))?;
+    run.pay(0, 1)?;
+    run.await_cue(Cue::Seal, &committee(0).members())?;
+    run.pay(0, 1)?;
+
+    // With the first bundle proposed and not committed, a hand-over has the leader fetch it again.
+    followers.iter().for_each(|&node| run.world.machine(node).disk_delay = seconds(10));
+    run.await_cue(Cue::Receipts, &committee(0).members())?;
+    run.run_for(millis(20))?;
+    run.call(leader, Request::HandOver)?;
+    run.run_for(seconds(1))?;
+
+    run.calm()?;
+    assert!(run.count("voids") > 0);
+    run.finish()
+}

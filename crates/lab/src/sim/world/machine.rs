@@ -28,8 +28,9 @@ pub(crate) struct Machine {
     pub(crate) soundness: Soundness,
     /// Whether a write may fail. Otherwise a node has no excuse for stopping.
     pub(crate) is_disk_failing: bool,
-    /// How many times longer than usual its disk's jobs take, and those of its processor.
-    pub(crate) disk_slowness: u32,
+    /// How much longer than usual its disk's jobs may take.
+    pub(crate) disk_delay: Duration,
+    /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
@@ -84,7 +85,7 @@ impl Machine {
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },
             soundness: Soundness::Sound,
             is_disk_failing: false,
-            disk_slowness: 1,
+            disk_delay: Duration::ZERO,
             processor_slowness: 1,
             has_power: false,
             process: None,
@@ -128,9 +129,9 @@ impl Machine {
         match lane {
             Lane::Check | Lane::Prove => millis(1) * self.processor_slowness.pow(2),
             Lane::Seal | Lane::Verify(_) => millis(10) * self.processor_slowness.pow(2),
-            Lane::Checkpoint => self.disk_time * 5 * self.disk_slowness,
+            Lane::Checkpoint => self.disk_time * 5 + self.disk_delay,
             Lane::Log | Lane::Archive | Lane::Serve | Lane::Query => {
-                self.disk_time * self.disk_slowness
+                self.disk_time + self.disk_delay
             }
         }
     }
