@@ -4,12 +4,12 @@
 //! so it happens in a job, off the thread that keeps the committee alive. One job runs at a time
 //! and takes all that has piled up, so batches grow, and get cheaper, exactly when the load does.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{self as committee, Committee, LogIndex, NotLeader, Position};
+use kedge_committee::{self as committee, Committee, LogIndex, Moment, NotLeader, Position};
 use kedge_ledger::{Checked, Genesis};
 
-use crate::{Action, Entry, context::Context};
+use crate::{Action, Entry, context::Context, settings::millis};
 
 /// Past this many bytes, a larger batch is no cheaper, and only holds up its first entries.
 const JOB_BYTES: usize = 512 << 10;
@@ -17,6 +17,8 @@ const JOB_BYTES: usize = 512 << 10;
 /// Until there are this many bytes, pieces that nobody waits for are left to pile up. A signature
 /// costs half as much in a batch of a hundred as in a batch of six.
 const WORTH_A_JOB_BYTES: u64 = 16 << 10;
+/// They are left for no longer than this, because any piece may seal a block by overflowing it.
+const LONGEST_WAIT: Duration = millis(500);
 
 /// Checks a run of committed entries.
 #[derive(Debug)]
@@ -55,6 +57,8 @@ pub(crate) struct Backlog {
     urgent: LogIndex,
     /// Bytes that are neither checked nor in the job.
     piled_bytes: u64,
+    /// Since when there have been any.
+    piled_since: Moment,
     /// What this member proposed, and so need not check again. A position names one entry for ever.
     own: VecDeque<(Position, Entry<Checked>)>,
 }
@@ -104,9 +108,13 @@ impl Backlog {
     }
 
     pub(crate) fn start_job(&mut self, context: &mut Context) {
+        if self.piled_bytes == 0 {
+            self.piled_since = context.now;
+        }
         // A swamped member takes no more entries, so none would ever come to make these urgent.
         let is_due = self.handed_out < self.urgent
             || self.piled_bytes >= WORTH_A_JOB_BYTES
+            || context.now.since(self.piled_since) >= LONGEST_WAIT
             || self.bytes > context.settings.limits.backlog_bytes;
         if self.job_running || !is_due {
             return;
