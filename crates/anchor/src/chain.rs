@@ -8,7 +8,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, Candidate, Genesis, Height, MainHeight, Quorum, ShardId, at_most, formats,
+    Anchor, Candidate, Certified, Genesis, Height, MainHeight, Quorum, ShardId, at_most, formats,
 };
 use kedge_wire::ANCHORS_KEPT;
 
@@ -23,8 +23,8 @@ use crate::{
 pub enum Entry {
     /// Makes a main block of those candidates that pass every check, if any do.
     Anchor(#[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")] Vec<Candidate>),
-    /// Three members' signatures over the oldest main block that lacks them.
-    Certify(MainHeight, Quorum),
+    /// The oldest main block that lacked signatures, with three members'.
+    Certify(Certified),
 }
 
 formats!(Entry = "main-entry", Chain = "main-checkpoint");
@@ -45,6 +45,9 @@ pub(crate) enum CutLookup {
     Found(Vec<Anchor>),
     Archived,
 }
+
+/// A certified main block is not the one that this member made.
+pub(crate) struct Diverged(pub(crate) MainHeight);
 
 impl Chain {
     /// The chain of a new ledger. Main block 0 is made, and has yet to be signed.
@@ -91,23 +94,26 @@ impl Chain {
         }
     }
 
-    /// Keeps the signatures if they are good and next, and gives the record for the archive.
+    /// Keeps the signatures if they are good and new, and gives the record for the archive. It fails
+    /// if three members have signed some other main block than the one that this member has next.
     pub(crate) fn certify(
         &mut self,
         genesis: &Genesis,
-        height: MainHeight,
-        signatures: Quorum,
-    ) -> Option<ArchivedRound> {
-        let (round, slot) = self.rounds.iter_mut().find(|(_, slot)| slot.is_none())?;
-        if round.height() != height || round.certified(&signatures).check(genesis).is_err() {
-            return None;
+        main: Certified,
+    ) -> Result<Option<ArchivedRound>, Diverged> {
+        if Some(main.block.height) <= self.certified() || main.check(genesis).is_err() {
+            return Ok(None);
         }
+        let Certified { block, signatures } = main;
+        let next = self.rounds.iter_mut().find(|(_, slot)| slot.is_none());
+        let (round, slot) =
+            next.filter(|(round, _)| round.block == block).ok_or(Diverged(block.height))?;
         for anchor in round.anchors(&signatures) {
             let kept = self.kept.entry(anchor.header.shard()).or_default();
             kept.push_back(Arc::new(anchor));
             kept.drain(..kept.len().saturating_sub(ANCHORS_KEPT as usize));
         }
-        Some(round.archived(slot.insert(signatures)))
+        Ok(Some(round.archived(slot.insert(signatures))))
     }
 
     /// Lets go of the rounds that the archive has, but for the newest that is certified.

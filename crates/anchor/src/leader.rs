@@ -60,7 +60,7 @@ impl Leader {
                 && let Some(heard) = self.signatures.get_mut(&self.unsigned)
                 && let Some(quorum) =
                     Quorum::gather_valid(genesis.id(), &genesis.main, &round.block, heard)
-                && propose(committee, &Entry::Certify(self.unsigned, quorum.clone())).is_some()
+                && propose(committee, &Entry::Certify(round.certified(&quorum))).is_some()
             {
                 anchors.extend(round.anchors(&quorum));
                 self.signatures.remove(&self.unsigned);

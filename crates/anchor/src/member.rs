@@ -9,7 +9,7 @@ use kedge_wire::{Message, ToMain, ToShard};
 
 use crate::{
     ArchivedRound, Chain, Checkpoint, Entry,
-    chain::CutLookup,
+    chain::{CutLookup, Diverged},
     leader::{Leader, MAX_UNCERTIFIED},
     pool::Pool,
 };
@@ -34,6 +34,8 @@ pub enum Action {
     Recall(RequestId, MainHeight),
     /// Put this in the archive. Rounds come in order, and stay in memory until released.
     Archive(ArchivedRound),
+    /// This member's main block at that height is not its committee's. It must stop, and rebuild.
+    Diverged(MainHeight),
 }
 
 /// One member of the main shard. It is driven like a shard's member.
@@ -91,13 +93,15 @@ impl Member {
                 self.chain.anchor(&self.genesis, &self.pool, candidates);
                 self.pool.prune(&self.chain.newest().tips);
             }
-            Ok(Entry::Certify(height, signatures)) => {
-                if let Some(round) = self.chain.certify(&self.genesis, height, signatures) {
+            Ok(Entry::Certify(main)) => match self.chain.certify(&self.genesis, main) {
+                Ok(None) => {}
+                Ok(Some(round)) => {
                     self.counters.count("main_blocks");
                     self.counters.add("headers_anchored", round.anchored.len() as u64);
                     self.actions.push_back(Action::Archive(round));
                 }
-            }
+                Err(Diverged(height)) => self.actions.push_back(Action::Diverged(height)),
+            },
             Err(_) => {}
         }
         self.chain.applied = entry.position;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_anchor::{Action, ArchivedRound, Chain, Member, cut_from_archive};
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Format, MainHeight, NodeId};
+use kedge_ledger::{Format, Height, MainHeight, NodeId};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
 
@@ -14,7 +14,9 @@ use crate::{
     history::History,
     host::Role,
     job::Outcome,
-    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Record, Replica, slot_of},
+    replica::{
+        Checkpoint, Kind, Loaded, Notice, Queries, Reads, Rebuild, Record, Replica, slot_of,
+    },
 };
 
 pub(crate) struct MainRole {
@@ -71,6 +73,11 @@ impl MainRole {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
             Action::Archive(round) => self.replica.archive(Record::Main(Box::new(round))),
+            Action::Diverged(MainHeight(height)) => {
+                let applied = self.member.chain().applied().index;
+                outlet.successor =
+                    Some(Box::new(Rebuild::new(&self.replica, Height(height), applied)));
+            }
             Action::Recall(id, _) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
             Action::Recall(id, height) => {
                 let history = self.history.clone();
@@ -126,6 +133,9 @@ impl Role for MainRole {
         self.member.advance(&mut self.replica.committee);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
+            if outlet.successor.is_some() {
+                return true;
+            }
         }
         self.replica.advance(outlet)
     }
