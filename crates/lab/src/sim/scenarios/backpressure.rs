@@ -1,6 +1,6 @@
 //! Parts that fall behind. New work is turned away, and nothing acknowledged is dropped.
 
-use kedge_ledger::{Decline, Height, Record, testing::shard};
+use kedge_ledger::{Decline, Height, Limits, Record, testing::shard};
 use kedge_service::{Overload, Refusal};
 use kedge_wire::ANCHORS_KEPT;
 
@@ -28,7 +28,9 @@ fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Ch
 
     assert_eq!(pay_until_refused(&mut run)?.0, Overload::BlockFull);
     let leader = run.leader(committee(0))?;
-    assert_eq!(run.world.status(leader).map(|status| status.sealed), Some(Height(4)));
+    let feed = run.feed(leader)?;
+    assert_eq!(feed.last().map(|last| last.place.index + 1), Some(12));
+    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
     run.finish()
 }
 
@@ -99,5 +101,24 @@ fn more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final
     run.run_for(seconds(2))?;
     run.cut_power(&committee(0).members())?;
     run.cut_power(&[leader, followers[0]])?;
+    run.finish()
+}
+
+/// The leader counts inputs and not the pieces around them, so many small pieces overflow a block.
+#[test]
+fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.setup.limits = Limits { block_operations: 1000, block_bytes: 8290, bundle_receipts: 1 };
+    plan.settings.limits.unanchored_blocks = 1;
+    plan.settings.block.interval_ms = 5000;
+    let mut run = Run::started(plan)?;
+    run.pay(0, 2)?;
+    (0..5).try_for_each(|_| run.pay(1, 0).map(drop))?;
+    run.wait_for(|run| run.clients.unfinished().next().map(|it| format!("{it:?}")))?;
+
+    let leader = run.leader(committee(0))?;
+    while run.count("blocks_overflowed") == 0 {
+        assert_eq!(refusal(&run.offer(leader, 0, 2)?), None);
+    }
     run.finish()
 }
