@@ -26,6 +26,9 @@ use self::{fleet::Fleet, ports::Claim};
 use crate::provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts};
 
 const DEFAULT_FOLDER: &str = ".kedge/dev";
+/// Here every node shares one machine's cores and disk with the provers, and each round of the log
+/// wakes some twenty threads. So rounds are four times as long as a node's own default.
+const SHARED_GROUP_COMMIT_US: u32 = 8000;
 const DEFAULT_SHARDS: u16 = 2;
 const DEFAULT_TRIAL: TrialAccounts =
     TrialAccounts { accounts: 10_000, balance: Amount(1_000_000), custodial: false };
@@ -190,6 +193,8 @@ impl Shape {
     /// A topology whose nodes have yet to be given ports.
     fn topology(&self) -> Topology {
         let committee = || array::from_fn(|_| Address::loopback(0));
+        let mut settings = toml::Table::new();
+        Assignment::new("block.group_commit_us", SHARED_GROUP_COMMIT_US).apply(&mut settings);
         Topology {
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
@@ -201,7 +206,7 @@ impl Shape {
                 custodial: self.custodial,
             },
             limits: Limits::default(),
-            settings: toml::Table::new(),
+            settings,
         }
     }
 

@@ -20,8 +20,9 @@ const MAX_SIGNERS: usize = 16;
 const JOB_SIGNATURES: usize = 32;
 /// The keys that each signer keeps, so that it rarely derives a busy payer's twice.
 const CACHED_KEYS: usize = 16_381;
-/// The shortest sleep. At high rates, what falls due during one leaves together.
-const TICK: Duration = Duration::from_micros(200);
+/// The shortest sleep. At high rates, what falls due during one leaves together, and that
+/// delay is part of its wait.
+const TICK: Duration = Duration::from_millis(1);
 
 /// Orders that will share a signature.
 pub(super) struct Draft {
