@@ -146,12 +146,13 @@ impl ShardRole {
     }
 
     fn recall(&mut self, outlet: &mut Outlet, id: RequestId, recall: Recall) {
-        if self.queries.is_full() {
-            return outlet.answer(id, history::recall(None, recall).or(Err(Queries::REFUSAL)));
+        let (answer, is_whole) = self.history.recall_kept(&recall);
+        if is_whole || self.queries.is_full() {
+            return outlet.answer(id, answer.or(Err(Queries::REFUSAL)));
         }
         outlet.counters.count("recalls");
         let history = self.history.clone();
-        self.queries.run(outlet, id, move || history::recall(Some(&history), recall));
+        self.queries.run(outlet, id, move || history.recall(&recall));
     }
 }
 

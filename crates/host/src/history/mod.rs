@@ -4,6 +4,7 @@
 //! them. A question that needs more than that is referred to another member, never answered in part.
 
 mod query;
+mod recall;
 mod rows;
 
 use std::{
@@ -19,9 +20,9 @@ use kedge_service::Refusal;
 use kedge_shard::AnchoredBlock;
 use kedge_store::{Archive, Index, Result, StoreError};
 use parking_lot::RwLock;
-pub(crate) use query::{answer, recall};
+pub(crate) use query::answer;
 
-use self::rows::Lookups;
+use self::{recall::Kept, rows::Lookups};
 use crate::replica::{Kind, Record};
 
 /// How many blocks are indexed in one go when the index is behind.
@@ -38,6 +39,7 @@ pub(crate) struct History {
     /// Readers hold this, so that the index is not cleared between their looking at how far it
     /// reaches and their reading it.
     clearing: RwLock<()>,
+    kept: Kept,
 }
 
 impl History {
@@ -54,6 +56,7 @@ impl History {
                 indexed => indexed?,
             }),
             clearing: RwLock::new(()),
+            kept: Kept::default(),
         })
     }
 

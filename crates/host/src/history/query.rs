@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Place,
-    Record, Sequence, ShardId, Snapshot, Stamp, Standing, Ticket,
+    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, Place, Record,
+    Sequence, ShardId, Snapshot, Stamp, Standing,
 };
-use kedge_service::{Answer, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
-use kedge_shard::{Recall, SealedBlock, View};
+use kedge_service::{Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_shard::{SealedBlock, View};
 
 use super::History;
 
@@ -56,53 +56,6 @@ pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Re
     })
 }
 
-/// Finds records that are known to exist. Without `history`, nothing is looked up.
-pub(crate) fn recall(history: Option<&History>, recall: Recall) -> Result<Reply> {
-    let mut finder = Finder { history, last: None };
-    let record =
-        |found: Option<Recorded>| Ok(Reply::Record(Some(found.ok_or(Refusal::HistoryIncomplete)?)));
-    match recall {
-        Recall::Order(id) => record(finder.order(id)),
-        Recall::Delivery(ticket) => record(finder.arrival(ticket)),
-        // Some of these orders may have just been applied, so this must never be a refusal.
-        Recall::Orders(orders) => {
-            let answer = |(order, known): (kedge_ledger::Order, Option<Recorded>)| {
-                let found = known.or_else(|| finder.order(order.id()));
-                found.map_or(Answer::Used, |recorded| Answer::to(&order, recorded))
-            };
-            Ok(Reply::Orders(orders.into_iter().map(answer).collect()))
-        }
-    }
-}
-
-/// The orders of a batch mostly share a block, so the last one is kept.
-struct Finder<'a> {
-    history: Option<&'a History>,
-    last: Option<(SealedBlock, BTreeMap<OrderId, u32>)>,
-}
-
-impl Finder<'_> {
-    fn order(&mut self, id: OrderId) -> Option<Recorded> {
-        if self.last.as_ref().is_none_or(|(_, orders)| !orders.contains_key(&id)) {
-            let history = self.history?;
-            let height = history.look_up(Height(0), |index| index.block_of_order(id)).ok()??;
-            let sealed = SealedBlock::from(history.block(height).ok()?);
-            let orders = (0..).zip(&sealed.block.records);
-            let orders = orders.filter_map(|(index, it)| Some((it.order()?.id(), index))).collect();
-            self.last = Some((sealed, orders));
-        }
-        let (sealed, orders) = self.last.as_ref()?;
-        Records::of(sealed).at(*orders.get(&id)?)
-    }
-
-    fn arrival(&self, ticket: Ticket) -> Option<Recorded> {
-        let history = self.history?;
-        let height = history.look_up(Height(0), |index| index.block_of_arrival(ticket)).ok()??;
-        let sealed = history.block(height).ok()?.into();
-        Records::of(&sealed).all().find(|it| it.record.arrival() == Some(ticket))
-    }
-}
-
 /// The records of one block, sealed or open.
 #[derive(Clone, Copy)]
 struct Records<'a> {
@@ -131,10 +84,6 @@ impl<'a> Records<'a> {
     fn from(self, place: Place) -> impl Iterator<Item = Recorded> {
         let first = if place.height == self.height { place.index } else { 0 };
         (first..=u32::MAX).map_while(move |index| self.at(index))
-    }
-
-    fn all(self) -> impl Iterator<Item = Recorded> {
-        self.from(Place::default())
     }
 
     /// The lines of `account`'s statement, given its balance before the block.

@@ -1,0 +1,129 @@
+//! Finding the record of an order or a receipt that has left memory for the archive.
+//!
+//! After a failover, clients ask about thousands from the same few blocks. So the blocks that were
+//! last read are kept, and only the first question about each needs the disk.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, Stamp, Ticket};
+use kedge_service::{Answer, Recorded, Refusal, Reply};
+use kedge_shard::{Recall, SealedBlock};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::History;
+
+/// The most blocks that are kept, and the most records in them together.
+const KEPT_BLOCKS: usize = 16;
+const KEPT_RECORDS: usize = 1 << 18;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    Order(OrderId),
+    Arrival(Ticket),
+}
+
+struct KeptBlock {
+    height: Height,
+    anchored: Option<MainHeight>,
+    records: Vec<Record>,
+    stamps: Vec<Stamp>,
+    positions: FxHashMap<Key, u32>,
+}
+
+/// The blocks that were last read, newest first.
+#[derive(Default)]
+pub(super) struct Kept(Mutex<VecDeque<Arc<KeptBlock>>>);
+
+impl History {
+    /// Finds records that are known to exist.
+    pub(crate) fn recall(&self, recall: &Recall) -> Result<Reply, Refusal> {
+        reply(recall, |key| self.kept.find(key).or_else(|| self.read(key)))
+    }
+
+    /// The same without the disk, so it may find fewer. It tells whether it found them all.
+    pub(crate) fn recall_kept(&self, recall: &Recall) -> (Result<Reply, Refusal>, bool) {
+        let mut found_all = true;
+        let find = |key| {
+            let found = self.kept.find(key);
+            found_all &= found.is_some();
+            found
+        };
+        (reply(recall, find), found_all)
+    }
+
+    fn read(&self, key: Key) -> Option<Recorded> {
+        let height = self.look_up(Height(0), |index| match key {
+            Key::Order(id) => index.block_of_order(id),
+            Key::Arrival(ticket) => index.block_of_arrival(ticket),
+        });
+        let block = Arc::new(KeptBlock::new(&self.block(height.ok()??).ok()?.into()));
+        self.kept.add(block.clone());
+        block.find(key)
+    }
+}
+
+fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Result<Reply, Refusal> {
+    let key = match recall {
+        Recall::Order(id) => Key::Order(*id),
+        Recall::Delivery(ticket) => Key::Arrival(*ticket),
+        // Some of these orders may have just been applied, so this must never be a refusal.
+        Recall::Orders(orders) => {
+            let answer = |(order, known): &(Order, Option<Recorded>)| {
+                let found = known.or_else(|| find(Key::Order(order.id())));
+                found.map_or(Answer::Used, |recorded| Answer::to(order, recorded))
+            };
+            return Ok(Reply::Orders(orders.iter().map(answer).collect()));
+        }
+    };
+    Ok(Reply::Record(Some(find(key).ok_or(Refusal::HistoryIncomplete)?)))
+}
+
+impl Kept {
+    fn find(&self, key: Key) -> Option<Recorded> {
+        self.0.lock().iter().find_map(|block| block.find(key))
+    }
+
+    /// The core thread takes this lock too, so the blocks that make way are freed outside it.
+    fn add(&self, block: Arc<KeptBlock>) {
+        let mut blocks = self.0.lock();
+        blocks.push_front(block);
+        let mut records = 0;
+        let fits = |block: &&Arc<KeptBlock>| {
+            records += block.records.len();
+            records <= KEPT_RECORDS
+        };
+        let count = blocks.iter().take_while(fits).count().clamp(1, KEPT_BLOCKS);
+        let _evicted = blocks.split_off(count);
+        drop(blocks);
+    }
+}
+
+impl KeptBlock {
+    fn new(sealed: &SealedBlock) -> Self {
+        let block = &sealed.block;
+        let key = |record: &Record| {
+            record.order().map(|it| Key::Order(it.id())).or(record.arrival().map(Key::Arrival))
+        };
+        let positions = block.records.iter().zip(0..);
+        Self {
+            height: block.header.height(),
+            anchored: sealed.anchored(),
+            positions: positions
+                .filter_map(|(record, index)| Some((key(record)?, index)))
+                .collect(),
+            records: block.records.clone(),
+            stamps: block.stamps.clone(),
+        }
+    }
+
+    fn find(&self, key: Key) -> Option<Recorded> {
+        let index = *self.positions.get(&key)?;
+        Some(Recorded {
+            record: self.records[index as usize],
+            place: Place { height: self.height, index },
+            time: Stamp::time_of(&self.stamps, index),
+            anchored: self.anchored,
+        })
+    }
+}
