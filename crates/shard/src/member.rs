@@ -292,6 +292,7 @@ impl Member {
         let Self { context, chain, endorsements, prover, leader, .. } = self;
         match message {
             ToShard::Endorsement { height, header, signature } => {
+                leader.iter_mut().for_each(|leader| leader.turns.handle_endorsement(seat, height));
                 if let Err(Diverged(height)) =
                     endorsements.handle_endorsement(chain, seat, height, (header, signature))
                 {

@@ -19,6 +19,9 @@ const SHUNNED: Duration = millis(1000);
 const REMINDER: Duration = millis(60);
 /// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
 const DAWDLING: Duration = millis(3000);
+/// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
+/// long before it has replayed it, and would sit on its turn until then.
+const MAX_LAG: u64 = 2;
 
 /// A block that is not proved yet.
 struct Turn {
@@ -39,6 +42,8 @@ pub(crate) struct Turns {
     known: Height,
     /// Blocks up to here were sealed by earlier leaders, and somebody may be proving them.
     inherited: Height,
+    /// The last block that each member has endorsed in this term, and so has executed.
+    executed: [Height; SEATS],
     last_chosen: Seat,
     /// How long the latest proof took, from its turn until it went to the verifiers.
     last_took: Duration,
@@ -51,6 +56,7 @@ impl Turns {
             unproved: BTreeMap::new(),
             known: Height(0),
             inherited: chain.closed(),
+            executed: [chain.sealed(); SEATS],
             last_chosen: context.seat,
             last_took: Duration::ZERO,
             shunned_until: Default::default(),
@@ -72,6 +78,10 @@ impl Turns {
                 turn.submitted = submitted;
             }
         }
+    }
+
+    pub(crate) fn handle_endorsement(&mut self, seat: Seat, height: Height) {
+        self.executed[seat.index()] = height.max(self.executed[seat.index()]);
     }
 
     /// A prover whose connection has closed is not waited for. Should it live, its proof still counts.
@@ -180,8 +190,11 @@ impl Turns {
 
     /// Those who may prove, next in turn first. The leader is spared while three followers can.
     fn provers(&self, context: &Context, followers: &[Seat]) -> impl Iterator<Item = Seat> {
-        let is_fit = |seat: &Seat| {
-            followers.contains(seat) && self.shunned_until[seat.index()] <= context.now
+        let newest = self.executed[context.seat.index()];
+        let is_fit = move |seat: &Seat| {
+            followers.contains(seat)
+                && self.executed[seat.index()].0 + MAX_LAG >= newest.0
+                && self.shunned_until[seat.index()] <= context.now
         };
         let spared = Seat::ALL.into_iter().filter(is_fit).count() >= MAJORITY;
         let rota = self.last_chosen.others().chain([self.last_chosen]);

@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kedge_ledger::{Checked, Decline, Height, NodeId, Record, ShardId, testing::account};
+use kedge_ledger::{
+    Checked, Decline, Height, NodeId, Nonce, OrderId, Record, ShardId, testing::account,
+};
 use kedge_service::{Failure, Refusal, Reply, Request};
 
 use crate::sim::{
@@ -183,6 +185,32 @@ fn a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence() -> Chec
     assert_eq!(story.run.world.oracle.final_height(shard), Height(0), "that was not the prover");
     story.run.run_for(millis(200))?;
     assert_eq!(story.run.world.oracle.final_height(shard), Height(1));
+    story.end()
+}
+
+#[test]
+fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let laggard = story.followers()[3];
+    story.run.world.machine(laggard).processor_slowness = 100;
+    story.load(seconds(12))?;
+    let tally = story.load(seconds(10))?;
+    assert!(tally.longest_wait < millis(1650), "{tally:?}");
+    story.end()
+}
+
+#[test]
+fn many_questions_about_one_archived_block_read_it_once() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    story.load(seconds(2))?;
+    story.run.run_for(seconds(5))?;
+    let leader = story.leader();
+    for nonce in 0..40 {
+        let order = OrderId { payer: account(0), nonce: Nonce(nonce) };
+        story.run.call(leader, Request::Order(order))?;
+    }
+    let blocks = story.run.world.oracle.final_height(story.shard).0;
+    assert!((1..=blocks).contains(&story.count(&[leader], "recalls")));
     story.end()
 }
 
