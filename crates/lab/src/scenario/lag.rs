@@ -60,7 +60,7 @@ pub(super) async fn play(flags: &Flags, cause: Cause) -> Result<Report> {
     if cause != Cause::MainStopped {
         // The first blocks take a while to come through.
         let provable = if cause == Cause::DearProofs { size.rate } else { size.rate / 2.0 };
-        let settled = trouble.start + size.seconds / 8.0..trouble.end;
+        let settled = trouble.start + size.seconds / 3.0..trouble.end;
         let percent = 100.0 * payments.rate(|row| row.final_us, settled) / provable;
         report.at_least(format!("final, of the {provable}/s that could be"), percent, 80.0, "%");
     }

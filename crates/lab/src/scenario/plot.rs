@@ -156,7 +156,7 @@ impl Panel {
         names_marks: bool,
     ) -> Result<()> {
         let (area, legend) = area.split_horizontally(WIDTH - LEGEND_WIDTH);
-        let top = 1.2 * self.points().map(|it| it.1).fold(1.0, f64::max);
+        let top = 1.25 * self.points().map(|it| it.1).fold(1.0, f64::max);
         let mut chart = ChartBuilder::on(&area)
             .margin(8)
             .x_label_area_size(20)
@@ -172,9 +172,10 @@ impl Panel {
             .x_label_formatter(&plain)
             .y_label_formatter(&plain)
             .draw()?;
-        for Mark { at_s, what } in marks {
+        for (nth, Mark { at_s, what }) in marks.iter().enumerate() {
             chart.draw_series(LineSeries::new([(*at_s, 0.0), (*at_s, top)], GREY))?;
-            let name = Text::new(format!("\u{a0}{what}"), (*at_s, top), (FONT, 14));
+            let height = top * (1.0 - 0.09 * (nth % 2) as f64);
+            let name = Text::new(format!("\u{a0}{what}"), (*at_s, height), (FONT, 14));
             chart.draw_series(names_marks.then_some(name))?;
         }
         legend.draw(&Text::new(self.title, (4, 10), (FONT, 15, FontStyle::Bold)))?;
