@@ -120,6 +120,8 @@ impl Nemesis {
         world.liars.lies.clear();
         for node in world.nodes() {
             mend(world, node);
+            // This calls off a failure of a sync that has yet to come.
+            world.machine(node).disk.crash();
             reveal(world, node)?;
             world.start(node)?;
         }

@@ -32,6 +32,8 @@ pub(super) struct Plan {
     pub(super) fault_gap: Duration,
     /// Whether one shard stays without a majority for a while after the storm.
     pub(super) siege: bool,
+    /// Whether two members of every committee then die, and stay dead.
+    pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
     pub(super) divergence: bool,
 }
@@ -75,6 +77,7 @@ impl Plan {
             faults: Vec::new(),
             fault_gap: Duration::ZERO,
             siege: false,
+            attrition: false,
             divergence: false,
         }
     }
@@ -111,6 +114,7 @@ impl Plan {
             fault_gap: millis(dice.pick(&[120, 300, 300, 800])),
             siege: shards > 1 && dice.percent(15),
             divergence: dice.percent(8),
+            attrition: dice.percent(15),
         }
     }
 }

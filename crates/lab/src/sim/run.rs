@@ -4,12 +4,13 @@
 //! 2. Sometimes a **siege**: one shard stays without a majority, and the others must finish all that
 //!    they can do without it.
 //! 3. A **calm**, in which every payment must complete and every member must become healthy.
-//! 4. Sometimes a **divergence**: one member is fed a false entry, and must rebuild itself.
-//! 5. An **audit**, after which the oracle judges the whole history.
+//! 4. Sometimes **attrition**: two members of every committee die, and the rest must manage alone.
+//! 5. Sometimes a **divergence**: one member is fed a false entry, and must rebuild itself.
+//! 6. An **audit**, after which the oracle judges the whole history.
 
 use std::time::Duration;
 
-use kedge_ledger::{MAJORITY, NodeId, ShardId, testing::account};
+use kedge_ledger::{MAJORITY, NodeId, SEATS, ShardId, testing::account};
 use kedge_service::{Failure, Request, RequestId};
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
     oracle::{Check, broken, require},
     plan::Plan,
     report::Outcome,
-    world::{Committee, Notice, Response, Soundness, Stop, World},
+    world::{Committee, Cue, FALSE_ENTRIES, Notice, Response, Soundness, Stop, World},
 };
 
 /// How long the ledger gets, with nothing wrong, for whatever is awaited of it.
@@ -62,7 +63,7 @@ impl Run {
     pub(super) fn calm(&mut self) -> Check {
         self.world.trace("the calm", format_args!("begins"));
         self.nemesis.relent(&mut self.world)?;
-        self.wait_for(|run| run.unfinished(None))
+        self.wait_for(|run| run.unfinished())
     }
 
     /// Random payments and reads go on for this long.
@@ -126,8 +127,18 @@ impl Run {
         }
     }
 
-    /// What is left to do, leaving out all that needs the shard that is `down`.
-    pub(super) fn unfinished(&mut self, down: Option<ShardId>) -> Option<String> {
+    /// Something that is left to do, or some member that is not healthy.
+    pub(super) fn unfinished(&mut self) -> Option<String> {
+        let world = &mut self.world;
+        match world.nodes().into_iter().find(|&node| !world.is_healthy(node)) {
+            Some(node) => Some(format!("{node} is not healthy: {:?}", world.status(node))),
+            None if world.oracle.is_waiting() => Some("a request has no answer".into()),
+            None => self.unfinished_payment(None),
+        }
+    }
+
+    /// Some payment that is not complete and final, and does not need the shard that is `down`.
+    fn unfinished_payment(&self, down: Option<ShardId>) -> Option<String> {
         let Self { world, clients, .. } = self;
         if let Some(errand) =
             clients.unfinished().find(|it| !down.is_some_and(|down| it.needs(down)))
@@ -140,13 +151,7 @@ impl Run {
                 return Some(format!("block {height} of shard {shard} is not final"));
             }
         }
-        if down.is_some() {
-            return None;
-        }
-        match world.nodes().into_iter().find(|&node| !world.is_healthy(node)) {
-            Some(node) => Some(format!("{node} is not healthy: {:?}", world.status(node))),
-            None => world.oracle.is_waiting().then(|| "a request has no answer".into()),
-        }
+        None
     }
 
     fn play_phases(&mut self) -> Check {
@@ -158,6 +163,10 @@ impl Run {
             self.siege()?;
         }
         self.calm()?;
+        if self.plan.attrition {
+            self.attrition()?;
+            self.calm()?;
+        }
         if self.plan.divergence {
             self.diverge()?;
             self.calm()?;
@@ -173,7 +182,7 @@ impl Run {
         let survivors = members.split_off(MAJORITY);
         members.into_iter().try_for_each(|node| self.world.stop(node, Stop::PowerLoss))?;
         self.run_loaded(seconds(1))?;
-        self.wait_for(|run| run.unfinished(Some(shard)).map(|it| format!("P12: {it}")))?;
+        self.wait_for(|run| run.unfinished_payment(Some(shard)).map(|it| format!("P12: {it}")))?;
 
         // Faults may have left a survivor paused, or with news of its colleagues still to come.
         self.run_for(seconds(4) + REFUSAL_TIME)?;
@@ -193,6 +202,26 @@ impl Run {
         Ok(())
     }
 
+    fn attrition(&mut self) -> Check {
+        self.world.faults.count("attrition");
+
+        self.clients.apply_load(self.world.now, self.world.now + seconds(2));
+        let mut committees: Vec<_> =
+            self.world.shards().into_iter().map(Committee::Shard).collect();
+        committees.push(Committee::Main);
+        for committee in self.dice.shuffled(committees.repeat(SEATS - MAJORITY)) {
+            let (cue, end) = (self.dice.pick(&Cue::ALL), self.world.now + millis(300));
+            let is_it = |notice: &Notice| matches!(*notice, Notice::Cue(it, by) if it == cue && Committee::of(by) == Some(committee));
+            let victim = match self.run_until(end, is_it)? {
+                Some(Notice::Cue(_, node)) => node,
+                _ => self.dice.pick(&committee.members()),
+            };
+            self.world.stop(victim, self.dice.pick(&[Stop::Crash, Stop::PowerLoss]))?;
+        }
+        self.run_for(seconds(2))?;
+        self.wait_for(|run| run.unfinished_payment(None).map(|it| format!("with two down, {it}")))
+    }
+
     /// Raft trusts a member's copy of the log, so this is done with nothing else going wrong: a
     /// member that came to lead could pass its false entry on.
     fn diverge(&mut self) -> Check {
@@ -203,8 +232,12 @@ impl Run {
         let mut followers = self.dice.shuffled(committee.members());
         followers.retain(|&node| Some(node) != leader);
         self.mislead(followers[0]);
-        let length = self.dice.millis(300..1500);
-        self.run_loaded(length)?;
+        self.clients.apply_load(self.world.now, self.world.now + seconds(1));
+        self.wait_for(|run| {
+            (run.world.paths.get(FALSE_ENTRIES) == 0).then(|| "no entry is corrupted".into())
+        })?;
+        let length = self.dice.millis(0..1500);
+        self.run_for(length)?;
         if self.dice.percent(30) {
             self.world.stop(followers[0], Stop::Crash)?;
             self.world.start(followers[0])?;

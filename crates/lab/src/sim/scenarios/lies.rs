@@ -47,7 +47,7 @@ fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
     let liar = NodeId::of_verifier(run.world.liars.verifier);
     run.world.liars.lies.insert((liar, Lie::Verdict));
     run.run_loaded(seconds(4))?;
-    run.wait_for(|run| run.unfinished(None))?;
+    run.wait_for(|run| run.unfinished())?;
     assert!(run.count("proofs_rejected") > 0);
     run.finish()
 }

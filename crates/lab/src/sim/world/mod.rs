@@ -31,11 +31,13 @@ pub(super) use self::{
 use super::{
     agenda::{Agenda, Time},
     dice::Dice,
-    liars::Liars,
+    liars::{self, Liars},
     oracle::{Check, Oracle, require},
     plan::Plan,
 };
 
+/// The counter of corrupted entries that have reached a disk.
+pub(super) const FALSE_ENTRIES: &str = "false_entries_synced";
 /// The longest that a node takes to look at its inbox.
 const REACTION: Duration = Duration::from_micros(150);
 /// A host that asks this often in a row to be woken at once is spinning.
@@ -357,6 +359,9 @@ impl World {
 
     fn report_syncs(&mut self, node: NodeId) -> Check {
         let entries = self.machine(node).tap.take();
+        if entries.iter().any(|entry| liars::is_corrupted(&entry.payload)) {
+            self.paths.count(FALSE_ENTRIES);
+        }
         entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))
     }
 }
