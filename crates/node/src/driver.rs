@@ -216,6 +216,7 @@ impl Boot {
         if let Ok(Reply::Status(status)) = &mut answer {
             self.count_into(&mut status.counters);
             links.count_into(&mut status.counters);
+            links.gauge(&mut status.gauges);
         }
         let responder = self.asked.responders.remove(&id);
         responder.expect("the host answers each request once").answer(answer);

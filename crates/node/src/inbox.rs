@@ -84,6 +84,12 @@ impl Inbox {
         }
     }
 
+    /// What waits in the fullest of the peers' queues.
+    pub(crate) fn fullest_bytes(&self) -> u64 {
+        let free = self.peers.iter().map(|queue| queue.room.available_permits() as u64).min();
+        u64::from(self.queue_bytes) - free.unwrap_or(0)
+    }
+
     pub(crate) fn push_done(&self, done: Done) {
         let _ = self.done.send(done);
         self.core.unpark();

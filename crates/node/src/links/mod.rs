@@ -34,7 +34,7 @@ use std::{
 };
 
 use kedge_ledger::{Genesis, NodeId, Seat};
-use kedge_service::Counters;
+use kedge_service::{Counters, Gauges};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -150,6 +150,15 @@ impl Links {
     pub(crate) fn count_into(&self, counters: &mut Counters) {
         counters.add("peer_bytes_sent", self.endpoint.sent_bytes.load(Ordering::Relaxed));
         counters.add("peer_bytes_received", self.endpoint.received_bytes.load(Ordering::Relaxed));
+    }
+
+    /// Each is of the fullest queue.
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        let Endpoint { settings, inbox, .. } = &*self.endpoint;
+        let sending = self.outbound.values().map(Outbound::queued_bytes).max().unwrap_or(0);
+        gauges.set("links.send_queue_bytes", sending, settings.send_queue_bytes.get().into());
+        let limit = settings.receive_queue_bytes.get().into();
+        gauges.set("links.receive_queue_bytes", inbox.fullest_bytes(), limit);
     }
 
     fn link(&mut self, peer: NodeId, traffic: Traffic) -> &Outbound {

@@ -70,6 +70,10 @@ impl Outbound {
         Self { sender, queued_bytes, limit_bytes }
     }
 
+    pub(super) fn queued_bytes(&self) -> u64 {
+        self.queued_bytes.load(Ordering::Relaxed)
+    }
+
     /// A queue that is below its limit takes a message of any legal size.
     pub(super) fn push(&self, message: Message) -> bool {
         let length_bytes = frame_length(&message);
@@ -77,7 +81,7 @@ impl Outbound {
             tracing::error!("dropped a message of {length_bytes} bytes, which no peer would take");
             return false;
         }
-        if self.queued_bytes.load(Ordering::Relaxed) >= self.limit_bytes {
+        if self.queued_bytes() >= self.limit_bytes {
             return false;
         }
         self.queued_bytes.fetch_add(length_bytes + QUEUED_BYTES, Ordering::Relaxed);
