@@ -199,7 +199,11 @@ fn one_way(
     to: &[NodeId],
     condition: Condition,
 ) -> Vec<(Dialler, NodeId, Condition)> {
-    let links = |&from| to.iter().map(move |&to| (Dialler::Node(from), to, condition));
+    let links = |&from| {
+        to.iter()
+            .filter(move |&&to| to != from)
+            .map(move |&to| (Dialler::Node(from), to, condition))
+    };
     from.iter().flat_map(links).collect()
 }
 

@@ -89,6 +89,8 @@ impl<'a> Nemesis<'a> {
             for death in self.fleet.deaths() {
                 self.session.alarm(Promise::Healing, death);
             }
+            // The run has failed if any node is missing, but it may yet show more.
+            self.fleet.nodes.clone().into_iter().try_for_each(|node| self.fleet.start(node))?;
             is_healed = self.dice.random();
             if is_healed && let Err(error) = self.heal().await {
                 self.session.alarm(Promise::Healing, format!("the ledger did not heal: {error:#}"));
