@@ -68,6 +68,11 @@ pub enum Fault {
     FlipBits,
     /// A whole committee is killed, and two members come back with damaged disks of any kind.
     CrashAndDamage,
+    /// A leader is paused and cut off, and wakes, still cut off, once it has been replaced.
+    WakeDeposedLeader,
+    /// Two members are left behind. The other three are killed, and only those whose disks have
+    /// been wiped or swapped come back, to make a majority that knows nothing of the last entries.
+    ForgetfulMajority,
 }
 
 /// What is done to a disk.
@@ -87,6 +92,8 @@ pub(super) struct Plan {
     /// These are killed too, unless their committee has its fill of damaged seats.
     pub(super) damaged: Vec<(NodeId, Damage)>,
     pub(super) cuts: Vec<(Dialler, NodeId, Condition)>,
+    /// These are woken or started again while the fault lasts, which makes it an ambush.
+    pub(super) revived: Vec<NodeId>,
     /// The members that it leaves with no way to a majority.
     pub(super) stranded: Vec<NodeId>,
 }
@@ -94,6 +101,12 @@ pub(super) struct Plan {
 impl Fault {
     pub(super) fn name(self) -> String {
         self.to_possible_value().map(|it| it.get_name().into()).unwrap_or_default()
+    }
+
+    /// An ambush needs a healed ledger and no other fault. Faults that are combined at random
+    /// almost never make one.
+    pub(super) fn is_ambush(self) -> bool {
+        matches!(self, Self::WakeDeposedLeader | Self::ForgetfulMajority)
     }
 
     pub(super) fn aim(self, scene: &mut Scene) -> Plan {
@@ -143,7 +156,28 @@ impl Fault {
                     ..plan
                 }
             }
+            _ if self.is_ambush() => self.ambush(&members, few),
             _ => self.aim_at_links(scene, &members, &any, few),
+        }
+    }
+
+    fn ambush(self, members: &[NodeId], few: usize) -> Plan {
+        let leader = members[..1].to_vec();
+        let apart =
+            |others, cut| [one_way(&leader, others, cut), one_way(others, &leader, cut)].concat();
+        if self == Self::WakeDeposedLeader {
+            let cuts = apart(&members[1..], Condition::Silent);
+            let (paused, revived, stranded) = (leader.clone(), leader.clone(), leader.clone());
+            return Plan { cuts, paused, revived, stranded, ..Plan::default() };
+        }
+        let forgetful = members[1..=few].to_vec();
+        Plan {
+            cuts: apart(&members[3..], Condition::Closed),
+            killed: members[..3].to_vec(),
+            damaged: forgetful.iter().copied().zip([Damage::Swap, Damage::Wipe]).collect(),
+            revived: forgetful,
+            stranded: members.to_vec(),
+            ..Plan::default()
         }
     }
 

@@ -84,14 +84,16 @@ impl<'a> Nemesis<'a> {
                 more.shuffle(&mut self.dice);
                 deck.splice(..0, more);
             }
-            let hand = deck.split_off(deck.len() - self.dice.random_range(1..=3));
+            let count = self.dice.random_range(1..=3);
+            let together = deck.iter().rev().take(count).take_while(|it| !it.is_ambush()).count();
+            let hand = deck.split_off(deck.len() - together.max(1));
             self.round(hand, is_healed).await?;
             for death in self.fleet.deaths() {
                 self.session.alarm(Promise::Healing, death);
             }
             // The run has failed if any node is missing, but it may yet show more.
             self.fleet.nodes.clone().into_iter().try_for_each(|node| self.fleet.start(node))?;
-            is_healed = self.dice.random();
+            is_healed = self.dice.random() || deck.last().is_some_and(|next| next.is_ambush());
             if is_healed && let Err(error) = self.heal().await {
                 self.session.alarm(Promise::Healing, format!("the ledger did not heal: {error:#}"));
                 break;
@@ -113,7 +115,12 @@ impl<'a> Nemesis<'a> {
                 focus,
                 dice: &mut self.dice,
             });
-            active.extend(self.begin(fault, plan)?);
+            let begun = if fault.is_ambush() {
+                self.ambush(fault, plan).await
+            } else {
+                self.begin(fault, plan)
+            };
+            active.extend(begun?);
             if was_healed && let [Active { plan, .. }] = &active[..] {
                 self.others_carry_on(plan).await;
             }
@@ -138,6 +145,20 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Lets the committee move on without those who are paused or cut off, before the rest of it.
+    async fn ambush(&mut self, fault: Fault, plan: Plan) -> Result<Option<Active>> {
+        self.pause_and_cut(&plan)?;
+        self.rest(1200..2000).await;
+        let revived = plan.revived.clone();
+        let active = self.begin(fault, plan)?;
+        for node in revived {
+            self.fleet.resume(node)?;
+            self.fleet.start(node)?;
+        }
+        self.rest(1000..1500).await;
+        Ok(active)
+    }
+
     /// Gives nothing if the fault could harm nobody.
     fn begin(&mut self, fault: Fault, mut plan: Plan) -> Result<Option<Active>> {
         plan.damaged.retain(|&(node, _)| {
@@ -157,14 +178,7 @@ impl<'a> Nemesis<'a> {
                 if self.fleet.is_paused(node) { Signal::KILL } else { Signal::TERM },
             )?;
         }
-        plan.paused.iter().try_for_each(|&node| self.fleet.pause(node))?;
-        for &(from, to, condition) in &plan.cuts {
-            // A link that is cut already stays so.
-            self.links[&(from, to)].send_if_modified(|it| {
-                let is_open = matches!(it, Condition::Whole | Condition::Slow);
-                is_open && std::mem::replace(it, condition) != condition
-            });
-        }
+        self.pause_and_cut(&plan)?;
 
         let mut words: Vec<_> = [&plan.killed, &plan.terminated, &plan.paused]
             .into_iter()
@@ -186,6 +200,18 @@ impl<'a> Nemesis<'a> {
         let detail = words.join(", ");
         eprintln!("{:7.2} s  {}: {detail}", self.session.elapsed().as_secs_f64(), fault.name());
         Ok(Some(Active { fault, plan, detail, since: Instant::now() }))
+    }
+
+    fn pause_and_cut(&mut self, plan: &Plan) -> Result<()> {
+        plan.paused.iter().try_for_each(|&node| self.fleet.pause(node))?;
+        for &(from, to, condition) in &plan.cuts {
+            // A link that is cut already stays so.
+            self.links[&(from, to)].send_if_modified(|it| {
+                let is_open = matches!(it, Condition::Whole | Condition::Slow);
+                is_open && std::mem::replace(it, condition) != condition
+            });
+        }
+        Ok(())
     }
 
     fn harm(&mut self, node: NodeId, damage: Damage) -> Result<String> {

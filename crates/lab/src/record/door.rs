@@ -5,7 +5,7 @@ use kedge_api::{
     proto::{self, ledger_client::LedgerClient, payment::State},
 };
 use kedge_client::Cluster;
-use kedge_ledger::{AccountId, NodeId, Order, OrderId, Orders, Place, ShardId, Signed};
+use kedge_ledger::{AccountId, NodeId, Order, OrderId, Place, ShardId};
 use kedge_service::{Answer, MAX_PAGE, Page, Query, Recorded, Refusal, Reply, Request};
 use tonic::{
     Response, Status,
@@ -16,6 +16,7 @@ use tonic::{
 use super::{
     session::{ATTEMPT, Call},
     translate,
+    writes::{Answers, Attempt},
 };
 use crate::history::{At, Outcome, Seen};
 
@@ -42,13 +43,8 @@ impl Door {
     }
 
     /// A lone cancellation goes to `Cancel`, and all else to `Pay`.
-    pub(super) async fn submit(
-        &self,
-        call: Call<'_>,
-        signed: &Signed<Orders>,
-        stage: Stage,
-    ) -> Result<Vec<Result<Answer, Error>>, Error> {
-        let mut stub = self.stub.clone();
+    pub(super) async fn submit(&self, call: Call<'_>, attempt: &Attempt) -> Result<Answers, Error> {
+        let (mut stub, signed) = (self.stub.clone(), &*attempt.orders);
         if let [order @ Order::Cancel(id)] = signed.body.0[..] {
             let proto::SignedOrders { signer, signature, .. } = signed.into();
             let request = proto::CancelRequest { order: Some(id.into()), signer, signature };
@@ -56,12 +52,13 @@ impl Door {
                 note_payment(call, id, answer(stub.cancel(self.signed(request))).await?, false)?;
             return Ok(vec![winner.map(|it| Answer::to(&order, it)).ok_or(Error::Unknown)]);
         }
-        let wait_for = match stage {
+        let wait_for = match attempt.stage {
             Stage::Acknowledged => proto::Stage::Acknowledged,
             Stage::Final => proto::Stage::Final,
             Stage::Credited => proto::Stage::Credited,
         };
-        let (orders, timeout_ms) = (Some(signed.into()), ATTEMPT.as_millis() as u32 * 3 / 4);
+        let (orders, timeout_ms) =
+            (Some(signed.into()), attempt.timeout.as_millis() as u32 * 3 / 4);
         let request = proto::PayRequest { orders, wait_for: wait_for.into(), timeout_ms, tag: 0 };
         let payments = answer(stub.pay(self.signed(request))).await?.payments;
         let answer = |(order, payment): (&Order, proto::Payment)| {

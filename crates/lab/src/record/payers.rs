@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    session::{OWN_ACCOUNTS, Route, Session, any_seat, pause},
+    session::{ATTEMPT, OWN_ACCOUNTS, Route, Session, any_seat, pause},
     writes::Attempt,
 };
 
@@ -218,6 +218,7 @@ impl Payer {
             route: self.route(),
             orders: orders.into(),
             stage: Stage::Acknowledged,
+            timeout: ATTEMPT,
             forged: true,
         }
     }
@@ -261,7 +262,8 @@ impl Payer {
             (_, 1) => Stage::Final,
             _ => Stage::Acknowledged,
         };
-        Attempt { route, orders: self.sign(orders).into(), stage, forged: false }
+        let timeout = if self.dice.random_bool(0.2) { ATTEMPT / 20 } else { ATTEMPT };
+        Attempt { route, orders: self.sign(orders).into(), stage, timeout, forged: false }
     }
 
     fn route(&mut self) -> Route {

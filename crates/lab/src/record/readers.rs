@@ -67,9 +67,8 @@ async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
     let (shard, request) = match (dice.random_range(0..20), recorded.record.departure()) {
         (0..3, _) => {
             let route = session.any_route(shard, &mut dice);
-            session
-                .submit(Attempt { route, orders, stage: Stage::Acknowledged, forged: false })
-                .await;
+            let (stage, timeout) = (Stage::Acknowledged, ATTEMPT);
+            session.submit(Attempt { route, orders, stage, timeout, forged: false }).await;
             return Ok(());
         }
         (3..6, _) => (shard, Request::Order(id)),

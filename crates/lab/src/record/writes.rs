@@ -1,6 +1,9 @@
 //! Submissions, by each route. Every one is noted, whatever becomes of it.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kedge_client::{Error, EventKind, Stage, Submission};
 use kedge_ledger::{Input, Opening, Openings, OrderId, Orders, Signed};
@@ -8,7 +11,7 @@ use kedge_service::{Answer, Opened, Recorded, Reply};
 use tokio::sync::oneshot;
 
 use super::{
-    session::{ATTEMPT, Call, Memory, Route, Session},
+    session::{Call, Memory, Route, Session},
     translate,
 };
 use crate::history::{self, Outcome, Seen};
@@ -23,6 +26,8 @@ pub(super) struct Attempt {
     pub(super) orders: Arc<Signed<Orders>>,
     /// How far the client or the front door is to follow it.
     pub(super) stage: Stage,
+    /// For how long. A short time ends in mid-fault, where refused and unknown must be told apart.
+    pub(super) timeout: Duration,
     pub(super) forged: bool,
 }
 
@@ -34,9 +39,7 @@ impl Session {
             let call = session.call(attempt.route);
             let result = match attempt.route {
                 Route::Client => return call.pursue(&attempt, answered).await,
-                Route::Door(node) => {
-                    session.doors[&node].submit(call, &attempt.orders, attempt.stage).await
-                }
+                Route::Door(node) => session.doors[&node].submit(call, &attempt).await,
                 Route::Member(node) => {
                     let input = Input::Orders((*attempt.orders).clone());
                     session.client.node(node).submit(&input).await.map(|reply| match reply {
@@ -102,7 +105,7 @@ impl Call<'_> {
     async fn pursue(self, attempt: &Attempt, answered: oneshot::Sender<Answers>) {
         let (pipeline, mut events) = self.session.client.pipeline();
         let (orders, now) = ((*attempt.orders).clone(), Instant::now());
-        let (give_up, deadline) = (Some(now + ATTEMPT / 10), now + ATTEMPT);
+        let (give_up, deadline) = (Some(now + attempt.timeout / 10), now + attempt.timeout);
         pipeline.submit(Submission { tag: 0, orders, until: attempt.stage, give_up, deadline });
         drop(pipeline);
 
