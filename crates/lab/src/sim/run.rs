@@ -132,6 +132,7 @@ impl Run {
         let world = &mut self.world;
         match world.nodes().into_iter().find(|&node| !world.is_healthy(node)) {
             Some(node) => Some(format!("{node} is not healthy: {:?}", world.status(node))),
+            None if self.clients.is_loading(world.now) => Some("the load goes on".into()),
             None if world.oracle.is_waiting() => Some("a request has no answer".into()),
             None => self.unfinished_payment(None),
         }

@@ -89,6 +89,10 @@ impl Clients {
         waiting.chain(self.attempts.values())
     }
 
+    pub(super) fn is_loading(&self, now: Time) -> bool {
+        now < self.load_until
+    }
+
     /// The last block of `shard` that any client has been told of.
     pub(super) fn acknowledged(&self, shard: ShardId) -> Height {
         self.acknowledged[shard.index()]
