@@ -43,6 +43,8 @@ pub(crate) struct Fleet {
     /// The loopback address of every node. It is this run's own, and so are the 254 after it.
     pub(crate) host: Ipv4Addr,
     pub(crate) nodes: Vec<NodeId>,
+    /// Nodes that are started from now on share so many cores, and use no others.
+    pub(crate) cores: Option<usize>,
     kedge: PathBuf,
     folder: PathBuf,
     settings: Vec<String>,
@@ -80,6 +82,7 @@ impl Fleet {
         let fleet = Self {
             host,
             nodes: cluster.nodes.keys().copied().collect(),
+            cores: None,
             kedge,
             folder: folder.into(),
             settings: shape.settings.clone(),
@@ -101,7 +104,13 @@ impl Fleet {
         if self.running.contains_key(&node) {
             return Ok(());
         }
-        let mut command = Command::new(&self.kedge);
+        let mut command = Command::new(self.cores.map_or(&*self.kedge, |_| Path::new("taskset")));
+        if let Some(cores) = self.cores {
+            command
+                .arg("--cpu-list")
+                .arg(format!("0-{}", cores.saturating_sub(1)))
+                .arg(&self.kedge);
+        }
         command.args(["node", "--config"]).arg(self.folder(node).join("node.toml"));
         command.args(self.settings.iter().flat_map(|setting| ["--set", setting]));
         // As under `kedge dev`, the node then ends with this process, even if that is killed.

@@ -54,6 +54,7 @@ impl Ledger {
         let kedge = env::current_exe()?.with_file_name("kedge");
         let (mut fleet, cluster) = Fleet::create(&kedge, folder.path(), &shape(size))
             .with_context(|| format!("cannot make a ledger with {}", kedge.display()))?;
+        fleet.cores = size.cores;
         let network = size.relayed.then(|| Network::interpose(&fleet)).transpose()?;
         cluster.nodes.keys().try_for_each(|&node| fleet.start(node))?;
 

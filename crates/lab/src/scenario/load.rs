@@ -17,7 +17,7 @@ use super::Size;
 /// What each account starts with. Nobody runs out, so any decline is the trouble's doing.
 pub(super) const BALANCE: Amount = Amount(1_000_000_000);
 /// How long clients go on retrying a refused payment in the scenarios of overload.
-const GIVE_UP: Duration = Duration::from_secs(2);
+pub(super) const GIVE_UP: Duration = Duration::from_secs(2);
 
 /// Payments in the order that they are due, each with its own signature.
 #[derive(Clone, Debug, Default)]

@@ -20,6 +20,7 @@ mod report;
 mod run;
 mod samples;
 mod size;
+mod storm;
 
 use std::{fs, path::PathBuf};
 
@@ -76,6 +77,11 @@ enum Scenario {
     FloodedMerchant,
     /// One account pays everybody, through a failover.
     HotPayer,
+    /// Four times the capacity, from clients that resend at once and poll. `--rate` gives the
+    /// capacity, which is otherwise measured first.
+    Storm,
+    /// One token floods a shard with bad signatures, far-ahead nonces and reads. `--rate` is as above.
+    Floods,
     /// Lone payments between idle shards, and what idle nodes cost.
     Quiet,
 }
@@ -96,6 +102,8 @@ impl Scenario {
             Self::HotMerchant => hot::merchant(flags).await,
             Self::FloodedMerchant => hot::flooded(flags).await,
             Self::HotPayer => hot::payer(flags).await,
+            Self::Storm => storm::play(flags).await,
+            Self::Floods => storm::floods(flags).await,
             Self::Quiet => quiet::play(flags).await,
         }
     }

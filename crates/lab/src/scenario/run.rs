@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use kedge_client::Client;
+use kedge_client::{Client, Cluster};
 use kedge_ledger::{BucketMap, NodeId, Seat, ShardId};
 use kedge_load::{
-    Audit, Bench, Expected, Options, Part, Plan, Reconciliation, Row, Standings, audit, export,
+    Audit, Bench, Expected, Options, Outcome, Part, Plan, Reconciliation, Row, Standings, audit,
+    export,
 };
 use kedge_service::Status;
 use parking_lot::Mutex;
@@ -64,6 +65,7 @@ pub struct Stage {
     pub ledger: Ledger,
     start: Instant,
     marks: Mutex<Vec<Mark>>,
+    rows: Mutex<Vec<Row>>,
 }
 
 impl Run {
@@ -79,12 +81,29 @@ impl Run {
         load: &Load,
         script: impl AsyncFnOnce(&Stage) -> Result<()>,
     ) -> Result<Self> {
+        Self::prepared(name, size, load, |_| Ok(()), async |stage, ()| script(stage).await).await
+    }
+
+    /// The same, for a script that needs something made for this ledger before the clock starts.
+    pub async fn prepared<T>(
+        name: &'static str,
+        size: &Size,
+        load: &Load,
+        make: impl FnOnce(&Cluster) -> Result<T>,
+        script: impl AsyncFnOnce(&Stage, T) -> Result<()>,
+    ) -> Result<Self> {
         eprintln!("Starting the {name} run: {size}");
         let ledger = Ledger::start(size).await?;
+        let made = make(&ledger.cluster)?;
         let before = export(&ledger.client, &ledger.client.cut(None).await?, || ()).await?;
         let outcomes = ledger.folder().join("outcomes.csv");
         let bench = prepare(&ledger, load).await?.starting_at(SystemTime::now() + LEAD);
-        let stage = Stage { ledger, start: Instant::now() + LEAD, marks: Mutex::default() };
+        let stage = Stage {
+            ledger,
+            start: Instant::now() + LEAD,
+            marks: Mutex::default(),
+            rows: Mutex::default(),
+        };
 
         // The generator has a thread to itself, so that no script can hold it up.
         let (file, runtime) = (File::create(&outcomes)?, tokio::runtime::Handle::current());
@@ -92,12 +111,14 @@ impl Run {
         std::thread::spawn(move || done.send(runtime.block_on(bench.run(file, |_| ()))).is_ok());
         let samples = Mutex::default();
         let (measured, ()) = tokio::select! {
-            ended = async { tokio::try_join!(async { Ok(sent.await??) }, script(&stage)) } => ended?,
+            ended = async { tokio::try_join!(async { Ok(sent.await??) }, script(&stage, made)) } => ended?,
             never = Samples::gather(&samples, &stage.ledger, stage.start) => match never {},
         };
         let load_average = load_average();
 
-        let rows = Row::read(&outcomes)?.collect::<Result<Vec<_>, _>>()?;
+        let mut rows = Row::read(&outcomes)?.collect::<Result<Vec<_>, _>>()?;
+        rows.append(&mut stage.rows.lock());
+        rows.sort_by_key(|row| row.payment.due_us);
         let check = Check::new(&stage.ledger, before, &rows).await?;
         let (marks, samples) = (stage.marks.into_inner(), samples.into_inner());
         let bench = measured.report();
@@ -111,7 +132,8 @@ impl Run {
 
     /// Whether every payment ended, and the ledger holds exactly what that implies.
     pub fn is_sound(&self) -> bool {
-        self.check.is_ok() && self.bench.counts.unknown == 0 && self.bench.settled
+        let is_known = |row: &Row| row.outcome != Outcome::Unknown;
+        self.check.is_ok() && self.rows.iter().all(is_known) && self.bench.settled
     }
 }
 
@@ -175,6 +197,16 @@ impl Stage {
     /// The time.
     pub fn now(&self) -> f64 {
         self.start.elapsed().as_secs_f64()
+    }
+
+    /// When the load starts.
+    pub fn start(&self) -> Instant {
+        self.start
+    }
+
+    /// Adds payments that the script itself has made to those that are measured and checked.
+    pub fn record(&self, rows: Vec<Row>) {
+        self.rows.lock().extend(rows);
     }
 
     /// Waits until this time.

@@ -29,6 +29,9 @@ pub struct Flags {
     /// How long the trouble lasts.
     #[arg(long, global = true)]
     seconds: Option<f64>,
+    /// Confine the ledger to so many cores, with `taskset`.
+    #[arg(long, global = true)]
+    cores: Option<usize>,
     /// What the traffic follows from.
     #[arg(long, global = true)]
     seed: Option<u64>,
@@ -46,6 +49,7 @@ pub struct Size {
     pub accounts: u64,
     /// The most that a block holds, if that is not the default.
     pub block_operations: Option<u64>,
+    pub cores: Option<usize>,
     pub proof_ms: u32,
     pub rate: f64,
     pub seconds: f64,
@@ -63,6 +67,7 @@ impl Size {
             verifiers: 0,
             accounts: 1_000_000,
             block_operations: None,
+            cores: None,
             proof_ms: 1000,
             rate: 5000.0,
             seconds,
@@ -97,6 +102,7 @@ impl Flags {
             verifiers: self.verifiers.unwrap_or(size.verifiers),
             accounts: self.accounts.unwrap_or(size.accounts),
             block_operations: size.block_operations,
+            cores: self.cores.or(size.cores),
             proof_ms: self.proof_ms.unwrap_or(size.proof_ms),
             rate: self.rate.unwrap_or(size.rate),
             seconds: self.seconds.unwrap_or(size.seconds),
@@ -117,6 +123,9 @@ impl fmt::Display for Size {
         }
         if self.relayed {
             write!(out, ", relayed")?;
+        }
+        if let Some(cores) = self.cores {
+            write!(out, ", on {cores} cores")?;
         }
         if let Some(most) = self.block_operations {
             write!(out, ", blocks of {most}")?;

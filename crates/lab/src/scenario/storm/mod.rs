@@ -1,0 +1,214 @@
+//! A storm of payments from rude clients, and floods from one token that means harm.
+//!
+//! The ledger is confined to a few cores, so that the rest of the machine can overwhelm it.
+
+mod flood;
+mod rude;
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_api::proto;
+use kedge_client::Cluster;
+use kedge_ledger::{
+    Amount, Order, Orders, Signed,
+    testing::{account, transfer},
+};
+use kedge_load::{Payment, Row, Workload};
+use rayon::prelude::*;
+use tokio::{runtime, task::JoinSet};
+
+pub(super) use self::flood::play as floods;
+use self::rude::{Stormer, Tally};
+use super::{Flags, Load, Plot, Report, Run, Series, Size, Stage, plot::member_memory};
+
+/// The storm, in capacities. That includes the polite clients' steady share.
+const STORM: f64 = 4.0;
+const POLITE: f64 = 0.5;
+/// Capacity is the most that is offered while the p99 from due to final stays within this.
+const WITHIN_MS: f64 = 2000.0;
+/// How many steps the search for it takes, each a second long and this much higher than the last.
+const RAMP: (u32, f64) = (30, 1.1);
+/// When the storm begins. Those before it are the calm that it is compared with.
+const CALM_S: f64 = 6.0;
+/// How long the ledger has to be back to normal, and how long it is then watched.
+const RECOVERY_S: f64 = 10.0;
+const AFTERMATH_S: f64 = 4.0;
+/// How many rude clients there are for each shard, each with a token of its own.
+const STORMERS: u64 = 8;
+/// The threads of the rude clients.
+const RUDE_THREADS: usize = 8;
+/// The limits on pending and unanchored work should keep a member far below this.
+const MEMORY_MB: f64 = 1000.0;
+
+/// A `rate` of zero means that the capacity is yet to be measured.
+fn size(flags: &Flags, seconds: f64) -> Size {
+    let full =
+        Size { shards: 1, accounts: 100_000, cores: Some(6), rate: 0.0, ..Size::peak(seconds) };
+    let quick = Size { accounts: 10_000, cores: None, rate: 1000.0, seconds: 3.0, ..full.clone() };
+    flags.size(full, quick)
+}
+
+/// The size with the capacity for its rate.
+async fn measured(size: Size) -> Result<Size> {
+    if size.rate > 0.0 {
+        return Ok(size);
+    }
+    let rate = |step: u32| (2000.0 * RAMP.1.powi(step as i32)).round();
+    let second = |step: u32| f64::from(step)..f64::from(step + 1);
+    let mut load = Load::default().impatient();
+    for step in 0..RAMP.0 {
+        let size = Size { seed: size.seed + u64::from(step), ..size.clone() };
+        load = load.and(Load::workload(&size, Workload::Peak, rate(step), None, second(step))?);
+    }
+    let run = Run::new("ramp", &size, &load, async |_| Ok(())).await?;
+    eprintln!("{run}");
+    ensure!(run.is_sound(), "the ramp ended wrong");
+    let payments = run.payments();
+    let best = (0..RAMP.0).rfind(|&step| payments.due(second(step)).finality().p99() <= WITHIN_MS);
+    let best = best.context("no load at all is final within 2 s")?;
+    ensure!(best + 1 < RAMP.0, "the ramp did not reach the capacity; give the ledger fewer cores");
+    Ok(Size { rate: rate(best), ..size })
+}
+
+/// Four times the capacity arrives in one step.
+pub(super) async fn play(flags: &Flags) -> Result<Report> {
+    let size = measured(size(flags, 10.0)).await?;
+    let (capacity, storm) = (size.rate, CALM_S..CALM_S + size.seconds);
+    let aftermath = storm.end + RECOVERY_S..storm.end + RECOVERY_S + AFTERMATH_S;
+    let polite =
+        Load::workload(&size, Workload::Peak, POLITE * capacity, None, 0.0..aftermath.end)?;
+    let count = ((STORM - POLITE) * capacity * size.seconds) as u64;
+    let whole = Size { accounts: size.accounts + count + u64::from(size.shards), ..size.clone() };
+    let tally = Arc::<Tally>::default();
+    let run = Run::prepared(
+        "storm",
+        &whole,
+        &polite.impatient(),
+        |cluster| sign(cluster, &size, count, &storm),
+        async |stage, payments| blow(stage, &size, payments, &storm, &tally).await,
+    )
+    .await?;
+
+    let mut report = Report::new("storm", &whole);
+    let payments = run.payments();
+    let polite = payments.only(|row| row.payment.payer.get() <= size.accounts);
+    let final_rate = payments.rate(|row| row.final_us, storm.clone());
+    report.at_least("final during the storm", 100.0 * final_rate / capacity, 80.0, "% of capacity");
+    let memory = |seconds| run.samples.peak(seconds, member_memory);
+    report.at_most("memory of the largest member", memory(0.0..f64::INFINITY), MEMORY_MB, "MB");
+    report.at_most("elections", run.samples.elections() as f64, 0.0, "");
+    let p99 = |seconds: Range<f64>| polite.due(seconds).finality().p99();
+    report.at_most("final p99, 10 s after the storm", p99(aftermath.clone()), WITHIN_MS, "ms");
+
+    let is_normal = |at: &f64| p99(*at..aftermath.end) <= WITHIN_MS;
+    let normal = (0..=RECOVERY_S as u32).map(|it| storm.end + f64::from(it)).find(is_normal);
+    let [refusals, polls] = [&tally.refusals, &tally.polls].map(|it| it.load(Relaxed));
+    let during = polite.due(storm.clone());
+    let admitted = during.only(Row::was_applied);
+    report.note(format!(
+        "capacity {capacity:.0}/s; offered {:.0}/s; final {final_rate:.0}/s",
+        STORM * capacity
+    ));
+    report.note(format!(
+        "rude clients: {:.0}% admitted, {refusals} refusals, {polls} polls answered",
+        payments.only(|row| row.payment.payer.get() > size.accounts).admitted_percent()
+    ));
+    report.note(format!(
+        "polite clients in the storm: {:.0}% admitted, p99 acknowledged {:.0} ms, final {:.0} ms",
+        during.admitted_percent(),
+        admitted.ack().p99(),
+        admitted.finality().p99(),
+    ));
+    report.note(format!(
+        "before it: final p99 {:.0} ms, {:.0} MB; normal again after {}",
+        p99(1.0..CALM_S - 2.0),
+        memory(0.0..CALM_S),
+        normal.map_or("more than that".into(), |at| format!("{:.0} s", at - storm.end)),
+    ));
+    report.plot = Plot::of(&run, None);
+    report.plot.panels[1].series = vec![
+        Series::by_due("due to acknowledged", &polite.only(Row::was_applied), |it| it.ack().p99()),
+        Series::by_due("due to final", &polite.only(Row::was_applied), |it| it.finality().p99()),
+    ];
+    report.plot.panels[1].title = "p99 wait of polite clients, ms";
+    report.runs.push(run);
+    Ok(report)
+}
+
+type SignedPayments = Vec<(Payment, proto::SignedOrders)>;
+
+/// The storm's payments, from accounts that the polite clients leave alone.
+fn sign(cluster: &Cluster, size: &Size, count: u64, storm: &Range<f64>) -> Result<SignedPayments> {
+    let trial = cluster.trial.context("`kedge dev` makes trial accounts")?;
+    let map = size.map();
+    let payment = |nth: u64| {
+        let payer = account(size.accounts + 1 + nth);
+        let neighbours = (1..=size.accounts).cycle().skip((nth % 1000) as usize).map(account);
+        let payee = neighbours.take(4096).find(|&it| map.shard_of(it) == map.shard_of(payer));
+        let payee = payee.context("a shard has no polite accounts")?;
+        let due_us = ((storm.start + size.seconds * nth as f64 / count as f64) * 1e6) as u64;
+        let orders = Orders(vec![Order::Pay(transfer(payer.get(), 0, payee.get(), 1))]);
+        let signed = Signed::new(cluster.genesis.id(), orders, &trial.key(payer));
+        Ok((Payment { due_us, payer, payee, amount: Amount(1) }, (&signed).into()))
+    };
+    (0..count).into_par_iter().map(payment).collect()
+}
+
+async fn blow(
+    stage: &Stage,
+    size: &Size,
+    payments: SignedPayments,
+    storm: &Range<f64>,
+    tally: &Arc<Tally>,
+) -> Result<()> {
+    let mut shares = vec![Vec::new(); usize::from(size.shards) * STORMERS as usize];
+    let map = size.map();
+    for signed in payments {
+        let (shard, turn) =
+            (map.shard_of(signed.0.payer), signed.0.payer.get() / u64::from(size.shards));
+        shares[(shard.get() * STORMERS + turn % STORMERS) as usize].push(signed);
+    }
+    let (threads, mut stormers) = (Threads::start()?, JoinSet::new());
+    let shards = size.shards().flat_map(|shard| [shard; STORMERS as usize]);
+    for ((id, share), shard) in (1..).zip(shares).zip(shards) {
+        let (cluster, leader) = (stage.ledger.cluster.clone(), stage.leader(Some(shard)).await?);
+        let stormer = Stormer::new(stage.start(), share, tally.clone());
+        stormers.spawn_on(stormer.run(cluster, id, leader), threads.handle());
+    }
+    stage.at(storm.start).await;
+    stage.mark("storm");
+    stage.at(storm.end).await;
+    stage.mark("calm");
+    while let Some(rows) = stormers.join_next().await {
+        stage.record(rows??);
+    }
+    Ok(())
+}
+
+/// A runtime for the rude, so that they hold up no polite client. Dropping it ends their tasks.
+struct Threads(Option<runtime::Runtime>);
+
+impl Threads {
+    fn start() -> Result<Self> {
+        Ok(Self(Some(
+            runtime::Builder::new_multi_thread()
+                .worker_threads(RUDE_THREADS)
+                .enable_all()
+                .build()?,
+        )))
+    }
+
+    fn handle(&self) -> &runtime::Handle {
+        self.0.as_ref().expect("it is taken only when dropped").handle()
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(runtime::Runtime::shutdown_background);
+    }
+}
