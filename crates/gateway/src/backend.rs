@@ -1,7 +1,11 @@
 //! What the gateway needs from the node behind it.
 
+use std::sync::Arc;
+
 use kedge_service::{Failure, Finality, Reply, Request};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{mpsc, watch};
+
+use crate::{checker::Echo, room::Place};
 
 /// The node behind a gateway.
 pub trait Backend: Send + Sync + 'static {
@@ -33,7 +37,8 @@ pub struct Responder {
     tag: u64,
     way_back: Option<mpsc::UnboundedSender<Answered>>,
     /// The request's share of the node's limit, given back with the answer.
-    room: Option<OwnedSemaphorePermit>,
+    room: Option<Place>,
+    echo: Option<Arc<Echo>>,
 }
 
 /// An answer, with the tag that its asker chose.
@@ -42,11 +47,16 @@ pub type Answered = (u64, Result<Reply, Failure>);
 impl Responder {
     /// A responder that sends its answer, with `tag`, down `way_back`.
     pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
-        Self { tag, way_back: Some(way_back), room: None }
+        Self { tag, way_back: Some(way_back), room: None, echo: None }
     }
 
-    pub(crate) fn holding(mut self, room: OwnedSemaphorePermit) -> Self {
+    pub(crate) fn holding(mut self, room: Place) -> Self {
         self.room = Some(room);
+        self
+    }
+
+    pub(crate) fn telling(mut self, echo: Arc<Echo>) -> Self {
+        self.echo = Some(echo);
         self
     }
 
@@ -57,6 +67,9 @@ impl Responder {
 
     fn send(&mut self, answer: Result<Reply, Failure>) {
         self.room = None;
+        if let (Some(echo), Err(Failure::Refused(refusal))) = (&self.echo, &answer) {
+            echo.hear(*refusal);
+        }
         if let Some(way_back) = self.way_back.take() {
             // An asker that has gone needs no answer.
             let _ = way_back.send((self.tag, answer));

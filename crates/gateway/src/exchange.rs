@@ -1,9 +1,9 @@
 //! One stream of the hot path: submissions and waits for receipts in, answers and finality out.
 //!
-//! One task both reads and writes, so a client that stops reading is no longer read. The stream
-//! has one parcel at the checker at a time, so streams take turns there however much each sends.
+//! One task both reads and writes, so a client that stops reading is no longer read. Nor is one whose
+//! refusals are yet to be paid for, so sending again at once gains it nothing and costs the node little.
 
-use std::{collections::VecDeque, mem, pin::pin, time::Duration};
+use std::{mem, pin::pin, time::Duration};
 
 use futures_util::{
     FutureExt,
@@ -18,10 +18,10 @@ use kedge_api::{
     required,
 };
 use kedge_ledger::{Height, Input, Orders, Signed};
-use kedge_service::{Reply, Request};
+use kedge_service::{Failure, Refusal, Reply, Request};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 use tonic::Streaming;
 
@@ -31,14 +31,11 @@ use crate::{
     tokens::Caller,
 };
 
-/// The most submissions in one parcel for the checker, and so the most that one turn takes.
-const PARCEL: usize = 256;
-/// The same, for a stream whose last parcels held flaws.
-const SUSPECT_PARCEL: usize = 16;
-/// How many sound submissions in a row clear a stream of suspicion.
-const PROBATION: usize = 1024;
-/// How long a stream sits out for each flawed submission: ten times what it cost to find.
-const PENALTY: Duration = Duration::from_micros(600);
+/// The processor time that it takes to read a request and refuse it.
+const REFUSAL_COST: Duration = Duration::from_micros(5);
+/// What each order costs that was refused after its signature was checked, through its own fault.
+/// It also bounds how much of the shard's room for early nonces one token can keep filled.
+const FAULT_COST: Duration = Duration::from_micros(25);
 /// The most answers in one message.
 const MESSAGE_ANSWERS: usize = 2048;
 
@@ -51,9 +48,8 @@ pub(crate) struct Exchange<'a> {
     free_tags: Vec<usize>,
     orders: usize,
     deliveries: usize,
-    unchecked: VecDeque<(Input, Responder)>,
-    /// How many more sound submissions it takes to be trusted again.
-    probation: usize,
+    /// The cost of its refusals that it has not begun to pay.
+    debt: Duration,
     await_height: Height,
     items: Vec<Item>,
 }
@@ -76,7 +72,7 @@ impl<'a> Exchange<'a> {
         let (way_back, mut answers) = mpsc::unbounded_channel();
         let mut this = Self::new(gateway, caller, way_back);
         let mut finality = gateway.backend.finality();
-        let mut checking: Fuse<BoxFuture<'static, (usize, usize)>> = Fuse::terminated();
+        let mut paying: Fuse<BoxFuture<'a, ()>> = Fuse::terminated();
         let mut heartbeat = pin!(sleep_until(Instant::now()));
         let (mut told, mut is_due, mut is_reading) = (Height(0), true, true);
         let mut answered = Vec::new();
@@ -91,8 +87,9 @@ impl<'a> Exchange<'a> {
                     .await?;
                 heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
             }
-            if checking.is_terminated() && !this.unchecked.is_empty() {
-                checking = this.check().fuse();
+            if paying.is_terminated() && !this.debt.is_zero() {
+                let debt = mem::take(&mut this.debt);
+                paying = gateway.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
             }
             let awaits_finality = told < this.await_height;
             let owes = this.orders + this.deliveries > 0 || awaits_finality;
@@ -100,7 +97,7 @@ impl<'a> Exchange<'a> {
                 return Ok(());
             }
             tokio::select! {
-                message = asks.message(), if is_reading && this.unchecked.len() < PARCEL => {
+                message = asks.message(), if is_reading && paying.is_terminated() => {
                     if !owes {
                         heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
                     }
@@ -112,12 +109,9 @@ impl<'a> Exchange<'a> {
                 _ = answers.recv_many(&mut answered, MESSAGE_ANSWERS) => {
                     answered.drain(..).for_each(|answer| this.answer(answer));
                 }
-                (count, flawed) = &mut checking => {
-                    let served = this.probation.saturating_sub(count);
-                    this.probation = if flawed > 0 { PROBATION } else { served };
-                }
+                () = &mut paying => {}
                 Ok(()) = finality.changed(), if awaits_finality => {}
-                () = &mut heartbeat, if owes => is_due = true,
+                () = &mut heartbeat, if owes || !paying.is_terminated() => is_due = true,
             }
         }
     }
@@ -135,8 +129,7 @@ impl<'a> Exchange<'a> {
             free_tags: Vec::new(),
             orders: 0,
             deliveries: 0,
-            unchecked: VecDeque::new(),
-            probation: 0,
+            debt: Duration::ZERO,
             await_height: Height(0),
             items: Vec::new(),
         }
@@ -147,11 +140,15 @@ impl<'a> Exchange<'a> {
             return Err(Malformed(format!("a message can ask at most {MAX_ASKS} things")));
         }
         self.await_height = self.await_height.max(Height(asks.await_height));
+        let mut submissions = Vec::new();
         for proto::asks::Submit { id, orders } in asks.submissions {
             match self.admit_orders(id, orders) {
-                Ok(submission) => self.unchecked.push_back(submission),
+                Ok(submission) => submissions.push(submission),
                 Err(error) => self.reply(id, Kind::Failure(error.into())),
             }
+        }
+        if !submissions.is_empty() {
+            self.gateway.checker.check(self.caller.id, submissions);
         }
         let mut calls = Vec::new();
         for proto::asks::Await { id, ticket } in asks.deliveries {
@@ -177,7 +174,7 @@ impl<'a> Exchange<'a> {
         if self.orders + orders > limits.settings.orders_per_stream as usize {
             return Err(FULL);
         }
-        let room = limits.orders.take(orders)?;
+        let room = limits.orders.take(&self.caller.usage.holdings, orders)?;
         Ok((
             Input::Orders(signed),
             self.responder(Open { id, orders, deliveries: 0 }).holding(room),
@@ -190,7 +187,7 @@ impl<'a> Exchange<'a> {
         if self.deliveries >= limits.settings.deliveries_per_stream as usize {
             return Err(FULL);
         }
-        let room = limits.deliveries.take(1)?;
+        let room = limits.deliveries.take(&self.caller.usage.holdings, 1)?;
         let responder = self.responder(Open { id, orders: 0, deliveries: 1 }).holding(room);
         Ok(Call { request, responder })
     }
@@ -206,26 +203,16 @@ impl<'a> Exchange<'a> {
         Responder::new(tag as u64, self.way_back.clone())
     }
 
-    /// Sends the checker the next parcel. The future gives its size and how much of it was flawed,
-    /// when the stream may send another.
-    fn check(&mut self) -> BoxFuture<'static, (usize, usize)> {
-        let is_suspect = self.probation > 0;
-        let count = self.unchecked.len().min(if is_suspect { SUSPECT_PARCEL } else { PARCEL });
-        let done = self.gateway.checker.check(self.unchecked.drain(..count).collect(), is_suspect);
-        Box::pin(async move {
-            let flawed = done.await.unwrap_or(0);
-            if flawed > 0 {
-                sleep(PENALTY * flawed as u32).await;
-            }
-            (count, flawed)
-        })
-    }
-
     fn answer(&mut self, (tag, answer): Answered) {
         let open = self.open[tag as usize];
         self.free_tags.push(tag as usize);
         self.orders -= open.orders;
         self.deliveries -= open.deliveries;
+        if let Err(Failure::Refused(refusal)) = answer
+            && (matches!(refusal, Refusal::NonceGap(_)) || refusal.retry_after().is_none())
+        {
+            self.debt += FAULT_COST * open.orders as u32;
+        }
         let kind = match answer {
             Ok(Reply::Orders(answers)) => Kind::Orders(answers.into()),
             Ok(Reply::Record(it)) => {
@@ -238,6 +225,9 @@ impl<'a> Exchange<'a> {
     }
 
     fn reply(&mut self, id: u64, kind: Kind) {
+        if matches!(kind, Kind::Failure(_)) {
+            self.debt += REFUSAL_COST;
+        }
         self.items.push(Item { id, kind: Some(kind) });
     }
 }

@@ -11,12 +11,13 @@ use kedge_api::{
 use kedge_client::{Client, Fate, Progress};
 use kedge_ledger::{Flaw, Format, MainHeight, Orders, Place, ShardId, Signed};
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Refusal};
-use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+use tokio::time::sleep;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     Gateway,
     limits::{Cut, Outlet, Replies},
+    room,
     tokens::Caller,
 };
 
@@ -32,13 +33,13 @@ pub(crate) struct Service(pub(crate) Arc<Gateway>);
 type Answer<M> = Result<Response<M>, Status>;
 
 impl Service {
-    /// Lets a call in. It holds its place until the permit is dropped.
-    fn admit<M>(
-        &self,
-        request: Request<M>,
-    ) -> Result<(Arc<Caller>, M, OwnedSemaphorePermit), Error> {
+    /// Lets a call in. It holds its place until that is dropped.
+    async fn admit<M>(&self, request: Request<M>) -> Result<(Arc<Caller>, M, room::Place), Error> {
         let (caller, message) = Caller::of(request)?;
-        Ok((caller, message, self.0.limits.forwarded_calls.take(1)?))
+        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let place =
+            limits.pace_refusal(usage, limits.forwarded_calls.take(&usage.holdings, 1)).await?;
+        Ok((caller, message, place))
     }
 }
 
@@ -61,7 +62,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::SignedOpenings>,
     ) -> Answer<proto::OpeningResults> {
-        let (caller, openings, _place) = self.admit(request)?;
+        let (caller, openings, _place) = self.admit(request).await?;
         caller.may(Scope::Operate)?;
         Ok(Response::new(caller.client.submit_openings(openings.try_into()?).await?.into()))
     }
@@ -80,7 +81,7 @@ impl Ledger for Service {
         let (caller, requests) = Caller::of(request)?;
         caller.may(Scope::Pay)?;
         let gateway = self.0.clone();
-        let (outlet, replies) = gateway.limits.open(&gateway.limits.streams)?;
+        let (outlet, replies) = gateway.limits.open(&caller.usage, &gateway.limits.streams)?;
         tokio::spawn(async move {
             outlet.serve(pay_stream(&gateway, &caller, requests, &outlet)).await;
         });
@@ -88,7 +89,7 @@ impl Ledger for Service {
     }
 
     async fn cancel(&self, request: Request<proto::CancelRequest>) -> Answer<proto::Payment> {
-        let (caller, cancel, _place) = self.admit(request)?;
+        let (caller, cancel, _place) = self.admit(request).await?;
         caller.may(Scope::Pay)?;
         match caller.client.submit(cancel.try_into()?, Stage::Acknowledged).await.pop() {
             Some(Fate::Acknowledged(progress)) => Ok(Response::new(progress.into())),
@@ -99,13 +100,13 @@ impl Ledger for Service {
     }
 
     async fn get_payment(&self, request: Request<proto::OrderId>) -> Answer<proto::Payment> {
-        let (caller, id, _place) = self.admit(request)?;
+        let (caller, id, _place) = self.admit(request).await?;
         let progress = caller.client.payment(id.try_into()?).await?;
         Ok(Response::new(progress.map_or_else(|| bare(State::Unused), Into::into)))
     }
 
     async fn get_account(&self, request: Request<proto::AccountRequest>) -> Answer<proto::Account> {
-        let (caller, request, _place) = self.admit(request)?;
+        let (caller, request, _place) = self.admit(request).await?;
         let id = number(request.account)?;
         let account = caller.client.account(id).await?;
         Ok(Response::new(account.ok_or(Error::Refused(Refusal::NoSuchAccount(id)))?.into()))
@@ -115,7 +116,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::BalancesRequest>,
     ) -> Answer<proto::Balances> {
-        let (caller, request, _place) = self.admit(request)?;
+        let (caller, request, _place) = self.admit(request).await?;
         let accounts = list(request.accounts, ("accounts", MAX_ACCOUNTS), number)?;
         let client = caller.client.with_timeout(Client::TIMEOUT / 2);
         let cut = client.cut(request.anchored_height.map(MainHeight)).await?;
@@ -129,7 +130,7 @@ impl Ledger for Service {
         request: Request<proto::StatementRequest>,
     ) -> Answer<proto::StatementPage> {
         let (caller, proto::StatementRequest { account, from, limit }, _place) =
-            self.admit(request)?;
+            self.admit(request).await?;
         let (account, from) = (number(account)?, from.unwrap_or_default().into());
         let limit = if limit == 0 { DEFAULT_PAGE } else { limit };
         Ok(Response::new(caller.client.statement(account, from, limit).await?.into()))
@@ -141,7 +142,7 @@ impl Ledger for Service {
     ) -> Answer<Self::FollowFeedStream> {
         let (caller, request) = Caller::of(request)?;
         let (shard, from) = (number(request.shard)?, request.from.unwrap_or_default().into());
-        let (outlet, replies) = self.0.limits.open(&self.0.limits.streams)?;
+        let (outlet, replies) = self.0.limits.open(&caller.usage, &self.0.limits.streams)?;
         tokio::spawn(async move {
             outlet.serve(follow_feed(&caller.client, shard, from, &outlet)).await;
         });
@@ -152,7 +153,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::OrderId>,
     ) -> Answer<proto::PaymentEvidence> {
-        let (caller, id, _place) = self.admit(request)?;
+        let (caller, id, _place) = self.admit(request).await?;
         let evidence = caller.client.payment_evidence(id.try_into()?).await?;
         let record = proto::Record {
             place: Some(proto::Place {
@@ -171,7 +172,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::AccountRequest>,
     ) -> Answer<proto::BalanceEvidence> {
-        let (caller, request, _place) = self.admit(request)?;
+        let (caller, request, _place) = self.admit(request).await?;
         let evidence = caller.client.balance_evidence(number(request.account)?).await?;
         Ok(Response::new(proto::BalanceEvidence {
             evidence: evidence.encode().into(),
@@ -197,7 +198,8 @@ fn start_payment(
     if orders.body.0.is_empty() {
         return Err(Refusal::Flawed(Flaw::BatchSize).into());
     }
-    let place = gateway.limits.forwarded_orders.take(orders.body.0.len())?;
+    let place =
+        gateway.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
     // A task of its own keeps the place for as long as the work lasts, even if the caller goes.
     let fates = caller.client.with_timeout(timeout).submit(orders, stage);
     let fates = tokio::spawn(async move { (fates.await, drop(place)).0 });

@@ -5,7 +5,8 @@
 //!
 //! Nothing reaches the backend without a good token and, for a submission, a good signature. All
 //! that a caller can make the node hold is counted against a limit in [`Settings`], and past that
-//! limit it is refused with a time to retry.
+//! limit it is refused with a time to retry. The tokens share each limit, the checking of signatures,
+//! and a fixed part of the processor for reads and for refusals, so that none can starve the others.
 
 mod backend;
 mod checker;
@@ -14,6 +15,8 @@ mod exchange;
 mod ledger;
 mod limits;
 mod node;
+mod pace;
+mod room;
 mod tokens;
 
 use std::{io, sync::Arc, time::Duration};

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_api::Error;
-use kedge_service::{Gauges, Overload, Refusal};
+use kedge_service::{Gauges, Overload, Refusal, Request};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
@@ -12,6 +12,11 @@ use tokio::{
 };
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
+
+use crate::{
+    pace::{Pace, Turn},
+    room::{Holdings, Place, Room},
+};
 
 /// The refusal for any limit here.
 pub(crate) const FULL: Error = Error::Refused(Refusal::Overloaded {
@@ -21,13 +26,20 @@ pub(crate) const FULL: Error = Error::Refused(Refusal::Overloaded {
 
 /// The most statuses and operator's instructions unanswered.
 const MAX_CONTROL: u32 = 1024;
-/// The most submissions outside streams that wait for the checker. A flood of them keeps a stream
-/// waiting for a few milliseconds at most.
-const MAX_LONE_SUBMISSIONS: u32 = 128;
+/// The most reads that wait for their turn.
+const MAX_WAITING: u32 = 16_384;
+/// The most reads that one token has in the node, whose queue for the disk is not much longer.
+const READS_PER_TOKEN: usize = 64;
+/// What a question for the disk counts as among those.
+const QUERY_READS: u32 = 16;
+/// The processor time that a call takes, and that each byte of its reply takes.
+const CALL_COST: Duration = Duration::from_micros(50);
+const BYTE_COST: Duration = Duration::from_nanos(4);
 /// The most messages waiting to be written to one stream.
 const STREAM_MESSAGES: usize = 2;
 
-/// A gateway's limits. What exceeds one is refused, with a time to retry.
+/// A gateway's limits. What exceeds one is refused, with a time to retry. One token can have three
+/// quarters of any that they all share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -51,6 +63,11 @@ pub struct Settings {
     pub forwarded_orders: u32,
     /// The most other calls that the `Ledger` service is working on.
     pub forwarded_calls: u32,
+    /// The part of one processor that reads may take. Beyond it they wait, and tokens take turns.
+    /// Each hundredth is 200 small reads a second.
+    pub read_percent: u32,
+    /// The same for refusing orders. Beyond it the streams that were refused are not read.
+    pub refusal_percent: u32,
     /// How long a client may leave a stream unread before the stream is closed.
     pub unread_ms: u32,
 }
@@ -69,6 +86,8 @@ impl Default for Settings {
             downloads: 4,
             forwarded_orders: 131_072,
             forwarded_calls: 1024,
+            read_percent: 25,
+            refusal_percent: 25,
             unread_ms: 10_000,
         }
     }
@@ -78,29 +97,125 @@ pub(crate) struct Limits {
     pub(crate) settings: Settings,
     pub(crate) streams: Room,
     pub(crate) orders: Room,
-    pub(crate) lone_submissions: Room,
     pub(crate) deliveries: Room,
     pub(crate) reads: Room,
     pub(crate) control: Room,
     pub(crate) downloads: Room,
     pub(crate) forwarded_orders: Room,
     pub(crate) forwarded_calls: Room,
+    waiting: Room,
+    reading: Pace,
+    refusing: Pace,
+}
+
+/// What one token is using of the [`Limits`].
+pub(crate) struct Usage {
+    pub(crate) holdings: Holdings,
+    reads: Arc<Semaphore>,
+    reading: Turn,
+    /// Statuses queue apart, so that a token's reads do not delay its search for a leader.
+    searching: Turn,
+    refusing: Turn,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        let (holdings, reading, searching, refusing) = Default::default();
+        Self {
+            holdings,
+            reads: Arc::new(Semaphore::new(READS_PER_TOKEN)),
+            reading,
+            searching,
+            refusing,
+        }
+    }
 }
 
 impl Limits {
     pub(crate) fn new(settings: Settings) -> Self {
+        let [
+            streams,
+            orders,
+            deliveries,
+            reads,
+            control,
+            downloads,
+            forwarded_orders,
+            forwarded_calls,
+            waiting,
+        ] = Room::all([
+            settings.streams,
+            settings.orders,
+            settings.deliveries,
+            settings.reads,
+            MAX_CONTROL,
+            settings.downloads,
+            settings.forwarded_orders,
+            settings.forwarded_calls,
+            MAX_WAITING,
+        ]);
+        let (reading, refusing) =
+            (Pace::new(settings.read_percent), Pace::new(settings.refusal_percent));
         Self {
             settings,
-            streams: Room::new(settings.streams),
-            orders: Room::new(settings.orders),
-            lone_submissions: Room::new(MAX_LONE_SUBMISSIONS),
-            deliveries: Room::new(settings.deliveries),
-            reads: Room::new(settings.reads),
-            control: Room::new(MAX_CONTROL),
-            downloads: Room::new(settings.downloads),
-            forwarded_orders: Room::new(settings.forwarded_orders),
-            forwarded_calls: Room::new(settings.forwarded_calls),
+            streams,
+            orders,
+            deliveries,
+            reads,
+            control,
+            downloads,
+            forwarded_orders,
+            forwarded_calls,
+            waiting,
+            reading,
+            refusing,
         }
+    }
+
+    /// Waits for a call's turn. A read then counts among its token's until the permit is dropped.
+    pub(crate) async fn await_turn(
+        &self,
+        usage: &Usage,
+        request: &Request,
+    ) -> Result<OwnedSemaphorePermit, Error> {
+        let _waiting = self.waiting.take(&usage.holdings, 1)?;
+        let (turn, reads) = match request {
+            Request::Query(_) => (&usage.reading, QUERY_READS),
+            Request::Account(_) | Request::Order(_) | Request::Delivery(_) | Request::Cut(_) => {
+                (&usage.reading, 1)
+            }
+            Request::AwaitDelivery(_) => (&usage.reading, 0),
+            _ => (&usage.searching, 0),
+        };
+        self.reading.pay(turn, CALL_COST).await;
+        usage.reads.clone().acquire_many_owned(reads).await.map_err(|_| FULL)
+    }
+
+    /// Waits until a reply of this length may be sent. A small one was paid for with its call.
+    pub(crate) async fn pay_for_reply(&self, usage: &Usage, length_bytes: usize) {
+        let cost = BYTE_COST * length_bytes as u32;
+        if cost > CALL_COST {
+            self.reading.pay(&usage.reading, cost).await;
+        }
+    }
+
+    /// Waits until refusals that took this much processor time are paid for.
+    pub(crate) async fn pay_for_refusals(&self, usage: &Usage, cost: Duration) {
+        self.refusing.pay(&usage.refusing, cost).await;
+    }
+
+    /// Holds back a call's refusal until it is paid for, if there is room to wait.
+    pub(crate) async fn pace_refusal<T>(
+        &self,
+        usage: &Usage,
+        result: Result<T, Error>,
+    ) -> Result<T, Error> {
+        if result.is_err()
+            && let Ok(_waiting) = self.waiting.take(&usage.holdings, 1)
+        {
+            self.pay_for_refusals(usage, CALL_COST).await;
+        }
+        result
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
@@ -114,29 +229,22 @@ impl Limits {
             ("gateway.forwarded_orders", &self.forwarded_orders, settings.forwarded_orders),
             ("gateway.forwarded_calls", &self.forwarded_calls, settings.forwarded_calls),
         ] {
-            gauges.set(name, u64::from(size) - room.0.available_permits() as u64, size.into());
+            gauges.set(name, u64::from(size) - room.free() as u64, size.into());
         }
     }
 
     /// A stream of replies, which takes a place in `room` for as long as its outlet lives.
-    pub(crate) fn open<M>(&self, room: &Room) -> Result<(Outlet<M>, Replies<M>), Error> {
+    pub(crate) fn open<M>(
+        &self,
+        usage: &Usage,
+        room: &Room,
+    ) -> Result<(Outlet<M>, Replies<M>), Error> {
         let (sender, receiver) = mpsc::channel(STREAM_MESSAGES);
         let patience = Duration::from_millis(self.settings.unread_ms.into());
-        Ok((Outlet { sender, patience, _place: room.take(1)? }, ReceiverStream::new(receiver)))
-    }
-}
-
-pub(crate) struct Room(Arc<Semaphore>);
-
-impl Room {
-    fn new(size: u32) -> Self {
-        Self(Arc::new(Semaphore::new(size as usize)))
-    }
-
-    /// Takes `count` places, and at least one, until the permit is dropped.
-    pub(crate) fn take(&self, count: usize) -> Result<OwnedSemaphorePermit, Error> {
-        let count = u32::try_from(count.max(1)).map_err(|_| FULL)?;
-        self.0.clone().try_acquire_many_owned(count).map_err(|_| FULL)
+        Ok((
+            Outlet { sender, patience, _place: room.take(&usage.holdings, 1)? },
+            ReceiverStream::new(receiver),
+        ))
     }
 }
 
@@ -146,7 +254,7 @@ pub(crate) type Replies<M> = ReceiverStream<Result<M, Status>>;
 pub(crate) struct Outlet<M> {
     sender: mpsc::Sender<Result<M, Status>>,
     patience: Duration,
-    _place: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 /// Why a stream ends before its work is done.

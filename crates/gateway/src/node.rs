@@ -8,16 +8,15 @@ use kedge_api::{
 };
 use kedge_ledger::{Format, Input};
 use kedge_service::{Query, Reply, Request};
-use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc},
-    time::timeout,
-};
+use prost::Message;
+use tokio::{sync::mpsc, time::timeout};
 use tonic::{Response, Status, Streaming};
 
 use crate::{
     Call, Gateway, Responder,
     exchange::Exchange,
     limits::{Cut, Outlet, Replies},
+    room::Place,
     tokens::Caller,
 };
 
@@ -34,7 +33,9 @@ impl Node for Service {
     ) -> Result<Response<Self::ExchangeStream>, Status> {
         let (caller, asks) = Caller::of(request)?;
         let gateway = self.0.clone();
-        let (outlet, replies) = gateway.limits.open(&gateway.limits.streams)?;
+        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let (outlet, replies) =
+            limits.pace_refusal(usage, limits.open(usage, &limits.streams)).await?;
         tokio::spawn(async move {
             outlet.serve(Exchange::run(&gateway, &caller, asks, &outlet)).await;
         });
@@ -48,13 +49,15 @@ impl Node for Service {
         let (caller, submission) = Caller::of(request)?;
         let input = Input::try_from(submission)?;
         caller.may(if matches!(input, Input::Orders(_)) { Scope::Pay } else { Scope::Operate })?;
-        let turn = self.0.limits.lone_submissions.take(1)?;
-        let (responder, answer) =
-            once(self.0.limits.orders.take(input.size().operations as usize)?);
-        // A lone call has no record that would earn it a place in the streams' batch.
-        let checked = self.0.checker.check(vec![(input, responder)], true);
-        tokio::spawn(async move { (checked.await, drop(turn)) });
-        Ok(Response::new(answer.await?.try_into().map_err(|_| Error::Unknown)?))
+        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let submit = async {
+            let (responder, answer) =
+                once(limits.orders.take(&usage.holdings, input.size().operations as usize)?);
+            self.0.checker.check(caller.id, vec![(input, responder)]);
+            answer.await
+        };
+        let reply = limits.pace_refusal(usage, submit.await).await?;
+        Ok(Response::new(reply.try_into().map_err(|_| Error::Unknown)?))
     }
 
     async fn ask(
@@ -73,27 +76,37 @@ impl Node for Service {
             Request::AwaitDelivery(_) => &limits.deliveries,
             _ => &limits.reads,
         };
-        let (responder, answer) = once(room.take(1)?);
+        let turn = limits.await_turn(&caller.usage, &request).await?;
+        let (responder, answer) = once(room.take(&caller.usage.holdings, 1)?);
         self.0.backend.ask(vec![Call { request, responder }]);
         let mut reply = answer.await?;
+        drop(turn);
         if let Reply::Status(status) = &mut reply {
             limits.gauge(&mut status.gauges);
         }
-        Ok(Response::new(reply.try_into()?))
+        let reply = proto::Reply::try_from(reply)?;
+        limits.pay_for_reply(&caller.usage, reply.encoded_len()).await;
+        Ok(Response::new(reply))
     }
 
     async fn download(
         &self,
         request: tonic::Request<proto::Question>,
     ) -> Result<Response<Self::DownloadStream>, Status> {
-        let (request, limits) = (Request::try_from(request.into_inner())?, &self.0.limits);
+        let (caller, question) = Caller::of(request)?;
+        let (request, limits, usage) =
+            (Request::try_from(question)?, &self.0.limits, &caller.usage);
         if !is_large(&request) {
             return Err(Malformed("use Ask for that".into()).into());
         }
-        let (outlet, replies) = limits.open(&limits.downloads)?;
-        let (responder, answer) = once(limits.reads.take(1)?);
+        drop(limits.await_turn(usage, &request).await?);
+        let (outlet, replies) = limits.open(usage, &limits.downloads)?;
+        let (responder, answer) = once(limits.reads.take(&usage.holdings, 1)?);
         self.0.backend.ask(vec![Call { request, responder }]);
-        tokio::spawn(async move { outlet.serve(send_parts(answer, &outlet)).await });
+        let gateway = self.0.clone();
+        tokio::spawn(
+            async move { outlet.serve(send_parts(&gateway, &caller, answer, &outlet)).await },
+        );
         Ok(Response::new(replies))
     }
 }
@@ -103,17 +116,23 @@ fn is_large(request: &Request) -> bool {
 }
 
 /// A responder, and the answer that it will be given.
-fn once(room: OwnedSemaphorePermit) -> (Responder, impl Future<Output = Result<Reply, Error>>) {
+fn once(room: Place) -> (Responder, impl Future<Output = Result<Reply, Error>>) {
     let (way_back, mut answers) = mpsc::unbounded_channel();
     let responder = Responder::new(0, way_back).holding(room);
     (responder, async move { Ok(answers.recv().await.ok_or(Error::Unknown)?.1?) })
 }
 
 async fn send_parts(
+    gateway: &Gateway,
+    caller: &Caller,
     answer: impl Future<Output = Result<Reply, Error>>,
     outlet: &Outlet<proto::Part>,
 ) -> Result<(), Cut> {
-    let send = |kind| outlet.send(proto::Part { kind: Some(kind) });
+    let send = |kind| async move {
+        let part = proto::Part { kind: Some(kind) };
+        gateway.limits.pay_for_reply(&caller.usage, part.encoded_len()).await;
+        outlet.send(part).await
+    };
     let mut answer = pin!(answer);
     let reply = loop {
         match timeout(HEARTBEAT, &mut answer).await {

@@ -2,11 +2,13 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use kedge_api::{Error, Scope, Token, TokenError};
+use kedge_api::{Error, Grant, Scope, Token, TokenError};
 use kedge_client::{Client, Network};
 use kedge_ledger::Genesis;
 use parking_lot::Mutex;
 use tonic::{Request, Status, metadata::AsciiMetadataValue, service::Interceptor};
+
+use crate::limits::Usage;
 
 /// The most good tokens that are remembered. One that is forgotten is just checked again.
 const MAX_REMEMBERED: usize = 1024;
@@ -21,7 +23,9 @@ pub(crate) struct Tokens {
 
 /// The holder of a good token.
 pub(crate) struct Caller {
+    pub(crate) id: u64,
     scope: Scope,
+    pub(crate) usage: Usage,
     /// Shows that same token to other nodes, so a gateway needs no rights of its own.
     pub(crate) client: Client,
 }
@@ -38,13 +42,20 @@ impl Tokens {
         }
         let text = header.to_str().ok().and_then(|text| text.strip_prefix("Bearer "));
         let token: Token = text.ok_or(TokenError::Missing)?.parse()?;
-        let scope = token.check(&self.genesis)?.scope;
+        let Grant { id, scope } = token.check(&self.genesis)?;
 
         let mut remembered = self.remembered.lock();
         if remembered.len() >= MAX_REMEMBERED {
             remembered.extract_if(|_, _| true).next();
         }
-        let new = || Arc::new(Caller { scope, client: Client::new(self.network.clone(), &token) });
+        let new = || {
+            Arc::new(Caller {
+                id,
+                scope,
+                usage: Usage::default(),
+                client: Client::new(self.network.clone(), &token),
+            })
+        };
         Ok(remembered.entry(header.clone()).or_insert_with(new).clone())
     }
 }

@@ -140,7 +140,7 @@ async fn an_oversized_message_ends_its_call_and_nothing_else() {
 #[tokio::test]
 async fn past_a_limit_a_request_is_refused_and_room_comes_back_with_answers() {
     let rig =
-        Rig::with(Settings { streams: 2, orders: 5, orders_per_stream: 3, ..Settings::default() });
+        Rig::with(Settings { streams: 2, orders: 6, orders_per_stream: 3, ..Settings::default() });
     rig.set_mood(member(0, 0), Mood::Hoards);
     let four = |payer| [0, 1, 2, 3].map(|nonce| (&rig.signed(transfer(payer, nonce, 6, 1))).into());
 

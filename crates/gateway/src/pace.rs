@@ -1,0 +1,79 @@
+//! Keeping work that moves no money from taking the processor that payments need.
+//!
+//! Refusing a caller costs nearly as much as serving it, and one that asks again at once can have
+//! either done without end. Keeping it waiting costs nothing. So such work is paid for in time.
+
+use std::time::Duration;
+
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+/// What is saved up in quiet times. A burst that would take this long at the set pace does not wait.
+const SAVINGS: Duration = Duration::from_secs(2);
+/// A larger cost is paid in parts, between which other tokens have their turns.
+const INSTALMENT: Duration = Duration::from_micros(250);
+
+/// A share of one processor, which the tokens that want it get in turn.
+pub(crate) struct Pace {
+    percent: u32,
+    /// It is never held while waiting, so a caller that stalls holds up only its own token.
+    paid_until: parking_lot::Mutex<Instant>,
+}
+
+/// One token's place in the queue for a [`Pace`]. However many calls it makes, it has only this one.
+#[derive(Default)]
+pub(crate) struct Turn(Mutex<()>);
+
+impl Pace {
+    pub(crate) fn new(percent: u32) -> Self {
+        Self { percent: percent.max(1), paid_until: saved_up().into() }
+    }
+
+    /// Waits until the share has covered `cost` of processor time.
+    pub(crate) async fn pay(&self, turn: &Turn, mut cost: Duration) {
+        let _turn = turn.0.lock().await;
+        while !cost.is_zero() {
+            let instalment = cost.min(INSTALMENT);
+            let paid_at = self.book(instalment);
+            if paid_at > Instant::now() {
+                sleep_until(paid_at).await;
+            }
+            cost -= instalment;
+        }
+    }
+
+    fn book(&self, cost: Duration) -> Instant {
+        let mut paid_until = self.paid_until.lock();
+        *paid_until = saved_up().max(*paid_until) + cost * 100 / self.percent;
+        *paid_until
+    }
+}
+
+fn saved_up() -> Instant {
+    let now = Instant::now();
+    now.checked_sub(SAVINGS).unwrap_or(now)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_gets_the_share_and_no_more_and_another_token_hardly_waits() {
+        let (pace, [flooder, other]) = (Pace::new(25), <[Turn; 2]>::default());
+        let (start, cost) = (Instant::now(), Duration::from_millis(10));
+        let flood = join_all((0..300).map(|_| pace.pay(&flooder, cost)));
+        let modest = async {
+            sleep_until(start + Duration::from_secs(5)).await;
+            pace.pay(&other, INSTALMENT).await;
+            start.elapsed()
+        };
+        let (_, served) = tokio::join!(flood, modest);
+        assert!(served < Duration::from_millis(5010), "{served:?}");
+        assert_eq!(start.elapsed().as_secs(), 12 - SAVINGS.as_secs());
+    }
+}

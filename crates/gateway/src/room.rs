@@ -1,0 +1,81 @@
+//! A limit that all tokens share, and that no one of them can use up.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use kedge_api::Error;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::limits::FULL;
+
+/// The most rooms that a gateway has.
+const ROOMS: usize = 9;
+/// A token gets no more once it holds this many times what is free. Alone it can have three
+/// quarters of a room, and however many crowd in, some is left for the next.
+const GREED: usize = 3;
+
+pub(crate) struct Room {
+    places: Arc<Semaphore>,
+    number: usize,
+}
+
+/// How much of each room one token holds.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Holdings(Arc<[AtomicUsize; ROOMS]>);
+
+/// Some of a room, which is given back when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Place {
+    permit: OwnedSemaphorePermit,
+    holdings: Holdings,
+    room: usize,
+}
+
+impl Room {
+    /// Gives rooms of these sizes.
+    pub(crate) fn all(sizes: [u32; ROOMS]) -> [Self; ROOMS] {
+        let room =
+            |number| Self { places: Arc::new(Semaphore::new(sizes[number] as usize)), number };
+        std::array::from_fn(room)
+    }
+
+    pub(crate) fn free(&self) -> usize {
+        self.places.available_permits()
+    }
+
+    /// Takes `count` places, and at least one.
+    pub(crate) fn take(&self, holdings: &Holdings, count: usize) -> Result<Place, Error> {
+        let held = &holdings.0[self.number];
+        if held.load(Ordering::Relaxed) >= GREED * self.free() {
+            return Err(FULL);
+        }
+        let count = u32::try_from(count.max(1)).map_err(|_| FULL)?;
+        let permit = self.places.clone().try_acquire_many_owned(count).map_err(|_| FULL)?;
+        held.fetch_add(permit.num_permits(), Ordering::Relaxed);
+        Ok(Place { permit, holdings: holdings.clone(), room: self.number })
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.holdings.0[self.room].fetch_sub(self.permit.num_permits(), Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_tokens_leave_room_for_the_next_and_get_back_what_they_return() {
+        let [room, ..] = Room::all([1024; ROOMS]);
+        let grab = |holdings| Vec::from_iter(std::iter::from_fn(|| room.take(holdings, 1).ok()));
+        let [first, second, third] = <[Holdings; 3]>::default();
+        let held = [grab(&first), grab(&second), grab(&third)];
+        assert_eq!(held.each_ref().map(Vec::len), [768, 192, 48]);
+        drop(held);
+        assert_eq!(grab(&first).len(), 768);
+    }
+}
