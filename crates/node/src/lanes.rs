@@ -9,14 +9,14 @@ use std::{
         mpsc::{Sender, channel},
     },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use kedge_host::{Job, Lane};
 use kedge_ledger::{Checked, Genesis, Piece};
 use kedge_proof::Cpu;
 
-use crate::{checkers::Checkers, inbox::Inbox, process};
+use crate::{checkers::Checkers, inbox::Inbox, process, thrift::Thrift};
 
 /// Steps of busywork between looks at the clock: a few microseconds' worth.
 const BURN_STEPS: u64 = 4096;
@@ -25,6 +25,8 @@ const BURN_STEPS: u64 = 4096;
 pub(crate) struct Lanes {
     inbox: Arc<Inbox>,
     burner: Burner,
+    /// Whether the log has been written to since the lane of queries last looked.
+    has_written: Arc<AtomicBool>,
     workers: Vec<Worker>,
 }
 
@@ -36,12 +38,20 @@ struct Worker {
 
 impl Lanes {
     pub(crate) fn new(inbox: Arc<Inbox>, checkers: Arc<Checkers>) -> Self {
-        Self { inbox, burner: Burner::new(checkers), workers: Vec::new() }
+        Self {
+            inbox,
+            burner: Burner::new(checkers),
+            has_written: Arc::default(),
+            workers: Vec::new(),
+        }
     }
 
     /// Queues `job`. The host bounds how many it has outstanding.
     pub(crate) fn push(&mut self, job: Job) -> io::Result<()> {
         let lane = job.lane();
+        if lane == Lane::Log {
+            self.has_written.store(true, Ordering::Relaxed);
+        }
         let index = match self.workers.iter().position(|worker| worker.lane == lane) {
             Some(index) => index,
             None => {
@@ -70,12 +80,24 @@ impl Lanes {
     fn start(&self, lane: Lane) -> io::Result<Worker> {
         let (jobs, queue) = channel::<Job>();
         let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
+        let has_written = self.has_written.clone();
         let thread =
             thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
                 if lane == Lane::Prove {
                     process::yield_to_everything();
                 }
-                queue.into_iter().for_each(|job| inbox.push_done(job.run(&mut burner)));
+                let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
+                for job in queue {
+                    inbox.push_done(job.run(&mut burner));
+                    if let Some(thrift) = &mut thrift {
+                        let has_written = has_written.swap(false, Ordering::Relaxed);
+                        thread::sleep(thrift.rest(
+                            Instant::now(),
+                            process::thread_cpu_time(),
+                            has_written,
+                        ));
+                    }
+                }
             })?;
         Ok(Worker { lane, jobs, thread })
     }

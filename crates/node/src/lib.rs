@@ -26,6 +26,7 @@ mod process;
 mod run;
 mod settings;
 mod switchboard;
+mod thrift;
 
 pub use addresses::{Addresses, Directory};
 pub use config::{Config, Listen, NodeFile, file};
