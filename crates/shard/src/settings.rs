@@ -50,6 +50,11 @@ pub struct LimitSettings {
     pub unanchored_bytes: u64,
     /// How long past its proof's cost a block may stay unanchored before orders are refused.
     pub unanchored_ms: u32,
+    /// How late two provers may be at once, or by their proofs' cost if that is more, before they
+    /// count as starved. They get only the processor time that orders leave, and a storm leaves none.
+    pub prover_lag_ms: u32,
+    /// The most orders that the open block takes while they are.
+    pub starved_orders: u64,
     /// Anchored receipts that one destination has not credited. Past this, payments to it are
     /// declined as busy.
     pub channel_receipts: u64,
@@ -71,6 +76,8 @@ impl Default for LimitSettings {
             unanchored_blocks: 16,
             unanchored_bytes: 96 << 20,
             unanchored_ms: 10_000,
+            prover_lag_ms: 1000,
+            starved_orders: 8192,
             channel_receipts: 65_536,
             window_receipts: 16_384,
             awaited_deliveries: 1 << 19,

@@ -167,6 +167,8 @@ fn limits(dice: &mut Dice) -> LimitSettings {
         unanchored_blocks: either(1..4, roomy.unanchored_blocks),
         unanchored_bytes: either(500..4000, roomy.unanchored_bytes),
         unanchored_ms: either(100..1000, roomy.unanchored_ms.into()) as u32,
+        prover_lag_ms: roomy.prover_lag_ms,
+        starved_orders: roomy.starved_orders,
         channel_receipts: either(1..8, roomy.channel_receipts),
         window_receipts: either(1..6, roomy.window_receipts.into()) as u32,
         awaited_deliveries: either(1..8, roomy.awaited_deliveries),

@@ -120,7 +120,7 @@ impl Leader {
         self.deliveries.advance(context, chain);
         self.anchoring.advance(context, chain, prover, log);
         self.channels.advance(log);
-        self.room.look_around(context, chain);
+        self.room.look_around(context, chain, self.turns.are_starved(context));
         self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
 
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();

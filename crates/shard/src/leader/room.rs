@@ -20,6 +20,7 @@ pub(crate) struct Room {
     orders: Size,
     credits: Size,
     obstacle: Option<Overload>,
+    provers_starved: bool,
     disk_low_until: [Moment; SEATS],
     /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
     oldest_cost: Option<(kedge_ledger::Height, Duration)>,
@@ -33,6 +34,7 @@ impl Room {
             orders: chain.open_size(),
             credits: Size::default(),
             obstacle: None,
+            provers_starved: false,
             disk_low_until: Default::default(),
             oldest_cost: None,
             lateness: Duration::ZERO,
@@ -62,7 +64,7 @@ impl Room {
     }
 
     /// Brings the obstacles outside the open block up to date.
-    pub(crate) fn look_around(&mut self, context: &Context, chain: &Chain) {
+    pub(crate) fn look_around(&mut self, context: &Context, chain: &Chain, provers_starved: bool) {
         let limits = &context.settings.limits;
         self.lateness = chain.unanchored().next().map_or(Duration::ZERO, |oldest| {
             self.oldest_cost.take_if(|(height, _)| *height != oldest.height());
@@ -70,6 +72,7 @@ impl Room {
             let (_, cost) = *self.oldest_cost.get_or_insert_with(cost);
             context.now.since(oldest.sealed_at).saturating_sub(cost)
         });
+        self.provers_starved = provers_starved;
         let overdue = self.lateness > millis(limits.unanchored_ms);
         // One follower may fill up and stop. A second would leave the committee no slack.
         let low_disks = self.disk_low_until.iter().filter(|&&until| until > context.now).count();
@@ -101,6 +104,9 @@ impl Room {
             return overloaded(cause, 1);
         }
         let before = self.orders + drafted;
+        if self.provers_starved && before.operations >= context.settings.limits.starved_orders {
+            return overloaded(Overload::Unanchored, 4);
+        }
         let provable = before.operations == 0 || (before + size).operations <= provable(context);
         if !provable || !fits(context, before + size, self.credits) {
             return overloaded(Overload::BlockFull, 4);

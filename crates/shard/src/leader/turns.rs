@@ -104,6 +104,17 @@ impl Turns {
             && self.provers(context, followers).any(|seat| self.is_free(seat))
     }
 
+    /// Whether provers are short of processor time. One alone may just have a bad machine.
+    pub(crate) fn are_starved(&self, context: &Context) -> bool {
+        let lag = millis(context.settings.limits.prover_lag_ms);
+        let is_late = |turn: &&Turn| {
+            turn.prover.is_some()
+                && !turn.submitted
+                && context.now.since(turn.assigned_at) > turn.cost + turn.cost.max(lag)
+        };
+        self.unproved.values().filter(is_late).count() >= 2
+    }
+
     /// How long after a block of this cost the next may be sealed. Were dear blocks sealed whenever a
     /// prover is free, all would start together, and the block after them wait for a whole proof.
     pub(crate) fn pace(&self, context: &Context, cost: Duration, followers: &[Seat]) -> Duration {

@@ -1,7 +1,7 @@
 //! Parts that fall behind. New work is turned away, and nothing acknowledged is dropped.
 
 use kedge_ledger::{Decline, Height, Limits, Record, testing::shard};
-use kedge_service::{Overload, Refusal};
+use kedge_service::{Overload, Refusal, Request};
 use kedge_wire::ANCHORS_KEPT;
 
 use super::{Check, Committee, Plan, Run, committee, refusal, ticket};
@@ -31,6 +31,26 @@ fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Ch
     let feed = run.feed(leader)?;
     assert_eq!(feed.last().map(|last| last.place.index + 1), Some(12));
     assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+    run.finish()
+}
+
+/// To the leader, provers whose proofs are dearer than it thinks look just like starved ones.
+#[test]
+fn payments_are_refused_when_two_provers_are_starved_but_not_when_one_is() -> Check {
+    let mut plan = Plan::quiet(1);
+    (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (200, 1);
+    let mut run = Run::started(plan)?;
+    let (_, followers) = run.leader_and_followers(committee(0))?;
+    let starve = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
+
+    run.call(followers[0], starve.clone())?;
+    for _ in 0..60 {
+        run.pay(0, 1)?;
+        run.run_for(millis(100))?;
+    }
+    run.call(followers[1], starve)?;
+    let (cause, paid) = pay_until_refused(&mut run)?;
+    assert!(cause == Overload::Unanchored && paid < 60, "{cause} after {paid}");
     run.finish()
 }
 
