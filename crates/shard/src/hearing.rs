@@ -20,7 +20,7 @@ const MAX_DOUBLINGS: u32 = 2;
 /// How long a verifier that was slow, or unreachable, is asked only as a last resort.
 const SUSPICION: Duration = millis(5000);
 
-/// The verifiers, as one member knows them.
+/// The verifiers that one member has lately found slow or unreachable.
 #[derive(Debug, Default)]
 pub struct Suspects(BTreeMap<VerifierId, Moment>);
 

@@ -149,3 +149,37 @@ impl<'a> Maker<'a> {
         Input::Orders(Signed::new(self.layout.genesis.id(), orders, &owners.keys[from]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::testing::shard;
+    use kedge_proof::verify;
+
+    use super::*;
+
+    #[test]
+    fn a_played_shard_has_a_chain_of_proofs_that_verify_from_the_genesis() {
+        let (folder, here) = (tempfile::tempdir().unwrap(), vec!["127.0.0.1".to_owned()]);
+        let plan = Plan {
+            shards: 2,
+            verifiers: 5,
+            accounts: 20,
+            transfers: 30,
+            seconds: 2,
+            hosts: here.clone(),
+            players: here,
+            port: 11_000,
+        };
+        Layout::create(folder.path(), plan).unwrap();
+        let layout = Layout::open(folder.path()).unwrap();
+        make(&layout, 0).unwrap();
+
+        let mut state = layout.genesis.origins[1];
+        for Finished { proof, .. } in load(&layout, shard(1)).unwrap() {
+            state = verify(&layout.genesis, state.root(), Proof::decode(&proof).unwrap())
+                .unwrap()
+                .state;
+        }
+        assert!(state.height.0 == 4 && (1..120).contains(&state.sent), "{state:?}");
+    }
+}
