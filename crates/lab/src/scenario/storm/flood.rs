@@ -18,7 +18,7 @@ use kedge_service::{MAX_PAGE, Query, Request};
 use tokio::task::JoinSet;
 
 use super::{
-    POLITE, Threads, WITHIN_MS, measured,
+    POLITE, Threads, WITHIN_MS, cores, measured,
     rude::{Line, MESSAGE},
     size,
 };
@@ -90,8 +90,8 @@ pub(in crate::scenario) async fn play(flags: &Flags) -> Result<Report> {
             "ms",
         );
         report.note(format!(
-            "{flood}: {:.0}/s answered; others {:.1}% admitted, p99 acknowledged {:.0} ms",
-            answered[nth].load(Relaxed) as f64 / size.seconds,
+            "{flood}: {:.0}/s answered, {:.1} cores; others {:.1}% admitted, p99 acknowledged {:.0} ms",
+            answered[nth].load(Relaxed) as f64 / size.seconds, cores(&run, during(nth)),
             others.admitted_percent(),
             others.only(Row::was_applied).ack().p99(),
         ));
@@ -99,9 +99,9 @@ pub(in crate::scenario) async fn play(flags: &Flags) -> Result<Report> {
     report.at_most("elections", run.samples.elections() as f64, 0.0, "");
     let calm = payments.due(1.0..LULL_S - 2.0);
     report.note(format!(
-        "others pay {:.0}/s; with no flood, p99 acknowledged {:.0} ms, final {:.0} ms; at most {:.0} MB",
+        "others pay {:.0}/s; with no flood {:.1} cores besides proofs, p99 acknowledged {:.0} ms, final {:.0} ms; at most {:.0} MB",
         POLITE * size.rate,
-        calm.ack().p99(),
+        cores(&run, 1.0..LULL_S), calm.ack().p99(),
         calm.finality().p99(),
         run.samples.peak(0.0..f64::INFINITY, member_memory),
     ));

@@ -23,7 +23,7 @@ use tokio::{runtime, task::JoinSet};
 
 pub(super) use self::flood::play as floods;
 use self::rude::{Stormer, Tally};
-use super::{Flags, Load, Plot, Report, Run, Series, Size, Stage, plot::member_memory};
+use super::{Flags, Load, Plot, Report, Run, Sample, Series, Size, Stage, plot::member_memory};
 
 /// The storm, in capacities. That includes the polite clients' steady share.
 const STORM: f64 = 4.0;
@@ -110,8 +110,8 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let during = polite.due(storm.clone());
     let admitted = during.only(Row::was_applied);
     report.note(format!(
-        "capacity {capacity:.0}/s; offered {:.0}/s; final {final_rate:.0}/s",
-        STORM * capacity
+        "capacity {capacity:.0}/s; offered {:.0}/s; final {final_rate:.0}/s; {:.1} cores besides proofs",
+        STORM * capacity, cores(&run, storm.clone())
     ));
     report.note(format!(
         "rude clients: {:.0}% admitted, {refusals} refusals, {polls} polls answered",
@@ -137,6 +137,20 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     report.plot.panels[1].title = "p99 wait of polite clients, ms";
     report.runs.push(run);
     Ok(report)
+}
+
+/// How many cores the nodes kept busy within these seconds, not counting proofs.
+fn cores(run: &Run, seconds: Range<f64>) -> f64 {
+    let used_s = |sample: &Sample| {
+        let proving_us = sample.status.as_ref()?.counters.get("proof_cpu_us");
+        Some(sample.usage.cpu_s - proving_us as f64 / 1e6)
+    };
+    let rounds = run.samples.0.iter().filter(|(at_s, _)| seconds.contains(at_s));
+    let totals: Vec<_> = rounds
+        .filter_map(|(at_s, round)| Some((at_s, round.iter().map(used_s).sum::<Option<f64>>()?)))
+        .collect();
+    let ends = totals.first().zip(totals.last());
+    ends.map_or(f64::NAN, |(first, last)| (last.1 - first.1) / (last.0 - first.0))
 }
 
 type SignedPayments = Vec<(Payment, proto::SignedOrders)>;
