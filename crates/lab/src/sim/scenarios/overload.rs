@@ -277,14 +277,44 @@ fn one_payers_orders_keep_their_order_through_a_failover() -> Check {
     story.end()
 }
 
-#[test]
-fn a_lone_payment_waits_for_its_proof_and_little_else() -> Check {
+/// How long a lone payment takes to be credited, if a shard's leader is lost shortly before.
+fn credit_wait(loss: Option<(usize, Stop, Duration)>) -> Check<Duration> {
     let mut story = Story::new(2, |_| ())?;
     let start = story.run.world.now;
     let Some(Record::Sent(_, ticket)) = story.pay(1)? else { panic!("it crosses shards") };
-    let leader = story.run.world.leader(Committee::Shard(ticket.destination)).unwrap();
-    let arrival = story.run.call(leader, Request::AwaitDelivery(ticket))?;
-    assert!(matches!(arrival, Some(Ok(Reply::Record(Some(_))))));
-    assert!(story.run.world.now - start <= millis(1150));
-    story.end()
+    if let Some((shard, how, after)) = loss {
+        story.run.run_for(after)?;
+        let committee = Committee::Shard(story.run.world.shards()[shard]);
+        story.run.world.stop(story.run.world.leader(committee).unwrap(), how)?;
+    }
+    loop {
+        let leader = story.run.world.leader(Committee::Shard(ticket.destination));
+        let answer = leader.map(|it| story.run.call(it, Request::AwaitDelivery(ticket)));
+        if let Some(Some(Ok(Reply::Record(Some(_))))) = answer.transpose()? {
+            let wait = story.run.world.now - start;
+            return story.end().map(|()| wait);
+        }
+        story.run.run_for(millis(1))?;
+    }
+}
+
+#[test]
+fn a_lone_payment_waits_for_its_proof_and_little_else() -> Check {
+    let wait = credit_wait(None)?;
+    println!("no loss: {}", wait.as_millis());
+    assert!(wait <= millis(1150));
+    Ok(())
+}
+
+#[test]
+fn receipts_flow_again_soon_after_the_leader_at_either_end_is_lost() -> Check {
+    for (shard, end) in ["source", "destination"].into_iter().enumerate() {
+        for (how, bound) in [(Stop::Crash, millis(1200)), (Stop::PowerLoss, millis(2300))] {
+            let wait = |after| credit_wait(Some((shard, how, millis(after))));
+            let waits = [500, 700, 900, 990].map(wait).into_iter().collect::<Check<Vec<_>>>()?;
+            println!("{end}, {how:?}: {:?}", Vec::from_iter(waits.iter().map(Duration::as_millis)));
+            assert!(waits.iter().all(|&wait| wait <= bound));
+        }
+    }
+    Ok(())
 }
