@@ -117,11 +117,14 @@ impl Ledger {
 fn shape(size: &Size) -> Shape {
     let (accounts, proof) = (size.accounts, format!("proof.cpu_ms={}", size.proof_ms));
     let most = size.block_operations.unwrap_or(Limits::default().block_operations);
+    // Sources take turns by the bundle, so a block must hold many.
+    let bundle = (most / 32).clamp(1, Limits::default().bundle_receipts);
     Shape {
         shards: size.shards,
         verifiers: size.verifiers,
         topology: format!(
-            "trial = {{ accounts = {accounts}, balance = {BALANCE} }}\nlimits.block_operations = {most}"
+            "trial = {{ accounts = {accounts}, balance = {BALANCE} }}\n\
+             limits = {{ block_operations = {most}, bundle_receipts = {bundle} }}"
         ),
         settings: [proof].into_iter().chain(size.settings.clone()).collect(),
     }
