@@ -37,7 +37,6 @@ mod leader;
 mod member;
 mod outbox;
 mod prover;
-mod pulls;
 mod sealing;
 mod settings;
 mod view;

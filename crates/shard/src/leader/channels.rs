@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Channel, Evidence, Sequence, ShardId};
-use kedge_wire::Pull;
+use kedge_wire::Reception;
 
 use super::Log;
 use crate::{Chain, Entry, context::Context, settings::millis};
@@ -31,16 +31,16 @@ impl Channels {
         }
     }
 
-    pub(crate) fn handle_pull(
+    pub(crate) fn handle_reception(
         &mut self,
         context: &Context,
         chain: &Chain,
         from: ShardId,
-        pull: Pull,
+        reception: Reception,
     ) {
         let credited = self.credited.entry(from).or_default();
-        *credited = pull.credited.max(*credited);
-        if let Some(evidence) = pull.settled
+        *credited = reception.credited.max(*credited);
+        if let Some(evidence) = reception.settled
             && evidence.claim.received.count > chain.outbox().settled(from)
             && evidence.check(&context.genesis).is_ok()
         {
