@@ -37,6 +37,7 @@ mod leader;
 mod member;
 mod outbox;
 mod prover;
+mod pulls;
 mod sealing;
 mod settings;
 mod view;

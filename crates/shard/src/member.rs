@@ -8,7 +8,7 @@ use kedge_ledger::{
 };
 use kedge_proof::Cost;
 use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
-use kedge_wire::{Pulse, Reception, ToShard};
+use kedge_wire::{Pulse, ToShard};
 
 use crate::{
     Action, Chain, CheckedEntries, Hashed, Proved, Recall, Settings,
@@ -18,6 +18,7 @@ use crate::{
     endorsements::Endorsements,
     leader::{Leader, Log},
     prover::Prover,
+    pulls::Pulls,
     settings::millis,
 };
 
@@ -37,9 +38,8 @@ pub struct Member {
     chain: Chain,
     endorsements: Endorsements,
     prover: Prover,
+    pulls: Pulls,
     leader: Option<Leader>,
-    /// Who led at the last look.
-    led_by: Option<Seat>,
     last_pulse: (Moment, Pulse),
     last_rejection: Option<(Moment, String)>,
 }
@@ -70,8 +70,8 @@ impl Member {
             chain,
             endorsements: Endorsements::default(),
             prover: Prover::default(),
+            pulls: Pulls::default(),
             leader: None,
-            led_by: None,
             last_pulse: Default::default(),
             last_rejection: None,
         }
@@ -118,24 +118,17 @@ impl Member {
             (NodeId::Shard(shard, seat), message) if shard == self.context.shard => {
                 self.handle_colleague(seat, message);
             }
-            (NodeId::Shard(shard, seat), ToShard::Reception(reception)) => {
+            (NodeId::Shard(shard, seat), ToShard::Pull(pull)) => {
+                self.pulls.hold(&self.context, (shard, seat), &pull);
                 if let Some(leader) = &mut self.leader {
-                    leader.pushes.handle_reception(&self.context, (shard, seat), &reception);
-                    leader.channels.handle_reception(&self.context, &self.chain, shard, reception);
+                    leader.channels.handle_pull(&self.context, &self.chain, shard, pull);
                 }
             }
-            (NodeId::Shard(shard, seat), ToShard::Receipts(receipts)) => match &mut self.leader {
-                Some(leader) => {
-                    leader.inbox.handle_receipts(&mut self.context, (shard, seat), receipts)
+            (NodeId::Shard(shard, seat), ToShard::Receipts(receipts)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.inbox.handle_receipts(&mut self.context, (shard, seat), receipts);
                 }
-                None => {
-                    let (credited, leader) =
-                        (self.chain.books().channel(shard).received.count, self.led_by);
-                    let answer =
-                        Reception { next: None, has_gap: false, leader, credited, settled: None };
-                    self.context.send(from, ToShard::Reception(answer));
-                }
-            },
+            }
             (NodeId::Main(_), ToShard::Anchors(anchors)) => {
                 if let Some(leader) = &mut self.leader {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, anchors);
@@ -157,7 +150,7 @@ impl Member {
             if shard == self.context.shard {
                 leader.turns.handle_link_down(seat);
             }
-            leader.pushes.handle_link_down(&self.context, (shard, seat));
+            leader.inbox.handle_link_down(&self.context, (shard, seat));
         }
     }
 
@@ -230,23 +223,25 @@ impl Member {
         if let Err(Diverged(height)) = self.apply() {
             return self.context.act(Action::Diverged(height));
         }
-        let Self { context, backlog, chain, endorsements, prover, leader, .. } = self;
+        let Self { context, backlog, chain, endorsements, prover, pulls, leader, .. } = self;
         if leader.is_none() && committee.leading() == Some(chain.applied().term) {
             *leader = Some(Leader::new(context, chain));
         }
+        pulls.advance(context, chain.outbox(), committee.leader());
         endorsements.advance(context, chain);
         prover.advance(context, chain, endorsements);
         if let Some(leader) = leader {
             leader.advance(context, chain, prover, &mut Log { committee, backlog, wall });
         }
-        self.led_by = committee.leader();
         self.pulse(committee.leader());
     }
 
     /// When [`advance`](Self::advance) is next needed, if nothing happens before.
     pub fn deadline(&self) -> Moment {
         let Context { now, .. } = self.context;
-        let busy = self.chain.unanchored().len() > 0 || self.last_pulse.1 != Pulse::default();
+        let busy = self.chain.unanchored().len() > 0
+            || self.last_pulse.1 != Pulse::default()
+            || (self.leader.is_none() && !self.pulls.is_empty());
         let tick = now + if busy { BUSY_TICK } else { IDLE_TICK };
         let leader = self.leader.iter().flat_map(|leader| leader.deadlines(&self.context));
         leader.filter(|&deadline| deadline > now).fold(tick, Moment::min)

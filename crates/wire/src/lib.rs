@@ -103,9 +103,9 @@ pub enum ToShard {
     Proved(Box<Candidate>),
     /// From a main member: these consecutive blocks are anchored.
     Anchors(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Anchor>),
-    /// From another shard's member, in answer to receipts.
-    Reception(Reception),
     /// From another shard's leader.
+    Pull(Pull),
+    /// From another shard's member, in answer to a pull.
     Receipts(Receipts),
 }
 
@@ -122,31 +122,29 @@ pub struct Pulse {
     pub disk_low: bool,
 }
 
-/// Says how far a destination has got.
+/// Asks for anchored receipts. If there are none, the answer is held back for a while.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Reception {
-    /// The first receipt that it lacks, if it leads.
-    pub next: Option<Sequence>,
-    /// Whether receipts from there on were lost, and must be sent again.
-    pub has_gap: bool,
-    /// Who leads.
-    pub leader: Option<Seat>,
+pub struct Pull {
+    /// The first receipt that is wanted.
+    pub from: Sequence,
+    /// How many are welcome. The last bundle may run past that.
+    pub window: u32,
     /// How many have been credited, so that the source can tell the backlog.
     pub credited: Sequence,
     /// Now and then: proof of how many are final, which the source need keep no longer.
     pub settled: Option<Box<Evidence<Channel>>>,
 }
 
-/// Anchored receipts, or with none a request for a [`Reception`].
+/// Answers a [`Pull`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Receipts {
-    /// How many the source has sent before these, if it knows where the destination stands.
-    pub from: Option<Sequence>,
-    /// Consecutive bundles.
+    /// Consecutive bundles, if any were ready.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub bundles: Vec<Arc<Evidence<Bundle>>>,
     /// How many receipts the source knows to be final at the destination.
     pub settled: Sequence,
+    /// The source's leader, which hears of anchors first.
+    pub leader: Option<Seat>,
 }
 
 /// A message for a main member.

@@ -93,9 +93,7 @@ impl Liars {
             {
                 self.bundles(it)
             }
-            Message::Shard(ToShard::Reception(pull))
-                if lies(Lie::Bundle) && pull.settled.is_some() =>
-            {
+            Message::Shard(ToShard::Pull(pull)) if lies(Lie::Bundle) && pull.settled.is_some() => {
                 pull.settled.iter_mut().for_each(|it| it.claim.received.count.0 += 1);
                 "forged_settlement"
             }

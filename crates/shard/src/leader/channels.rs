@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Channel, Evidence, Sequence, ShardId};
-use kedge_wire::Reception;
+use kedge_wire::Pull;
 
 use super::Log;
 use crate::{Chain, Entry, context::Context, settings::millis};
@@ -31,16 +31,16 @@ impl Channels {
         }
     }
 
-    pub(crate) fn handle_reception(
+    pub(crate) fn handle_pull(
         &mut self,
         context: &Context,
         chain: &Chain,
         from: ShardId,
-        reception: Reception,
+        pull: Pull,
     ) {
         let credited = self.credited.entry(from).or_default();
-        *credited = reception.credited.max(*credited);
-        if let Some(evidence) = reception.settled
+        *credited = pull.credited.max(*credited);
+        if let Some(evidence) = pull.settled
             && evidence.claim.received.count > chain.outbox().settled(from)
             && evidence.check(&context.genesis).is_ok()
         {

@@ -1,17 +1,23 @@
-//! Taking in the receipts that other shards push, and putting them in the log.
+//! Pulling receipts from the other shards, and putting them in the log.
 //!
-//! Whatever is lost or repeated on the way, the transition function takes only the next bundle of a
-//! channel.
+//! There is always one pull waiting at each source, unless its window is full. Whatever is lost or
+//! repeated on the way, the transition function takes only the next bundle of a channel.
 
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Checked, Input, NodeId, Seat, Sequence, ShardId, Size, check_inputs};
-use kedge_wire::{Receipts, Reception, ToShard};
+use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size, check_inputs};
+use kedge_wire::{Pull, Receipts, ToShard};
 
 use super::{Log, room::Room};
-use crate::{Chain, context::Context, settings::millis};
+use crate::{Chain, context::Context, pulls::LEADER_HOLD, settings::millis};
 
+/// A source's member that has not answered by then is given up on.
+const PATIENCE: Duration = LEADER_HOLD.saturating_add(millis(400));
+/// How long its colleagues' word that it leads is then ignored.
+const AVOIDED: Duration = millis(1000);
+/// The pause before trying the next member when one cannot be reached.
+const RETRY: Duration = millis(20);
 /// How often a source is shown what it may forget.
 const SETTLE_INTERVAL: Duration = millis(2000);
 /// The size at which a piece of credits is full.
@@ -23,12 +29,12 @@ struct Source {
     fetched: VecDeque<Checked>,
     /// The first receipt that has not been fetched.
     next: Sequence,
-    /// The member that pushed last.
-    seat: Option<Seat>,
-    is_owed_answer: bool,
-    has_gap: bool,
-    /// How many credits it has been told of.
-    told: Sequence,
+    /// The member to pull from.
+    seat: Seat,
+    is_pulling: bool,
+    /// When to give up on the pull that is out or, with none out, the earliest time for the next.
+    until: Moment,
+    avoided_until: [Moment; SEATS],
     /// How many receipts the source knows to be final here.
     settled: Sequence,
     settle_at: Moment,
@@ -47,10 +53,10 @@ impl Inbox {
             shard,
             fetched: VecDeque::new(),
             next: chain.books().channel(shard).received.count,
-            seat: None,
-            is_owed_answer: false,
-            has_gap: false,
-            told: Sequence(0),
+            seat: context.seat,
+            is_pulling: false,
+            until: context.now,
+            avoided_until: Default::default(),
             settled: Sequence(0),
             settle_at: context.now + SETTLE_INTERVAL,
         };
@@ -62,17 +68,31 @@ impl Inbox {
         &mut self,
         context: &mut Context,
         (shard, seat): (ShardId, Seat),
-        Receipts { from, bundles, settled }: Receipts,
+        Receipts { bundles, settled, leader }: Receipts,
     ) {
         let Some(source) = self.source(shard) else { return };
         let fresh = bundles.into_iter().skip_while(|it| it.claim.first < source.next);
         let checked = check_inputs(&context.genesis, fresh.map(Input::Bundle));
-        source.has_gap |= from.is_none_or(|from| from > source.next);
-        if !checked.into_iter().all(|bundle| source.take(context, bundle)) {
-            context.counters.count("bundles_refused");
-            source.has_gap = true;
+        let all_good = checked.into_iter().all(|bundle| source.take(context, bundle));
+        if !(source.is_pulling && source.seat == seat) {
+            return;
         }
-        (source.seat, source.is_owed_answer, source.settled) = (Some(seat), true, settled);
+        if !all_good {
+            context.counters.count("bundles_refused");
+            return source.give_up(context.now);
+        }
+        (source.is_pulling, source.until, source.settled) = (false, context.now, settled);
+        source.seat = match leader {
+            Some(leader) if source.avoided_until[leader.index()] <= context.now => leader,
+            Some(_) => seat,
+            None => seat.next(),
+        };
+    }
+
+    pub(crate) fn handle_link_down(&mut self, context: &Context, (shard, seat): (ShardId, Seat)) {
+        if let Some(source) = self.source(shard).filter(|source| source.seat == seat) {
+            source.give_up(context.now);
+        }
     }
 
     pub(crate) fn advance(
@@ -90,7 +110,7 @@ impl Inbox {
             }
             room.add_credits(size);
         }
-        self.sources.iter_mut().for_each(|source| source.answer(context, chain));
+        self.sources.iter_mut().for_each(|source| source.pull(context, chain));
     }
 
     /// The most receipts from one source that are fetched and not credited.
@@ -150,19 +170,33 @@ impl Source {
         true
     }
 
-    fn answer(&mut self, context: &mut Context, chain: &Chain) {
-        let credited = chain.books().channel(self.shard).received.count;
-        let Some(seat) = self.seat.filter(|_| self.is_owed_answer || credited > self.told) else {
+    fn give_up(&mut self, now: Moment) {
+        self.avoided_until[self.seat.index()] = now + AVOIDED;
+        (self.seat, self.is_pulling, self.until) = (self.seat.next(), false, now + RETRY);
+    }
+
+    fn pull(&mut self, context: &mut Context, chain: &Chain) {
+        if context.now < self.until {
             return;
-        };
+        }
+        if self.is_pulling {
+            context.counters.count("pulls_unanswered");
+            self.give_up(context.now);
+        }
+        let credited = chain.books().channel(self.shard).received.count;
+        let outstanding = self.next.0.saturating_sub(credited.0);
+        let window = u64::from(context.settings.limits.window_receipts.max(1));
+        if outstanding >= window {
+            return;
+        }
         let mut settled = None;
         if credited > self.settled && context.now >= self.settle_at {
             self.settle_at = context.now + SETTLE_INTERVAL;
             settled = chain.anchored_channel(self.shard).map(Box::new);
         }
-        let (next, has_gap, leader) = (Some(self.next), self.has_gap, Some(context.seat));
-        let reception = Reception { next, has_gap, leader, credited, settled };
-        context.send(NodeId::Shard(self.shard, seat), ToShard::Reception(reception));
-        (self.is_owed_answer, self.has_gap, self.told) = (false, false, credited);
+        let pull =
+            Pull { from: self.next, window: (window - outstanding) as u32, credited, settled };
+        context.send(NodeId::Shard(self.shard, self.seat), ToShard::Pull(pull));
+        (self.is_pulling, self.until) = (true, context.now + PATIENCE);
     }
 }

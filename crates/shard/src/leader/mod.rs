@@ -6,7 +6,6 @@ mod channels;
 mod deliveries;
 mod early;
 mod inbox;
-mod pushes;
 mod room;
 mod turns;
 
@@ -17,7 +16,7 @@ use kedge_wire::Pulse;
 
 use self::{
     admission::Admission, anchoring::Anchoring, channels::Channels, deliveries::Deliveries,
-    inbox::Inbox, pushes::Pushes, room::Room, turns::Turns,
+    inbox::Inbox, room::Room, turns::Turns,
 };
 use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
 
@@ -56,7 +55,6 @@ pub(crate) struct Leader {
     pub(crate) turns: Turns,
     pub(crate) anchoring: Anchoring,
     pub(crate) inbox: Inbox,
-    pub(crate) pushes: Pushes,
     pub(crate) channels: Channels,
     pub(crate) deliveries: Deliveries,
     /// The earliest time for the next seal, and where the last one was proposed.
@@ -78,7 +76,6 @@ impl Leader {
             turns: Turns::new(context, chain),
             anchoring: Anchoring::new(context, chain),
             inbox: Inbox::new(context, chain),
-            pushes: Pushes::default(),
             channels: Channels::new(context),
             deliveries: Deliveries::default(),
             next_seal: chain.unanchored().last().map_or(context.now, |it| it.sealed_at + interval),
@@ -122,7 +119,6 @@ impl Leader {
     ) {
         self.deliveries.advance(context, chain);
         self.anchoring.advance(context, chain, prover, log);
-        self.pushes.advance(context, chain);
         self.channels.advance(log);
         self.room.look_around(context, chain, self.turns.are_starved(context));
         self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
@@ -145,7 +141,7 @@ impl Leader {
 
     /// The times that must be kept to the millisecond. Some may be past.
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        self.admission.deadlines(context).chain(self.pushes.deadlines()).chain([self.next_seal])
+        self.admission.deadlines(context).chain([self.next_seal])
     }
 
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
