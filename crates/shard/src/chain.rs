@@ -287,6 +287,11 @@ impl Chain {
         }
     }
 
+    /// When this member closed a block that is still in memory.
+    pub(crate) fn closed_at(&self, height: Height) -> Option<Moment> {
+        Some(self.recent.get(self.offset(height)?)?.sealed_at)
+    }
+
     /// The inputs' bytes in all sealed blocks that are in memory.
     pub(crate) fn recent_bytes(&self) -> u64 {
         self.recent.iter().map(|recent| recent.bytes).sum()
@@ -350,6 +355,9 @@ impl Chain {
         let recent =
             recent.filter(|it| it.block.header == anchor.header).ok_or(Diverged(height))?;
 
+        let took_us = context.now.since(recent.sealed_at).as_micros() as u64;
+        tracing::debug!(%height, took_us, "unanchored_us");
+        context.counters.add("unanchored_us", took_us);
         for bundle in recent.block.prove_bundles(&context.genesis.limits) {
             self.outbox.push(bundle.anchored(anchor.clone()));
         }

@@ -102,6 +102,8 @@ pub(crate) struct Prover {
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
     suspects: Suspects,
+    /// When each turn's present stage began.
+    since: BTreeMap<Height, Moment>,
 }
 
 impl Prover {
@@ -134,6 +136,7 @@ impl Prover {
         if let Some(stage) = self.turns.get_mut(&height)
             && let Stage::Burning { header, endorsements, .. } = stage
         {
+            note_time(context, &mut self.since, height, "proving_us");
             *stage =
                 Stage::Submitted(Hearing::new(*header, endorsements.clone(), proof, context.seat));
         }
@@ -152,6 +155,7 @@ impl Prover {
             return;
         }
         if let Some(candidate) = hearing.handle_verdict(verdict).map(Box::new) {
+            note_time(context, &mut self.since, height, "verifying_us");
             context.tell_main(&ToMain::Candidate(candidate.clone()));
             context.tell_all(&ToShard::Proved(candidate.clone()));
             self.candidates.insert(height, *candidate);
@@ -188,11 +192,14 @@ impl Prover {
         let anchored = chain.finality().height;
         self.turns.retain(|&height, _| height > anchored);
         self.candidates.retain(|&height, _| height > anchored);
+        self.since.retain(|&height, _| height > anchored);
         for (&height, stage) in &mut self.turns {
             match stage {
                 Stage::Gathering { ask_at } => {
                     let Some((block, witness)) = chain.provable(height) else { continue };
                     if let Some(endorsements) = heard.quorum(context, &block.header) {
+                        self.since.insert(height, chain.closed_at(height).unwrap_or(context.now));
+                        note_time(context, &mut self.since, height, "sealing_us");
                         *stage = start(context, block, witness, endorsements);
                     } else if context.now >= *ask_at {
                         *ask_at = context.now + ENDORSEMENT_PATIENCE;
@@ -204,6 +211,14 @@ impl Prover {
             }
         }
     }
+}
+
+/// Adds the time since the last stage ended to `counter`, which shows where a payment's wait goes.
+fn note_time(context: &mut Context, since: &mut BTreeMap<Height, Moment>, height: Height, counter: &str) {
+    let began = since.insert(height, context.now).unwrap_or(context.now);
+    let took_us = context.now.since(began).as_micros() as u64;
+    tracing::debug!(%height, took_us, "{counter}");
+    context.counters.add(counter, took_us);
 }
 
 fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: Quorum) -> Stage {
