@@ -19,6 +19,7 @@
 //! | `admission` | which orders go in, in nonce order, and who is waiting for them |
 //! | `room` | the limits on the open block and on unanchored work |
 //! | `turns` | who proves which block |
+//! | `form` | who has lately been quick at it |
 //! | `anchoring` | getting proved blocks anchored, and their anchors into the log |
 //! | `inbox` | pulling receipts from other shards |
 //! | `channels` | which destinations are busy |

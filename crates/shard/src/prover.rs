@@ -214,7 +214,12 @@ impl Prover {
 }
 
 /// Adds the time since the last stage ended to `counter`, which shows where a payment's wait goes.
-fn note_time(context: &mut Context, since: &mut BTreeMap<Height, Moment>, height: Height, counter: &str) {
+fn note_time(
+    context: &mut Context,
+    since: &mut BTreeMap<Height, Moment>,
+    height: Height,
+    counter: &str,
+) {
     let began = since.insert(height, context.now).unwrap_or(context.now);
     let took_us = context.now.since(began).as_micros() as u64;
     tracing::debug!(%height, took_us, "{counter}");

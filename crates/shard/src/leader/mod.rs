@@ -5,6 +5,7 @@ mod anchoring;
 mod channels;
 mod deliveries;
 mod early;
+mod form;
 mod inbox;
 mod room;
 mod turns;

@@ -9,6 +9,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{Height, MAJORITY, SEATS, Seat};
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToShard};
 
+use super::form::Form;
 use crate::{Chain, context::Context, prover::Prover, settings::millis};
 
 /// A prover that has said nothing of its block for this long is replaced.
@@ -48,6 +49,7 @@ pub(crate) struct Turns {
     /// How long the latest proof took, from its turn until it went to the verifiers.
     last_took: Duration,
     shunned_until: [Moment; SEATS],
+    form: Form,
 }
 
 impl Turns {
@@ -60,10 +62,12 @@ impl Turns {
             last_chosen: context.seat,
             last_took: Duration::ZERO,
             shunned_until: Default::default(),
+            form: Form::new(context.now),
         }
     }
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
+        self.form.note_submitted(context.now, seat, &pulse.submitted);
         let proving = pulse.proving.iter().map(|height| (height, false));
         for (height, submitted) in proving.chain(pulse.submitted.iter().map(|it| (it, true))) {
             if let Some(turn) = self.unproved.get_mut(height)
@@ -71,6 +75,7 @@ impl Turns {
             {
                 if submitted && !turn.submitted {
                     self.last_took = context.now.since(turn.assigned_at);
+                    self.form.note_proof(seat, turn.cost, self.last_took);
                 }
                 turn.prover = Some(seat);
                 turn.heard_at = Some(context.now);
@@ -184,12 +189,20 @@ impl Turns {
         }
     }
 
-    fn assign(&mut self, context: &Context, height: Height, followers: &[Seat]) {
-        let failed = self.unproved[&height].failed;
+    fn assign(&mut self, context: &mut Context, height: Height, followers: &[Seat]) {
+        let Turn { failed, cost, .. } = self.unproved[&height];
         let all_failed = self.provers(context, followers).all(|seat| failed[seat.index()]);
         let may_try = |seat: &Seat| self.is_free(*seat) && (all_failed || !failed[seat.index()]);
-        let Some(seat) = self.provers(context, followers).find(may_try) else { return };
+        if !self.provers(context, followers).any(|seat| may_try(&seat)) {
+            return;
+        }
+        let is_on_trial =
+            |seat| self.form.is_auditioning(seat, |it| self.unproved.contains_key(&it));
+        let rank = |&seat: &Seat| (is_on_trial(seat), self.form.rank(seat, context.seat, cost));
+        let candidates = self.provers(context, followers).chain([context.seat]).filter(may_try);
+        let Some(seat) = candidates.min_by_key(rank) else { return };
         self.last_chosen = seat;
+        self.form.note_turn(context.now, seat);
         self.unproved.entry(height).and_modify(|turn| {
             turn.prover = Some(seat);
             turn.assigned_at = context.now;
@@ -197,9 +210,18 @@ impl Turns {
             turn.remind_at = Some(context.now);
             turn.failed = if all_failed { [false; SEATS] } else { failed };
         });
+
+        let idle: Vec<_> =
+            self.provers(context, followers).filter(|&it| self.is_free(it)).collect();
+        if let Some(seat) = self.form.start_audition(context.now, idle.into_iter(), (height, cost))
+        {
+            context.counters.count("provers_auditioned");
+            context.tell(seat, ToShard::Prove(height));
+        }
     }
 
-    /// Those who may prove, next in turn first. The leader is spared while three followers can.
+    /// Those who may prove, next in turn first. The leader is spared while three followers can,
+    /// and is chosen then only if they are slow.
     fn provers(&self, context: &Context, followers: &[Seat]) -> impl Iterator<Item = Seat> {
         let newest = self.executed[context.seat.index()];
         let is_fit = move |seat: &Seat| {

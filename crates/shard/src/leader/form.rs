@@ -1,0 +1,79 @@
+//! How promptly each member has been proving, so that turns can go to the quickest.
+//!
+//! Three provers keep up with the blocks, and a committee has five. Machines that share their
+//! processors can take twice as long as their colleagues, for minutes on end, and every payment in
+//! such a prover's block waits for it, and so does every later block. So the slow ones sit out.
+
+use std::time::Duration;
+
+use kedge_committee::Moment;
+use kedge_ledger::{Height, SEATS, Seat};
+
+use crate::settings::millis;
+
+/// Members whose lateness differs by less than this part of a proof's cost simply take turns.
+const GRAIN: u32 = 20;
+/// The leader has payments to acknowledge, so it counts as later than it is, by so many grains.
+const LEADER_HANDICAP: u32 = 4;
+/// How long a member sits out before it is given another's block as well, to show if it has mended.
+const AUDITION_AFTER: Duration = millis(10_000);
+
+pub(super) struct Form {
+    /// By how much its proofs have lately overrun their cost.
+    lateness: [Duration; SEATS],
+    tried_at: [Moment; SEATS],
+    /// Who is on trial, with which block, of what cost.
+    audition: Option<(Seat, Height, Duration)>,
+}
+
+impl Form {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { lateness: Default::default(), tried_at: [now; SEATS], audition: None }
+    }
+
+    /// The lower, the better.
+    pub(super) fn rank(&self, seat: Seat, leader: Seat, cost: Duration) -> u32 {
+        let grain = (cost / GRAIN).max(millis(50));
+        let handicap = if seat == leader { LEADER_HANDICAP } else { 0 };
+        self.lateness[seat.index()].div_duration_f32(grain) as u32 + handicap
+    }
+
+    pub(super) fn note_turn(&mut self, now: Moment, seat: Seat) {
+        self.tried_at[seat.index()] = now;
+    }
+
+    pub(super) fn note_proof(&mut self, seat: Seat, cost: Duration, took: Duration) {
+        let lateness = &mut self.lateness[seat.index()];
+        *lateness = (*lateness + took.saturating_sub(cost)) / 2;
+    }
+
+    /// One of the `idle` followers that has sat out long enough to be tried on this block.
+    pub(super) fn start_audition(
+        &mut self,
+        now: Moment,
+        mut idle: impl Iterator<Item = Seat>,
+        (height, cost): (Height, Duration),
+    ) -> Option<Seat> {
+        let seat = idle.find(|seat| {
+            now.since(self.tried_at[seat.index()]) >= AUDITION_AFTER.max(10 * cost)
+                && self.lateness[seat.index()] > cost / GRAIN
+        })?;
+        self.note_turn(now, seat);
+        self.audition = Some((seat, height, cost));
+        Some(seat)
+    }
+
+    /// Whether `seat` is busy with an audition on one of the blocks that are still unproved.
+    pub(super) fn is_auditioning(&self, seat: Seat, is_unproved: impl Fn(Height) -> bool) -> bool {
+        self.audition.is_some_and(|(on_trial, height, _)| on_trial == seat && is_unproved(height))
+    }
+
+    /// A member that is still slow is overtaken and called off, so only good news ever comes.
+    pub(super) fn note_submitted(&mut self, now: Moment, seat: Seat, submitted: &[Height]) {
+        let is_it = |it: &mut (Seat, Height, Duration)| it.0 == seat && submitted.contains(&it.1);
+        if let Some((_, _, cost)) = self.audition.take_if(is_it) {
+            self.lateness[seat.index()] =
+                now.since(self.tried_at[seat.index()]).saturating_sub(cost);
+        }
+    }
+}
