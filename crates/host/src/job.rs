@@ -17,7 +17,7 @@ pub enum Lane {
     Check,
     /// Hashing blocks.
     Seal,
-    /// Proving, which should get the lowest priority.
+    /// Proving, which should give way to the other lanes.
     Prove,
     /// Verifying proofs. There are several of these.
     Verify(u8),

@@ -84,7 +84,7 @@ impl Lanes {
         let thread =
             thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
                 if lane == Lane::Prove {
-                    process::yield_to_everything();
+                    process::give_way();
                 }
                 let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
                 for job in queue {

@@ -24,18 +24,12 @@ pub(crate) fn allow_many_files() {
     }
 }
 
-/// Lets this thread run only when no other wants the processor.
-pub(crate) fn yield_to_everything() {
-    use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
-
+/// Lowers this thread's priority, but only a little. A processor that runs a thread of the lowest
+/// priority counts as idle, so every message would be handled there, at the proof's expense, while
+/// the other one really was idle. Only Linux gives each thread a priority of its own.
+pub(crate) fn give_way() {
     #[cfg(target_os = "linux")]
-    let policy = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-    #[cfg(not(target_os = "linux"))]
-    let policy = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Other);
-    let thread = thread_priority::thread_native_id();
-    if let Err(error) =
-        thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, policy)
-    {
+    if let Err(error) = rustix::process::nice(5) {
         tracing::warn!("cannot lower the prover's priority, so proofs will delay replies: {error}");
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps clients' questions for the disk from taking the processor while there are payments to make.
 //!
-//! A low priority would not do. Provers already have the lowest, and would lose half of their time.
+//! A low priority would not do. Provers have one too, and would lose much of their time.
 
 use std::time::{Duration, Instant};
 

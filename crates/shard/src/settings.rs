@@ -51,7 +51,7 @@ pub struct LimitSettings {
     /// How long past its proof's cost a block may stay unanchored before orders are refused.
     pub unanchored_ms: u32,
     /// How late two provers may be at once, or by their proofs' cost if that is more, before they
-    /// count as starved. They get only the processor time that orders leave, and a storm leaves none.
+    /// count as starved. They give way to orders, and a storm leaves them little.
     pub prover_lag_ms: u32,
     /// The most orders that the open block takes while they are.
     pub starved_orders: u64,

@@ -46,7 +46,7 @@ pub(crate) struct Turns {
     /// The last block that each member has endorsed in this term, and so has executed.
     executed: [Height; SEATS],
     last_chosen: Seat,
-    /// How long the latest proof took, from its turn until it went to the verifiers.
+    /// How long the latest follower's proof took, from its turn until it went to the verifiers.
     last_took: Duration,
     shunned_until: [Moment; SEATS],
     form: Form,
@@ -74,8 +74,9 @@ impl Turns {
                 && turn.prover.map_or(!turn.failed[seat.index()], |prover| prover == seat)
             {
                 if submitted && !turn.submitted {
-                    self.last_took = context.now.since(turn.assigned_at);
-                    self.form.note_proof(seat, turn.cost, self.last_took);
+                    let took = context.now.since(turn.assigned_at);
+                    self.form.note_proof(seat, turn.cost, took);
+                    self.last_took = if seat == context.seat { self.last_took } else { took };
                 }
                 turn.prover = Some(seat);
                 turn.heard_at = Some(context.now);
@@ -199,7 +200,11 @@ impl Turns {
         let is_on_trial =
             |seat| self.form.is_auditioning(seat, |it| self.unproved.contains_key(&it));
         let rank = |&seat: &Seat| (is_on_trial(seat), self.form.rank(seat, context.seat, cost));
-        let candidates = self.provers(context, followers).chain([context.seat]).filter(may_try);
+        // The leader stands in for a bad machine or two. If nearly all are slow, the cause is the load.
+        let outdoes_leader = |seat: &Seat| rank(seat) < rank(&context.seat);
+        let has_bad_machines = self.provers(context, followers).filter(outdoes_leader).count() >= 2;
+        let stand_in = has_bad_machines.then_some(context.seat);
+        let candidates = self.provers(context, followers).chain(stand_in).filter(may_try);
         let Some(seat) = candidates.min_by_key(rank) else { return };
         self.last_chosen = seat;
         self.form.note_turn(context.now, seat);

@@ -36,19 +36,21 @@ fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Ch
 
 /// To the leader, provers whose proofs are dearer than it thinks look just like starved ones.
 #[test]
-fn payments_are_refused_when_two_provers_are_starved_but_not_when_one_is() -> Check {
+fn payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two() -> Check {
     let mut plan = Plan::quiet(1);
     (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (200, 1);
     let mut run = Run::started(plan)?;
     let (_, followers) = run.leader_and_followers(committee(0))?;
     let starve = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
 
-    run.call(followers[0], starve.clone())?;
-    for _ in 0..60 {
-        run.pay(0, 1)?;
-        run.run_for(millis(100))?;
+    for &bad in &followers[..2] {
+        run.call(bad, starve.clone())?;
+        for _ in 0..60 {
+            run.pay(0, 1)?;
+            run.run_for(millis(100))?;
+        }
     }
-    run.call(followers[1], starve)?;
+    followers[2..].iter().try_for_each(|&rest| run.call(rest, starve.clone()).map(drop))?;
     let (cause, paid) = pay_until_refused(&mut run)?;
     assert!(cause == Overload::Unanchored && paid < 60, "{cause} after {paid}");
     run.finish()

@@ -200,6 +200,24 @@ fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn() -> Check
 }
 
 #[test]
+fn slow_provers_sit_out_until_they_have_mended() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let slow = [story.followers()[0], story.followers()[2]];
+    slow.into_iter().for_each(|node| story.run.world.machine(node).processor_slowness = 2);
+    story.load(seconds(8))?;
+    let tally = story.load(seconds(20))?;
+    assert!(tally.longest_wait < millis(1650), "{tally:?}");
+
+    slow.into_iter().for_each(|node| story.run.world.machine(node).processor_slowness = 1);
+    story.load(seconds(25))?;
+    let leader = story.leader();
+    let before = story.count(&[leader], "proofs_made");
+    story.load(seconds(5))?;
+    assert_eq!(story.count(&[leader], "proofs_made"), before, "the leader is spared again");
+    story.end()
+}
+
+#[test]
 fn many_questions_about_one_archived_block_read_it_once() -> Check {
     let mut story = Story::new(1, |_| ())?;
     story.load(seconds(2))?;
