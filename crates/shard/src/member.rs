@@ -129,6 +129,11 @@ impl Member {
                     leader.inbox.handle_receipts(&mut self.context, (shard, seat), receipts);
                 }
             }
+            (NodeId::Shard(shard, seat), ToShard::Nudge) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.inbox.handle_nudge(&self.context, (shard, seat));
+                }
+            }
             (NodeId::Main(_), ToShard::Anchors(anchors)) => {
                 if let Some(leader) = &mut self.leader {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, anchors);

@@ -11,6 +11,11 @@ use crate::{context::Context, outbox::Outbox, settings::millis};
 /// How long the leader holds a pull that it has nothing for. Receipts leave the moment they are
 /// anchored, and the empty answer at the end shows that the leader is alive.
 pub(crate) const LEADER_HOLD: Duration = millis(500);
+/// The same for a channel that is quiet, so that idle shards cost nothing however many they are.
+pub(crate) const QUIET_HOLD: Duration = millis(10_000);
+/// How long a destination that has receipts coming may go without a pull before it is nudged. Its
+/// quiet pull may be lost, or be with an earlier leader.
+const NUDGE_AFTER: Duration = millis(200);
 /// A follower soon answers, to point at the leader.
 const FOLLOWER_HOLD: Duration = millis(50);
 /// The most bundles in one answer.
@@ -19,25 +24,37 @@ const MAX_BUNDLES: usize = 64;
 struct Held {
     from: Sequence,
     window: u32,
+    is_quiet: bool,
     since: Moment,
 }
 
-/// At most one pull from each member of each other shard.
 #[derive(Default)]
-pub(crate) struct Pulls(BTreeMap<(ShardId, Seat), Held>);
+pub(crate) struct Pulls {
+    /// At most one from each member of each other shard.
+    held: BTreeMap<(ShardId, Seat), Held>,
+    /// When each destination was last answered.
+    answered_at: BTreeMap<ShardId, Moment>,
+    nudge_at: Moment,
+}
 
 impl Pulls {
     pub(crate) fn hold(&mut self, context: &Context, asker: (ShardId, Seat), pull: &Pull) {
-        self.0.insert(asker, Held { from: pull.from, window: pull.window, since: context.now });
+        let Pull { from, window, is_quiet, .. } = *pull;
+        self.held.insert(asker, Held { from, window, is_quiet, since: context.now });
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.held.is_empty()
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, outbox: &Outbox, leader: Option<Seat>) {
-        let hold = if leader == Some(context.seat) { LEADER_HOLD } else { FOLLOWER_HOLD };
-        self.0.retain(|&(destination, seat), held| {
+        let is_leader = leader == Some(context.seat);
+        self.held.retain(|&(destination, seat), held| {
+            let hold = match (is_leader, held.is_quiet) {
+                (false, _) => FOLLOWER_HOLD,
+                (true, false) => LEADER_HOLD,
+                (true, true) => QUIET_HOLD,
+            };
             let end = held.from.0.saturating_add(held.window.into());
             let ready = outbox.bundles_from(destination, held.from).take(MAX_BUNDLES);
             let bundles: Vec<_> = ready.take_while(|it| it.claim.first.0 < end).cloned().collect();
@@ -46,7 +63,27 @@ impl Pulls {
             }
             let receipts = Receipts { bundles, settled: outbox.settled(destination), leader };
             context.send(NodeId::Shard(destination, seat), ToShard::Receipts(receipts));
+            self.answered_at.insert(destination, context.now);
             false
         });
+        if is_leader && context.now >= self.nudge_at {
+            self.nudge_at = context.now + NUDGE_AFTER;
+            self.nudge(context, outbox);
+        }
+    }
+
+    fn nudge(&self, context: &mut Context, outbox: &Outbox) {
+        for (destination, end) in outbox.ends() {
+            let is_pulling = Seat::ALL.iter().any(|&it| self.held.contains_key(&(destination, it)));
+            let answered_at = self.answered_at.get(&destination);
+            let may_be_about_to =
+                answered_at.is_some_and(|&at| context.now.since(at) < NUDGE_AFTER);
+            if end > outbox.settled(destination) && !is_pulling && !may_be_about_to {
+                context.counters.count("nudges");
+                for seat in Seat::ALL {
+                    context.send(NodeId::Shard(destination, seat), ToShard::Nudge);
+                }
+            }
+        }
     }
 }

@@ -107,6 +107,8 @@ pub enum ToShard {
     Pull(Pull),
     /// From another shard's member, in answer to a pull.
     Receipts(Receipts),
+    /// From another shard's leader: it has receipts for this shard, and no pull to answer.
+    Nudge,
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.
@@ -129,6 +131,9 @@ pub struct Pull {
     pub from: Sequence,
     /// How many are welcome. The last bundle may run past that.
     pub window: u32,
+    /// Nothing has come for a while, so it may be held for long. A source that cannot answer it
+    /// must [nudge](ToShard::Nudge).
+    pub is_quiet: bool,
     /// How many have been credited, so that the source can tell the backlog.
     pub credited: Sequence,
     /// Now and then: proof of how many are final, which the source need keep no longer.

@@ -10,10 +10,17 @@ use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size,
 use kedge_wire::{Pull, Receipts, ToShard};
 
 use super::{Log, room::Room};
-use crate::{Chain, context::Context, pulls::LEADER_HOLD, settings::millis};
+use crate::{
+    Chain,
+    context::Context,
+    pulls::{LEADER_HOLD, QUIET_HOLD},
+    settings::millis,
+};
 
-/// A source's member that has not answered by then is given up on.
-const PATIENCE: Duration = LEADER_HOLD.saturating_add(millis(400));
+/// A source's member that has not answered this long after it should have is given up on.
+const PATIENCE: Duration = millis(400);
+/// After so many empty answers in a row from a source's leader, with all settled, it is quiet.
+const QUIET_AFTER: u32 = 4;
 /// How long its colleagues' word that it leads is then ignored.
 const AVOIDED: Duration = millis(1000);
 /// The pause before trying the next member when one cannot be reached.
@@ -32,6 +39,7 @@ struct Source {
     /// The member to pull from.
     seat: Seat,
     is_pulling: bool,
+    empty_answers: u32,
     /// When to give up on the pull that is out or, with none out, the earliest time for the next.
     until: Moment,
     avoided_until: [Moment; SEATS],
@@ -55,6 +63,7 @@ impl Inbox {
             next: chain.books().channel(shard).received.count,
             seat: context.seat,
             is_pulling: false,
+            empty_answers: 0,
             until: context.now,
             avoided_until: Default::default(),
             settled: Sequence(0),
@@ -71,6 +80,8 @@ impl Inbox {
         Receipts { bundles, settled, leader }: Receipts,
     ) {
         let Some(source) = self.source(shard) else { return };
+        let is_idle = bundles.is_empty() && settled == source.next && leader == Some(seat);
+        source.empty_answers = if is_idle { source.empty_answers.saturating_add(1) } else { 0 };
         let fresh = bundles.into_iter().skip_while(|it| it.claim.first < source.next);
         let checked = check_inputs(&context.genesis, fresh.map(Input::Bundle));
         let all_good = checked.into_iter().all(|bundle| source.take(context, bundle));
@@ -87,6 +98,13 @@ impl Inbox {
             Some(_) => seat,
             None => seat.next(),
         };
+    }
+
+    pub(crate) fn handle_nudge(&mut self, context: &Context, (shard, seat): (ShardId, Seat)) {
+        if let Some(source) = self.source(shard).filter(|source| source.is_quiet()) {
+            (source.seat, source.is_pulling, source.until) = (seat, false, context.now);
+            source.empty_answers = 0;
+        }
     }
 
     pub(crate) fn handle_link_down(&mut self, context: &Context, (shard, seat): (ShardId, Seat)) {
@@ -170,7 +188,12 @@ impl Source {
         true
     }
 
+    fn is_quiet(&self) -> bool {
+        self.empty_answers >= QUIET_AFTER
+    }
+
     fn give_up(&mut self, now: Moment) {
+        self.empty_answers = 0;
         self.avoided_until[self.seat.index()] = now + AVOIDED;
         (self.seat, self.is_pulling, self.until) = (self.seat.next(), false, now + RETRY);
     }
@@ -194,9 +217,16 @@ impl Source {
             self.settle_at = context.now + SETTLE_INTERVAL;
             settled = chain.anchored_channel(self.shard).map(Box::new);
         }
-        let pull =
-            Pull { from: self.next, window: (window - outstanding) as u32, credited, settled };
+        let is_quiet = self.is_quiet();
+        let pull = Pull {
+            from: self.next,
+            window: (window - outstanding) as u32,
+            is_quiet,
+            credited,
+            settled,
+        };
         context.send(NodeId::Shard(self.shard, self.seat), ToShard::Pull(pull));
-        (self.is_pulling, self.until) = (true, context.now + PATIENCE);
+        let hold = if is_quiet { QUIET_HOLD } else { LEADER_HOLD };
+        (self.is_pulling, self.until) = (true, context.now + hold + PATIENCE);
     }
 }

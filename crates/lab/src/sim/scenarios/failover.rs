@@ -23,6 +23,20 @@ fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment() -> Check {
 }
 
 #[test]
+fn a_credit_on_a_quiet_channel_does_not_wait_for_the_pull_that_a_dead_leader_holds() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.run_for(seconds(4))?;
+    let leader = run.leader(committee(0))?;
+    run.cut_power(&[leader])?;
+    run.run_for(seconds(1))?;
+
+    let sent = ticket(run.pay(0, 1)?);
+    assert!(run.await_arrival(sent)? < seconds(1));
+    assert!(run.count("nudges") > 0);
+    run.finish()
+}
+
+#[test]
 fn a_proof_goes_to_other_verifiers_when_its_own_die() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
     let sent = ticket(run.pay(0, 1)?);
