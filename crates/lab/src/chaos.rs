@@ -118,8 +118,7 @@ async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
     let cluster = Cluster { nodes, ..direct };
     let session = Session::begin(cluster, options.load, &folder.join(HISTORY)).await?;
     let mut nemesis = Nemesis::new(session.clone(), observer, &mut fleet, network.links());
-    let mut raged = Ok(());
-    record::drive(&session, async { raged = nemesis.rage(&options.faults).await }).await;
+    let raged = record::drive(&session, nemesis.rage(&options.faults)).await;
     for trouble in fleet.deaths().into_iter().chain(fleet.troubles_in_logs()?) {
         session.alarm(Promise::Healing, trouble);
     }

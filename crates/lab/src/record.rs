@@ -18,8 +18,9 @@ mod writes;
 use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use kedge_client::Cluster;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
 pub(crate) use self::{calm::ailment, session::Session};
 use crate::history::Promise;
@@ -70,28 +71,31 @@ pub fn run(Options { cluster, out, load }: &Options) -> Result<u64> {
     let cluster = Cluster::load(cluster)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let session = Session::begin(cluster, *load, out).await?;
-        drive(&session, tokio::time::sleep(Duration::from_secs(load.seconds))).await;
+        drive(&session, sleep(Duration::from_secs(load.seconds)).map(Ok)).await?;
         session.history.finish().with_context(|| format!("cannot write {}", out.display()))
     })
 }
 
 /// Funds the payers, keeps up the load for as long as `storm` lasts, and then reads the truth.
-pub(crate) async fn drive(session: &Arc<Session>, storm: impl Future<Output = ()>) {
-    let story = async {
-        session.in_time("funding the payers", payers::fund(session)).await?;
-        eprintln!("the load begins");
-        let (mut writers, mut readers) = (JoinSet::new(), JoinSet::new());
-        payers::spawn(session, &mut writers);
-        readers::spawn(session, &mut readers);
-        storm.await;
-
-        eprintln!("the load ends, and the ledger is left to heal");
-        session.wind_down();
-        let settled = session.in_time("settling every unknown order", writers.join_all()).await;
-        readers.shutdown().await;
-        calm::read_everything(session, settled.map(drop)).await
-    };
-    if let Err(error) = story.await {
-        session.alarm(Promise::Healing, format!("{error:#}"));
+/// It fails only if `storm` does, which says nothing about the ledger.
+pub(crate) async fn drive(
+    session: &Arc<Session>,
+    storm: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let alarm = |error| session.alarm(Promise::Healing, format!("{error:#}"));
+    if session.in_time("funding the payers", payers::fund(session)).await.map_err(alarm).is_err() {
+        return Ok(());
     }
+    eprintln!("the load begins");
+    let (mut writers, mut readers) = (JoinSet::new(), JoinSet::new());
+    payers::spawn(session, &mut writers);
+    readers::spawn(session, &mut readers);
+    storm.await?;
+
+    eprintln!("the load ends, and the ledger is left to heal");
+    session.wind_down();
+    let settled = session.in_time("settling every unknown order", writers.join_all()).await;
+    readers.shutdown().await;
+    calm::read_everything(session, settled.map(drop)).await.unwrap_or_else(alarm);
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufReader, Read, Write},
     iter,
     path::Path,
     sync::mpsc::{self, SyncSender},
@@ -28,17 +28,17 @@ pub struct Writer {
 impl Writer {
     /// Begins a file.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let mut file = BufWriter::new(FrameEncoder::new(File::create(path)?));
+        let mut file = FrameEncoder::new(File::create(path)?);
         let (queue, operations) = mpsc::sync_channel(QUEUE_OPERATIONS);
         let thread = thread::spawn(move || {
             let mut count = 0;
             file.write_all(&MAGIC)?;
             while let Ok(operation @ Some(_)) = operations.recv() {
-                borsh::to_writer(&mut file, &operation)?;
+                file.write_all(&borsh::to_vec(&operation)?)?;
                 count += 1;
             }
             borsh::to_writer(&mut file, &None::<Operation>)?;
-            file.into_inner()?.finish()?;
+            file.finish()?;
             Ok(count)
         });
         Ok(Self { queue, thread: Mutex::new(Some(thread)) })
