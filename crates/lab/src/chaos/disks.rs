@@ -67,10 +67,20 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
         if entry.file_type()?.is_dir() {
             copy(&entry.path(), &to)?;
         } else {
-            fs::copy(entry.path(), to)?;
+            copy_file(&entry.path(), &to)?;
         }
     }
     Ok(())
+}
+
+/// Zeros at the end take no room in the copy. The index's journal is mostly those.
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    const ZEROS: [u8; 4096] = [0; 4096];
+    let (bytes, copy) = (fs::read(from)?, File::create(to)?);
+    let used =
+        bytes.chunks(ZEROS.len()).rposition(|block| block != ZEROS).map_or(0, |last| last + 1);
+    copy.write_all_at(&bytes[..bytes.len().min(used * ZEROS.len())], 0)?;
+    copy.set_len(bytes.len() as u64)
 }
 
 /// A node that was killed as it started may have no data folder.
