@@ -60,7 +60,7 @@ impl Pool {
             }
             match tips.extend(supply, candidate.header, MainHeight::default()) {
                 Ok(()) => ready.push(candidate.clone()),
-                Err(Misfit::Height) => {}
+                Err(Misfit::Height | Misfit::Unsent) => {}
                 Err(misfit) => {
                     report(&candidate.header, misfit);
                     return false;
@@ -74,4 +74,43 @@ impl Pool {
 
 fn key(header: &Header) -> (ShardId, Height) {
     (header.shard(), header.height())
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        Input, VerifierId,
+        testing::{Fixture, Setup, shard, transfer},
+    };
+
+    use super::*;
+
+    fn candidate(ledger: &Fixture, header: Header) -> Candidate {
+        let verdicts = VerifierId::first(2).map(|it| ledger.verdict(&header, it, true)).collect();
+        Candidate { header, endorsements: ledger.endorse(&header), verdicts }
+    }
+
+    #[test]
+    fn a_credit_whose_debit_this_member_has_missed_waits_and_only_minting_is_reported() {
+        let mut ledger = Setup::new(2, [100; 4]).build();
+        let debit = ledger.block(&mut ledger.origin(shard(0)), [ledger.pay(transfer(2, 0, 1, 30))]);
+        let anchor = ledger.anchor_one(debit.block.header);
+        let bundles = ledger.bundles(&debit.block, &anchor).into_iter().map(Input::from);
+        let credit = ledger.block(&mut ledger.origin(shard(1)), bundles).block.header;
+        let (genesis, mut reports) = (&ledger.genesis, Vec::new());
+        let mut ready = |pool: &mut Pool, header| {
+            let tips = Tips::origin(genesis);
+            pool.offer(genesis, &tips, candidate(&ledger, header)).unwrap();
+            pool.ready(genesis.supply, &tips, |_, why| reports.push(why)).len()
+        };
+
+        let mut pool = Pool::default();
+        assert_eq!(ready(&mut pool, credit), 0);
+        assert_eq!(ready(&mut pool, debit.block.header), 2);
+
+        let mut minted = credit;
+        minted.state.balances.0 += 1;
+        assert_eq!(ready(&mut Pool::default(), minted), 0);
+        assert_eq!(reports, [Misfit::Supply]);
+    }
 }

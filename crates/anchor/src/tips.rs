@@ -26,6 +26,10 @@ pub enum Misfit {
     /// With it, balances and receipts in flight would not add up to the supply.
     #[error("it would change the supply")]
     Supply,
+    /// With it, more would have been received than was sent. A leader that has been replaced sees
+    /// this in a good block, whose credits its successor has anchored the debits of.
+    #[error("it credits receipts that are not known to have been sent")]
+    Unsent,
 }
 
 impl Tips {
@@ -57,21 +61,29 @@ impl Tips {
             return Err(Misfit::PriorRoot);
         }
         let others = self.0.iter().map(|tip| &tip.header).filter(|other| other.shard() != shard);
-        if money(others.chain([&header])) != Some(supply.into()) {
-            return Err(Misfit::Supply);
-        }
+        check_money(supply, others.chain([&header]))?;
         self.0[shard.index()] = Tip { header, anchored_at };
         Ok(())
     }
 }
 
-/// Balances plus receipts in flight, unless more was received than was ever sent.
-fn money<'a>(headers: impl Iterator<Item = &'a Header>) -> Option<u128> {
+/// Balances plus receipts in flight must be the supply, and what is in flight cannot be negative.
+fn check_money<'a>(
+    supply: Amount,
+    headers: impl Iterator<Item = &'a Header>,
+) -> Result<(), Misfit> {
+    let add = |sum: u128, more| sum.checked_add(more).ok_or(Misfit::Supply);
     let (mut balances, mut sent, mut received) = (0u128, 0u128, 0u128);
     for Header { state, .. } in headers {
         balances += u128::from(state.balances);
-        sent = sent.checked_add(state.sent)?;
-        received = received.checked_add(state.received)?;
+        sent = add(sent, state.sent)?;
+        received = add(received, state.received)?;
     }
-    balances.checked_add(sent.checked_sub(received)?)
+    if add(balances, sent)? != add(supply.into(), received)? {
+        return Err(Misfit::Supply);
+    }
+    if received > sent {
+        return Err(Misfit::Unsent);
+    }
+    Ok(())
 }
