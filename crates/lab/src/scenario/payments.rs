@@ -160,3 +160,29 @@ pub(super) fn to_seconds(time_us: u64) -> f64 {
 fn wait_ms(from_us: u64, to_us: Option<u64>) -> f64 {
     to_us.map_or(f64::INFINITY, |to_us| to_us.saturating_sub(from_us) as f64 / 1e3)
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{Amount, testing::account};
+    use kedge_load::Payment;
+
+    use super::*;
+
+    fn row(due_ms: u64, acked_ms: Option<u64>, credited_ms: Option<u64>) -> Row {
+        let (payer, payee, amount) = (account(0), account(1), Amount(1));
+        let [acked_us, credited_us] = [acked_ms, credited_ms].map(|ms| Some(ms? * 1000));
+        let outcome = if credited_us.is_some() { Outcome::Credited } else { Outcome::Refused };
+        let payment = Payment { due_us: due_ms * 1000, payer, payee, amount };
+        Row { payment, outcome, acked_us, final_us: credited_us, credited_us }
+    }
+
+    #[test]
+    fn what_never_happened_is_never_measured_as_quick() {
+        let (rows, map) = ([row(0, Some(250), Some(1500)), row(1000, None, None)], BucketMap::dealt(2));
+        let payments = Payments::new(&rows, &map);
+        assert_eq!((payments.credit().p50(), payments.credit().p99()), (1500.0, f64::INFINITY));
+        assert_eq!(payments.ack_to_credit().max(), 1250.0);
+        assert!(payments.due(2.0..3.0).credit().p99().is_nan());
+        assert_eq!(payments.longest_silence_ms(0.0..4.0), 3750.0);
+    }
+}
