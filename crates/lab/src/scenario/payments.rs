@@ -178,7 +178,8 @@ mod tests {
 
     #[test]
     fn what_never_happened_is_never_measured_as_quick() {
-        let (rows, map) = ([row(0, Some(250), Some(1500)), row(1000, None, None)], BucketMap::dealt(2));
+        let (rows, map) =
+            ([row(0, Some(250), Some(1500)), row(1000, None, None)], BucketMap::dealt(2));
         let payments = Payments::new(&rows, &map);
         assert_eq!((payments.credit().p50(), payments.credit().p99()), (1500.0, f64::INFINITY));
         assert_eq!(payments.ack_to_credit().max(), 1250.0);

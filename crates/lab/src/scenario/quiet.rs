@@ -1,10 +1,10 @@
 //! A quiet ledger: nothing waits for a timer that was meant for a busy one, and nothing spins.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kedge_ledger::{AccountId, Amount, NodeId};
-use kedge_load::Payment;
+use kedge_load::{Payment, quiet_cut};
 
 use super::{Flags, Load, Plot, Report, Run, Size, Stage, Usage};
 
@@ -27,6 +27,8 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let mut idle = BTreeMap::new();
     let run = Run::new("quiet", &size, &load, async |stage| {
         stage.at(size.seconds + 2.0).await;
+        let rest = quiet_cut(&stage.ledger.client, Duration::from_secs(60)).await?;
+        rest.context("the ledger never came to rest")?;
         stage.mark("idle");
         idle = idle_cpu(stage, size.seconds / 2.0).await?;
         Ok(())
