@@ -1,0 +1,71 @@
+# 009. What the fault runner found
+
+## The problem
+
+The simulator shares its author's beliefs, and leaves out sockets, threads, the gateway and the client.
+We wanted a test of real processes, written from the promises alone, whose verdict rests only on what
+clients were told. [docs/fault-testing.md](../docs/fault-testing.md) has its rules.
+
+## Choices
+
+- **No search.** A general linearizability checker must search for an order. But every record has a
+  place, so the ledger states its own order. The checker replays that, and turns each answer into bounds
+  on the feed's length. Real time is then one sort.
+- **Relays, not network namespaces.** Namespaces drop real packets, but many machines deny them to an
+  ordinary user. We did not build both. The price is that a silent cut looks like a paused peer.
+- **Its own accounts,** so that it can run on a ledger that has a past and other load. We ran it twice
+  on one `kedge dev`, once beside `kedge bench`.
+
+## Runs
+
+`kedge-lab chaos --seconds T --seed K`, with three shards and proofs of 50 ms unless it says otherwise.
+Each had at most 8 cores of a machine that was very busy, and the code changed between them.
+
+| Seed | Seconds | | Operations | Faults | Violations |
+|--:|--:|---|--:|--:|---|
+| 1 | 20 | | 117,436 | 9 | |
+| 2 | 150 | | 764,817 | 78 | |
+| 3 | 150 | ended early | 239,904 | 16 | bug 1 |
+| 4 | 150 | only disk faults, and killed and paused leaders | 818,973 | 52 | |
+| 5 | 150 | small limits; 9,051 payments declined as busy | 592,135 | 61 | |
+| 6 | 120 | two cores | 204,240 | 29 | |
+| 7 | 150 | | 750,424 | 74 | |
+| 8 | 150 | an ordinary user, with 4,096 files | 736,269 | 70 | |
+| 9 | 150 | | 782,296 | 65 | bug 2 |
+| 10 | 120 | two shards, proofs of 1 s, blocks of 0.5 s | 306,127 | 43 | |
+| 1 | 60 | as in CI: a debug build, on two cores | 115,108 | 19 | |
+| 11 | 90 | after both fixes; only the ambushes | 280,706 | 14 | |
+| 12 | 100 | after both fixes | 531,044 | 42 | |
+
+No client was given a wrong answer in any run that could be checked. Seed 3 could not be, because its
+ledger never healed. A first try of seeds 9 and 10 lost its histories, we think to a full disk.
+
+## Bugs
+
+1. **Two flipped bits kept a member down, and then its committee.** A data folder's `identity` holds its
+   line twice. With one bit flipped in each, a main member refused to start and asked to be emptied. When
+   the others were next killed, they waited for it, as they must, and nothing became final again. Now a
+   folder is also accepted if its two damaged lines spell the expected one between them. The same byte
+   damaged in both still needs the operator.
+2. **A false alarm that a good block "would change the supply".** A main leader woke after it had been
+   replaced, and was offered a block that credits receipts whose debits its successor had anchored. By its
+   old tips, more had been received than sent. It raised the alarm, and dropped the candidate. No money
+   was at risk, but that is the one alarm that must never be false. Now such a candidate waits, and only
+   one that makes or destroys money is reported.
+
+## Can it fail?
+
+We planted six bugs, one at a time, in a scratch copy, and ran seed 1 at 1,000 orders a second.
+
+| Planted | First version, 60 s | With ambushes and short deadlines, 100 s |
+|---|---|---|
+| followers read without asking the leader | P2, P3, P5, P7: 1,721 violations | |
+| an entry commits on two disks | P10: 85 | |
+| a resigning leader refuses what it has proposed | refused yet applied: 597 | |
+| a leader reads without confirming its term | **missed** | P7: 9 |
+| a member trusts its disk, and votes at once | **missed** | every member's block differs, and the shard never heals |
+| the gateway's client calls an unknown order refused | **missed** | refused yet applied: 106 |
+
+We had guessed that one to three random faults at a time would stumble on the classic schedules. In a
+minute they did not. So two schedules are now played on purpose, as *ambushes*, and a fifth of the
+submissions have a deadline that ends in mid-fault. One of the ambushes then found bug 2.
