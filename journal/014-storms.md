@@ -26,8 +26,8 @@ The rule: when two provers at once have taken twice what their proofs cost, and 
 open block takes no more than 8,192 orders. One late prover does not count, so a death or a bad machine
 refuses nobody.
 
-Its first form refused every order. On a machine that was merely busy, that turned away half of a light load
-which was not the cause, and it failed a simulated scenario of slow provers. Hence the 8,192.
+Its first form refused every order. With provers starved by other work (load 224), it also refused before the
+storm and long after it, and it failed a simulated scenario of slow provers. Hence the 8,192.
 
 Weighed and not built: lowering `limits.unanchored_ms`, which would refuse payments in every failover of
 the main shard; and a higher priority for provers, which would put the cost on every acknowledgement.
