@@ -19,6 +19,7 @@ a failover refuses nobody.
 
 | | load | final a second | memory | final p99, 10 s after |
 |---|---|---|---|---|
+| before any change on this page | 57 | 1,009 | 641 MB | 4.1 s |
 | `--set limits.starved_orders=1000000`, which turns the new rule off | 56 | 755 | 684 MB | still refusing |
 | the new rule | 67 | 9,081 | 423 MB | 2.4 s |
 
