@@ -7,8 +7,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_host::Event;
-use kedge_ledger::NodeId;
-use kedge_service::Request;
+use kedge_ledger::{NodeId, Place};
+use kedge_service::{MAX_PAGE, Query, Request};
 use kedge_store::{MemoryDisk, MemoryIndex};
 
 use super::{
@@ -46,8 +46,11 @@ faults! {
     PowerLossOfAll = "power_loss_all",
     Pause = "pause",
     HandOver = "hand_over",
-/// The followers' disks stall, so that no heir catches up and the leader has to carry on.
-FutileHandOver = "hand_over_futile",
+    /// The followers' disks stall, so that no heir catches up and the leader has to carry on.
+    FutileHandOver = "hand_over_futile",
+    /// A leader with a slow clock is cut off, and replaced at once. All through that, every member
+    /// is asked for the newest state: the old leader, and the new one as soon as it is elected.
+    Usurpation = "usurpation",
     /// The operator vouches for a disk, and is right.
     Vouch = "vouch",
     Isolation = "partition_node",
@@ -64,7 +67,7 @@ FutileHandOver = "hand_over_futile",
     ClockDrift = "clock_drift",
     OldDisk = "disk_old",
     EmptyDisk = "disk_empty",
-LostIndex = "index_lost",
+    LostIndex = "index_lost",
     BitFlip = "disk_bit_flip",
     FullDisk = "disk_full",
     FailedSync = "disk_failed_sync",
@@ -78,6 +81,17 @@ LostIndex = "index_lost",
     LyingVerifier = "lying_verifier",
 }
 
+impl Fault {
+    /// The moment at which it does most harm, if it has one.
+    fn worst_cue(self) -> Option<Cue> {
+        match self {
+            // Only the leader knows yet that the entry is committed.
+            Self::Usurpation => Some(Cue::Acknowledgement),
+            _ => None,
+        }
+    }
+}
+
 enum Due {
     Strike,
     Start(NodeId),
@@ -89,6 +103,9 @@ enum Due {
     /// The second half of [`Fault::Amnesia`]: the leader, and the followers that kept up.
     Forget(NodeId, Vec<NodeId>),
     HandOver(NodeId),
+    /// A member is told that its connection to this leader has closed.
+    Desert(NodeId, NodeId),
+    AskNewest(NodeId),
 }
 
 pub(super) struct Nemesis {
@@ -146,6 +163,8 @@ impl Nemesis {
             Some(Due::Reveal(node)) => reveal(world, node)?,
             Some(Due::Mend(node)) => mend(world, node),
             Some(Due::HandOver(leader)) => ask_all(world, &[leader], &Request::HandOver),
+            Some(Due::Desert(node, leader)) => world.tell(node, Event::LinkDown(leader)),
+            Some(Due::AskNewest(node)) => ask_newest(world, node),
             Some(Due::ClearUp) => world.network.weather = Weather::default(),
             Some(Due::Repent(node)) => world.liars.lies.retain(|&(liar, _)| liar != node),
             Some(Due::Forget(leader, followers)) => {
@@ -175,7 +194,8 @@ impl Nemesis {
             world.nodes().into_iter().for_each(|node| self.back_up(world, node));
         }
         if self.dice.percent(50) {
-            self.ambushes.push((self.dice.pick(&Cue::ALL), fault));
+            let cue = fault.worst_cue().unwrap_or(self.dice.pick(&Cue::ALL));
+            self.ambushes.push((cue, fault));
             self.ambushes.drain(..self.ambushes.len().saturating_sub(MAX_AMBUSHES));
             return Ok(());
         }
@@ -205,6 +225,7 @@ impl Nemesis {
             Fault::OldDisk | Fault::EmptyDisk => self.replace_disk(world, node, fault, length)?,
             Fault::Amnesia => self.amnesia(world, node),
             Fault::FutileHandOver => self.hand_over_in_vain(world, node),
+            Fault::Usurpation => self.usurp(world, node),
             Fault::LostIndex => {
                 world.machine(node).index = MemoryIndex::new();
                 self.stop(world, &[node], Stop::Crash, length)?
@@ -363,12 +384,38 @@ impl Nemesis {
     fn hand_over_in_vain(&mut self, world: &mut World, node: NodeId) -> bool {
         let Some(committee) = Committee::of(node) else { return false };
         let Some(leader) = world.leader(committee) else { return false };
-        let at = world.now + self.dice.millis(50..600);
+        // A bundle is fetched again only if one is proposed before some attempt and one comes in it.
+        let mut at = world.now;
+        for _ in 0..self.dice.within(1..6) {
+            at += self.dice.millis(50..600);
+            self.agenda.add(at, Due::HandOver(leader));
+        }
         for follower in committee.members().into_iter().filter(|&it| it != leader) {
             world.machine(follower).disk_delay = millis(4000);
             self.agenda.add(at, Due::Mend(follower));
         }
-        self.agenda.add(at, Due::HandOver(leader));
+        true
+    }
+
+    fn usurp(&mut self, world: &mut World, node: NodeId) -> bool {
+        let Some(committee) = Committee::of(node) else { return false };
+        let Some(leader) = world.leader(committee) else { return false };
+        let (now, members) = (world.now, committee.members());
+        let until = now + self.dice.millis(300..1500);
+        world.network.separate(&[leader], &members, until);
+        world.machine(leader).clock.set_rate(now, 30);
+        self.agenda.add(until, Due::Mend(leader));
+        for member in members {
+            // A message that was still on its way would cancel the hint.
+            if member != leader {
+                self.agenda.add(now + millis(15), Due::Desert(member, leader));
+            }
+            let mut at = now;
+            while at < until {
+                self.agenda.add(at, Due::AskNewest(member));
+                at += self.dice.millis(1..200);
+            }
+        }
         true
     }
 
@@ -433,6 +480,18 @@ fn mend(world: &mut World, node: NodeId) {
     (machine.disk_delay, machine.processor_slowness) = (Duration::ZERO, 1);
     machine.clock.set_rate(now, 100);
     machine.disk.set_capacity(None);
+}
+
+/// A question whose answer is stale if it lacks anything at all that has been acknowledged.
+fn ask_newest(world: &mut World, node: NodeId) {
+    let request = match node {
+        NodeId::Shard(shard, _) => {
+            let from = Place { height: world.oracle.final_height(shard), index: 0 };
+            Request::Query(Query::Feed { from, limit: MAX_PAGE })
+        }
+        NodeId::Main(_) | NodeId::Verifier(_) => Request::Cut(None),
+    };
+    world.ask(node, request);
 }
 
 fn ask_all(world: &mut World, nodes: &[NodeId], request: &Request) {
