@@ -87,6 +87,8 @@ impl Fault {
         match self {
             // Only the leader knows yet that the entry is committed.
             Self::Usurpation => Some(Cue::Acknowledgement),
+            Self::FutileHandOver => Some(Cue::Delivery),
+            Self::TamperingProver => Some(Cue::Seal),
             _ => None,
         }
     }
@@ -232,7 +234,9 @@ impl Nemesis {
             }
             Fault::BitFlip => self.flip_bits(world, node, length),
             Fault::Vouch => vouch(world),
-            Fault::TamperingProver | Fault::TamperingMember | Fault::LyingVerifier => {
+            // The lie must outlast a proof.
+            Fault::TamperingProver => self.lie(world, fault, &members, length + millis(600)),
+            Fault::TamperingMember | Fault::LyingVerifier => {
                 self.lie(world, fault, &members, length)
             }
             _ => {

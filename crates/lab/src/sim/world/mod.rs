@@ -68,6 +68,8 @@ pub(super) enum Cue {
     MainSignature,
     Anchor,
     Receipts,
+    /// Receipts are on their way to this node.
+    Delivery,
     Checkpoint,
     Chunk,
     Install,
@@ -285,6 +287,9 @@ impl World {
         let votes_blind = cue == Some(Cue::Vote) && process.readiness == Readiness::Waiting;
         require!(!votes_blind, "P11", "{from} votes before it knows what it may have forgotten");
         self.notices.extend(cue.map(|cue| Notice::Cue(cue, from)));
+        if cue == Some(Cue::Receipts) {
+            self.notices.push_back(Notice::Cue(Cue::Delivery, to));
+        }
 
         self.oracle.sent(from, &message)?;
         for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
@@ -384,7 +389,7 @@ impl Committee {
 }
 
 impl Cue {
-    pub(super) const ALL: [Self; 13] = [
+    pub(super) const ALL: [Self; 14] = [
         Self::Ready,
         Self::Vote,
         Self::Acknowledgement,
@@ -395,6 +400,7 @@ impl Cue {
         Self::MainSignature,
         Self::Anchor,
         Self::Receipts,
+        Self::Delivery,
         Self::Checkpoint,
         Self::Chunk,
         Self::Install,
