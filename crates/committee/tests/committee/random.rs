@@ -15,6 +15,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::harness::{ALL, Cluster, Disk, Letter, any, ms};
 
 const DEFAULT_SEEDS: &str = "0..3000";
+/// Each rare path must be taken at least once in this many seeds, on average.
+const SEEDS_PER_RARE_PATH: u64 = 10;
 const MAX_THREADS: usize = 8;
 /// The most letters kept for late delivery.
 const MAX_DELAYED: usize = 200;
@@ -51,6 +53,8 @@ struct Chaos {
 
 struct Odds {
     damage: f64,
+    /// That a damaged disk has its latest ballot and no entries, instead of being an old one.
+    lost_entries: f64,
     new_order: f64,
     slow_disk: f64,
     batching: f64,
@@ -71,6 +75,7 @@ impl Chaos {
             delay: draw(&[0.0, 0.1, 0.5, 1.0]),
             duplicate: draw(&[0.0, 0.0, 0.3]),
             no_roll_calls: draw(&[0.0, 0.9]),
+            lost_entries: draw(&[0.0, 0.0, 0.2, 0.7]),
         };
         let is_new = random.random_bool(0.1);
         Chaos {
@@ -250,7 +255,11 @@ impl Chaos {
         let count = self.old_disks[at].len();
         let (ever, lately) = (self.random.random_range(0..count), self.random.random_range(1..8));
         let age = self.one_of(&[count, ever + 1, lately, lately]).min(count);
-        self.cluster.restart_with(at, self.old_disks[at][count - age].clone());
+        let mut disk = self.old_disks[at][count - age].clone();
+        if self.random.random_bool(self.odds.lost_entries) {
+            disk = disk.without_entries(self.cluster.machines[at].disk.ballot);
+        }
+        self.cluster.restart_with(at, disk);
     }
 
     fn deliver(&mut self) {
@@ -342,6 +351,11 @@ fn random_faults_break_no_promise() {
     println!("seeds {seeds}: {counters:?}");
     assert!(failed.is_empty(), "{} seeds failed, first {:?}", failed.len(), failed.first());
     assert_eq!(counters.nonsense, 0, "an honest message was taken for nonsense");
+
+    // A clean run says nothing about a path that it never took. A few seeds may miss some.
+    let Counters { barrier_exits, roll_call_exits, restores, elections, step_downs, .. } = counters;
+    let rarest = barrier_exits.min(roll_call_exits).min(restores).min(elections).min(step_downs);
+    assert!(rarest >= (end - first) / SEEDS_PER_RARE_PATH, "a path is seldom taken: {counters:?}");
 }
 
 #[test]

@@ -37,6 +37,13 @@ impl Disk {
         Durable { ballot: self.ballot, base, entries: self.entries.clone() }
     }
 
+    /// What a start makes of a disk whose newer checkpoints are damaged: the log no longer leads
+    /// on from this one's, so its entries are dropped, but its `ballot` is kept.
+    pub(crate) fn without_entries(&self, ballot: Ballot) -> Disk {
+        let checkpoint = self.checkpoint;
+        Disk { checkpoint, ballot, log_starts_after: checkpoint, entries: Vec::new() }
+    }
+
     /// Whether the committed entry at `position` is here, in the log or in the checkpoint.
     pub(crate) fn holds(&self, position: Position) -> bool {
         position.index <= self.checkpoint.index || self.has_entry(position)
