@@ -4,11 +4,13 @@
 //! the instant that it has voted, acknowledged, sealed, or done something else that it must not
 //! forget. The only limit is that of the fault model: two damaged seats in a committee at a time.
 
+mod plots;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_host::Event;
-use kedge_ledger::{NodeId, Place};
-use kedge_service::{MAX_PAGE, Query, Request};
+use kedge_ledger::NodeId;
+use kedge_service::Request;
 use kedge_store::{MemoryDisk, MemoryIndex};
 
 use super::{
@@ -166,7 +168,7 @@ impl Nemesis {
             Some(Due::Mend(node)) => mend(world, node),
             Some(Due::HandOver(leader)) => ask_all(world, &[leader], &Request::HandOver),
             Some(Due::Desert(node, leader)) => world.tell(node, Event::LinkDown(leader)),
-            Some(Due::AskNewest(node)) => ask_newest(world, node),
+            Some(Due::AskNewest(node)) => plots::ask_newest(world, node),
             Some(Due::ClearUp) => world.network.weather = Weather::default(),
             Some(Due::Repent(node)) => world.liars.lies.retain(|&(liar, _)| liar != node),
             Some(Due::Forget(leader, followers)) => {
@@ -385,57 +387,6 @@ impl Nemesis {
         true
     }
 
-    fn hand_over_in_vain(&mut self, world: &mut World, node: NodeId) -> bool {
-        let Some(committee) = Committee::of(node) else { return false };
-        let Some(leader) = world.leader(committee) else { return false };
-        // A bundle is fetched again only if one is proposed before some attempt and one comes in it.
-        let mut at = world.now;
-        for _ in 0..self.dice.within(1..6) {
-            at += self.dice.millis(50..600);
-            self.agenda.add(at, Due::HandOver(leader));
-        }
-        for follower in committee.members().into_iter().filter(|&it| it != leader) {
-            world.machine(follower).disk_delay = millis(4000);
-            self.agenda.add(at, Due::Mend(follower));
-        }
-        true
-    }
-
-    fn usurp(&mut self, world: &mut World, node: NodeId) -> bool {
-        let Some(committee) = Committee::of(node) else { return false };
-        let Some(leader) = world.leader(committee) else { return false };
-        let (now, members) = (world.now, committee.members());
-        let until = now + self.dice.millis(300..1500);
-        world.network.separate(&[leader], &members, until);
-        world.machine(leader).clock.set_rate(now, 30);
-        self.agenda.add(until, Due::Mend(leader));
-        for member in members {
-            // A message that was still on its way would cancel the hint.
-            if member != leader {
-                self.agenda.add(now + millis(15), Due::Desert(member, leader));
-            }
-            let mut at = now;
-            while at < until {
-                self.agenda.add(at, Due::AskNewest(member));
-                at += self.dice.millis(1..200);
-            }
-        }
-        true
-    }
-
-    fn amnesia(&mut self, world: &mut World, node: NodeId) -> bool {
-        let Some(committee) = Committee::of(node) else { return false };
-        let Some(leader) = world.leader(committee) else { return false };
-        let followers = committee.members().into_iter().filter(|&it| it != leader);
-        let mut keeping_up = self.dice.shuffled(followers);
-        let lagging = keeping_up.split_off(2);
-        keeping_up.iter().for_each(|&node| self.back_up(world, node));
-        let until = world.now + self.dice.millis(50..500);
-        world.network.cut(&[leader], &lagging, until);
-        self.agenda.add(until, Due::Forget(leader, keeping_up));
-        true
-    }
-
     fn lie(
         &mut self,
         world: &mut World,
@@ -484,18 +435,6 @@ fn mend(world: &mut World, node: NodeId) {
     (machine.disk_delay, machine.processor_slowness) = (Duration::ZERO, 1);
     machine.clock.set_rate(now, 100);
     machine.disk.set_capacity(None);
-}
-
-/// A question whose answer is stale if it lacks anything at all that has been acknowledged.
-fn ask_newest(world: &mut World, node: NodeId) {
-    let request = match node {
-        NodeId::Shard(shard, _) => {
-            let from = Place { height: world.oracle.final_height(shard), index: 0 };
-            Request::Query(Query::Feed { from, limit: MAX_PAGE })
-        }
-        NodeId::Main(_) | NodeId::Verifier(_) => Request::Cut(None),
-    };
-    world.ask(node, request);
 }
 
 fn ask_all(world: &mut World, nodes: &[NodeId], request: &Request) {
