@@ -237,15 +237,25 @@ impl Run {
         self.wait_for(|run| {
             (run.world.paths.get(FALSE_ENTRIES) == 0).then(|| "no entry is corrupted".into())
         })?;
-        let length = self.dice.millis(0..1500);
+        let (length, misled) = (self.dice.millis(0..1500), followers[0]);
         self.run_for(length)?;
-        if self.dice.percent(30) {
-            self.world.stop(followers[0], Stop::Crash)?;
-            self.world.start(followers[0])?;
+        let restarts = self.dice.percent(30);
+        if restarts {
+            self.world.stop(misled, Stop::Crash)?;
+            self.world.start(misled)?;
         }
         self.wait_for(|run| {
-            let is_misled = run.world.machine(followers[0]).soundness == Soundness::Misled;
-            is_misled.then(|| format!("{} goes on with a false entry", followers[0]))
+            // If the leader's log has moved on meanwhile, a checkpoint overtakes the entry before it
+            // is applied again. From then on the member's answers are judged, and it must not stop.
+            let status = run.world.status(misled).filter(|_| restarts);
+            let is_overtaken =
+                status.is_some_and(|it| it.counters.get("checkpoints_installed") > 0);
+            let soundness = &mut run.world.machine(misled).soundness;
+            if is_overtaken && *soundness == Soundness::Misled {
+                *soundness = Soundness::Recovering;
+            }
+            (*soundness == Soundness::Misled)
+                .then(|| format!("{misled} goes on with a false entry"))
         })
     }
 
