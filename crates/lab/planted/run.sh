@@ -15,7 +15,7 @@
 set -euo pipefail
 
 # Every patch applies to this commit, and journal/016-planted-bugs.md has its results.
-recorded=RECORDED
+recorded=269cfff
 
 here=$(cd "$(dirname "$0")" && pwd)
 : "${STEPS:=sim tests chaos}" "${SEEDS:=0..400}" "${THREADS:=$(getconf _NPROCESSORS_ONLN)}"
