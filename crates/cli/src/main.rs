@@ -20,6 +20,7 @@ mod replace;
 mod seed;
 mod status;
 mod target;
+mod wait;
 
 use std::process::ExitCode;
 
@@ -39,6 +40,8 @@ enum Command {
     Dev(dev::Args),
     /// Show who leads, who is down and who is waiting
     Status(status::Args),
+    /// Wait until nodes have caught up, so that the next may be restarted
+    Wait(wait::Args),
     /// Make a payment, or many, and follow each stage
     Pay(pay::Args),
     /// Show what became of a payment
@@ -90,6 +93,7 @@ impl Command {
         match self {
             Self::Dev(args) => dev::run(args),
             Self::Status(args) => status::run(args),
+            Self::Wait(args) => wait::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Payment(args) => pay::payment(args),
             Self::Cancel(args) => pay::cancel(args),

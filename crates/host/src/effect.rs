@@ -36,6 +36,10 @@ pub enum Event {
     Request(RequestId, Request),
     /// A job has finished.
     Done(Done),
+    /// The operator wants it to stop. It passes its duties on, and halts within [`MAX_STOP`].
+    ///
+    /// [`MAX_STOP`]: crate::MAX_STOP
+    Stop,
 }
 
 /// Something that a node must do.
@@ -61,6 +65,9 @@ pub enum Effect {
 /// Why a host has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {
+    /// It was told to, by [`Event::Stop`].
+    #[error("it was asked to stop")]
+    Asked,
     /// A write failed, so nothing more may be acknowledged from this disk.
     #[error("{0}")]
     Disk(#[from] StoreError),

@@ -10,8 +10,8 @@ use kedge_store::{Disk, Index, StoreError};
 use kedge_wire::Message;
 
 use crate::{
-    Done, Effect, Event, Now, Settings, effect::Outlet, job::Outcome, main_role::MainRole,
-    shard_role::ShardRole, verifying::Verifying,
+    Done, Effect, Event, Halt, Now, Settings, effect::Outlet, job::Outcome, main_role::MainRole,
+    shard_role::ShardRole, stopping::Stopping, verifying::Verifying,
 };
 
 /// How long a rejected proof or candidate stays in a node's status.
@@ -69,6 +69,10 @@ pub(crate) trait Role: Send {
     /// Does all that is due, and tells whether that may have made more due.
     fn advance(&mut self, outlet: &mut Outlet) -> bool;
     fn deadline(&self) -> Moment;
+    /// Passes on whatever others count on it for, and tells whether any of that is left.
+    fn wind_down(&mut self, _now: Moment) -> bool {
+        false
+    }
     /// Fills in the role's part of a status, and gives its last alarm.
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)>;
 }
@@ -78,6 +82,7 @@ pub struct Host {
     outlet: Outlet,
     role: Option<Box<dyn Role>>,
     verifying: Option<Verifying>,
+    stopping: Option<Stopping>,
 }
 
 impl Host {
@@ -117,7 +122,7 @@ impl Host {
         }
         let verifying = |id| Verifying::new(Verifier { genesis, id, key }, settings.verifier);
         let outlet = Outlet::new(node, Now::default());
-        Ok(Self { outlet, role: None, verifying: node.verifier().map(verifying) })
+        Ok(Self { outlet, role: None, verifying: node.verifier().map(verifying), stopping: None })
     }
 
     /// Takes note of an event. Most of what follows from it happens in [`advance`](Self::advance).
@@ -128,6 +133,9 @@ impl Host {
         self.set_time(now);
         let outlet = &mut self.outlet;
         match (event, &mut self.role, &mut self.verifying) {
+            (Event::Stop, ..) => {
+                self.stopping.get_or_insert(Stopping::new(outlet.now.moment));
+            }
             (Event::Request(id, Request::Status), ..) => {
                 let status = self.status();
                 self.outlet.reply(id, Reply::Status(Box::new(status)));
@@ -154,6 +162,7 @@ impl Host {
     /// Does all that events and the time have made due.
     pub fn advance(&mut self, now: Now) {
         self.set_time(now);
+        self.wind_down();
         let (Some(role), outlet) = (&mut self.role, &mut self.outlet) else { return };
         while !outlet.halted && (role.advance(outlet) || !outlet.loopback.is_empty()) {
             if let Some(successor) = outlet.successor.take() {
@@ -168,7 +177,14 @@ impl Host {
     /// When [`advance`](Self::advance) is next needed, if nothing happens before.
     pub fn deadline(&self) -> Moment {
         let role = self.role.as_ref().filter(|_| !self.outlet.halted);
-        role.map_or(self.outlet.now.moment + Duration::from_secs(3600), |role| role.deadline())
+        let idle = self.outlet.now.moment + Duration::from_secs(3600);
+        let deadline = role.map_or(idle, |role| role.deadline());
+        self.stopping.map_or(deadline, |stopping| stopping.halt_at().min(deadline))
+    }
+
+    /// Whether it has been asked to stop.
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.is_some()
     }
 
     /// The next thing that the node must do.
@@ -201,7 +217,19 @@ impl Host {
             |(at, _): &&(Moment, String)| self.outlet.now.moment.since(*at) < ALARM_LIFE;
         let alarms = own.into_iter().chain(verifier).filter(is_recent);
         status.alarms.extend(alarms.map(|(_, alarm)| alarm.clone()));
+        if self.is_stopping() {
+            status.waiting_for = Some("about to stop".into());
+        }
         status
+    }
+
+    fn wind_down(&mut self) {
+        let Some(stopping) = &mut self.stopping else { return };
+        let now = self.outlet.now.moment;
+        stopping.note(now, self.role.as_mut().is_some_and(|role| role.wind_down(now)));
+        if now >= stopping.halt_at() {
+            self.outlet.halt(Halt::Asked);
+        }
     }
 
     fn set_time(&mut self, now: Now) {

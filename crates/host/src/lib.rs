@@ -24,9 +24,11 @@ mod main_role;
 mod replica;
 mod settings;
 mod shard_role;
+mod stopping;
 mod verifying;
 
 pub use effect::{Effect, Event, Halt, Now};
 pub use host::{Host, Identity, OpenError, Origin, Storage};
 pub use job::{Done, Job, Lane};
 pub use settings::{DiskSettings, Settings, VerifierSettings};
+pub use stopping::MAX_STOP;

@@ -144,6 +144,15 @@ impl Role for MainRole {
         self.member.deadline().min(self.replica.deadline())
     }
 
+    /// Proofs that it is verifying need no care: their provers ask another verifier at once.
+    fn wind_down(&mut self, now: Moment) -> bool {
+        let committee = &mut self.replica.committee;
+        if !committee.is_handing_over() {
+            committee.hand_over(now);
+        }
+        committee.is_handing_over()
+    }
+
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
         self.replica.report(status);
         status.leading = self.member.is_leading();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{AccountId, Height, NodeId, OrderId, Ticket};
+use kedge_ledger::{AccountId, Height, MAJORITY, NodeId, OrderId, Ticket};
 use kedge_proof::Cost;
 use kedge_service::{Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
@@ -235,6 +235,14 @@ impl Role for ShardRole {
 
     fn deadline(&self) -> Moment {
         self.member.deadline().min(self.replica.deadline())
+    }
+
+    fn wind_down(&mut self, now: Moment) -> bool {
+        // A leader without a majority has nobody to pass anything on to.
+        let committee = &self.replica.committee;
+        let is_alone =
+            self.member.is_leading() && committee.followers_in_step(now).count() + 1 < MAJORITY;
+        self.member.wind_down() && !is_alone
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

@@ -118,7 +118,7 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Runs `host`, and a new one after each that diverges, until the inbox is closed.
+    /// Runs `host`, and a new one after each that diverges, until one stops or the inbox is closed.
     pub(crate) fn run(mut self, mut host: Host) -> Result<(), NodeError> {
         let threads = self.opener.config.settings.runtime.signature_threads;
         let checkers = Arc::new(Checkers::new(threads.get()));
@@ -128,7 +128,7 @@ impl Driver {
             let halt = boot.run(&mut self)?;
             self.door.ready.send_replace(false);
             match halt {
-                None => {
+                None | Some(Halt::Asked) => {
                     boot.end();
                     return Ok(());
                 }
@@ -204,10 +204,12 @@ impl Boot {
                 Effect::Halt(halt) => return Ok(Some(halt)),
             }
         }
-        // A host that is ready stays so.
-        if !*driver.door.ready.borrow() && self.host.status().readiness >= Readiness::FillingHistory
-        {
-            driver.door.ready.send_replace(true);
+        // A host that is ready stays so, until it is asked to stop.
+        let was_ready = *driver.door.ready.borrow();
+        let is_ready = !self.host.is_stopping()
+            && (was_ready || self.host.status().readiness >= Readiness::FillingHistory);
+        if is_ready != was_ready {
+            driver.door.ready.send_replace(is_ready);
         }
         Ok(None)
     }

@@ -4,9 +4,10 @@ use std::{future::pending, io, net::SocketAddr, path::PathBuf, sync::Arc, thread
 
 use kedge_client::{ConnectError, FileError, Network};
 use kedge_gateway::ServeError;
-use kedge_host::OpenError;
+use kedge_host::{Event, MAX_STOP, OpenError};
 use kedge_ledger::NodeId;
 use kedge_store::StoreError;
+use kedge_wire::Traffic;
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Handle},
@@ -60,6 +61,8 @@ pub enum NodeError {
 }
 
 /// Runs a node until it is sent SIGTERM or SIGINT, or fails. The process must then exit.
+///
+/// After one signal it passes its duties on first. A second one stops it at once.
 pub fn run(config: Config) -> Result<(), NodeError> {
     process::abort_on_panic();
     process::allow_many_files();
@@ -88,7 +91,15 @@ async fn supervise(config: Config) -> Result<(), NodeError> {
 
     tokio::select! {
         Some(result) = ended.recv() => return result,
-        () = signals.received() => tracing::info!("stopping"),
+        () = signals.received() => tracing::info!("passing duties on, and then stopping"),
+    }
+    let wind_down = async {
+        inbox.push_from_peer(Traffic::Consensus, Event::Stop, 0).await;
+        ended.recv().await
+    };
+    tokio::select! {
+        ended = timeout(MAX_STOP, wind_down) => if let Ok(Some(result)) = ended { return result },
+        () = signals.received() => tracing::info!("stopping at once"),
     }
     inbox.close();
     timeout(STOP_GRACE, ended.recv()).await.ok().flatten().unwrap_or(Ok(()))

@@ -61,6 +61,7 @@ impl Member {
             settings,
             now: Moment::default(),
             disk_low: false,
+            stopping: false,
             counters: Counters::default(),
             actions: VecDeque::from([Action::Final(chain.finality())]),
         };
@@ -219,6 +220,12 @@ impl Member {
         self.context.disk_low = low;
     }
 
+    /// Gives up the lead and takes no more turns from now on. Tells whether it still has either.
+    pub fn wind_down(&mut self) -> bool {
+        self.context.stopping = true;
+        self.leader.is_some() || !self.prover.is_idle()
+    }
+
     /// Applies what is committed, and does whatever that, or the time, has made due.
     pub fn advance(&mut self, committee: &mut Committee, wall: Timestamp) {
         // This comes first: a leader must never take a successor's entries for its own.
@@ -364,7 +371,7 @@ impl Member {
 
     /// Tells the leader at once of any change, and now and then that there is still work in hand.
     fn pulse(&mut self, leader: Option<Seat>) {
-        let (now, pulse) = (self.context.now, self.prover.pulse(self.context.disk_low));
+        let (now, pulse) = (self.context.now, self.prover.pulse(&self.context));
         let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
         if let Some(leader) = leader
             && (due || pulse != self.last_pulse.1)

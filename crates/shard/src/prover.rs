@@ -111,10 +111,14 @@ impl Prover {
         self.candidates.get(&height)
     }
 
-    pub(crate) fn pulse(&self, disk_low: bool) -> Pulse {
+    pub(crate) fn pulse(&self, context: &Context) -> Pulse {
         let is_submitted = |height: &Height| matches!(self.turns[height], Stage::Submitted(_));
         let (submitted, proving) = self.turns.keys().copied().partition(is_submitted);
-        Pulse { proving, submitted, disk_low }
+        Pulse { proving, submitted, disk_low: context.disk_low, stopping: context.stopping }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.turns.is_empty()
     }
 
     pub(crate) fn handle_turn(&mut self, context: &mut Context, chain: &Chain, height: Height) {

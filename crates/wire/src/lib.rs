@@ -122,6 +122,8 @@ pub struct Pulse {
     pub submitted: Vec<Height>,
     /// Whether its disk is nearly full.
     pub disk_low: bool,
+    /// Whether it is about to stop, and so wants no more turns.
+    pub stopping: bool,
 }
 
 /// Asks for anchored receipts. If there are none, the answer is held back for a while.

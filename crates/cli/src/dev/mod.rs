@@ -14,16 +14,21 @@ use std::{
     fmt::Display,
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
 use kedge_ledger::{Amount, Limits, MAX_SHARDS};
 use kedge_node::{Assignment, StopSignals};
+use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{fleet::Fleet, ports::Claim};
-use crate::provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts};
+use crate::{
+    provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
+    wait,
+};
 
 const DEFAULT_FOLDER: &str = ".kedge/dev";
 /// Here every node shares one machine's cores and disk with the provers, and each round of the log
@@ -160,8 +165,10 @@ async fn supervise(ledger: &Ledger, fleet: &mut Fleet, with_payment: bool) -> Re
             }
         }
     };
+    // Once all have caught up, a script can kill any two members of each committee.
+    let nodes: Vec<_> = cluster.nodes.keys().copied().collect();
     tokio::select! {
-        () = welcome::until_ready(&client) => {}
+        ready = wait::until(&client, &nodes, Readiness::FillingHistory, Duration::MAX) => ready?,
         (node, status) = first_death => {
             let log = fs::read_to_string(fleet.log_file(node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();

@@ -1,47 +1,17 @@
 //! What `kedge dev` says once its nodes are running.
 
 use std::{
-    collections::BTreeMap,
     io::{self, Write},
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use kedge_client::{Client, Cluster, Error, Stage};
-use kedge_ledger::{AccountId, Amount, NodeId, Reference, Seat};
-use kedge_service::{Readiness, Status};
+use kedge_client::{Client, Cluster, Stage};
+use kedge_ledger::{AccountId, Amount, Reference};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How often a slow start says what it is waiting for.
-const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The first payment waits this long, in case proofs are dear or the machine is busy.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Waits until every node has caught up and every committee has a leader. A script can then kill
-/// any two members of each.
-pub(super) async fn until_ready(client: &Client) {
-    let mut reported = Instant::now();
-    while let Some(obstacle) = obstacle(&client.status().await) {
-        if reported.elapsed() >= REPORT_INTERVAL {
-            eprintln!("Still waiting: {obstacle}");
-            reported = Instant::now();
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-fn obstacle(statuses: &BTreeMap<NodeId, Result<Status, Error>>) -> Option<String> {
-    let leads = |node| statuses.get(&node).is_some_and(|it| it.as_ref().is_ok_and(|it| it.leading));
-    statuses.iter().find_map(|(node, status)| {
-        let Ok(status) = status else { return Some(format!("{node} does not answer yet")) };
-        if status.readiness < Readiness::FillingHistory {
-            return Some(format!("{node} is {}", status.readiness));
-        }
-        let has_leader = Seat::ALL.into_iter().any(|seat| node.colleague(seat).is_none_or(leads));
-        (!has_leader).then(|| format!("the committee of {node} has no leader"))
-    })
-}
 
 /// The ledger runs on whatever becomes of this, even if nobody reads stdout any more.
 pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_payment: bool) {

@@ -27,13 +27,24 @@ impl Committee {
     /// If leading, passes leadership to the follower in step that has the longest log. Proposals
     /// fail until it has taken over, or for an election timeout if it does not.
     pub fn hand_over(&mut self, now: Moment) {
+        self.hand_over_among(now, &Seat::ALL);
+    }
+
+    /// As [`hand_over`](Self::hand_over), to one of `heirs` if any of them is in step.
+    pub fn hand_over_among(&mut self, now: Moment, heirs: &[Seat]) {
         self.clock.advance(now);
-        let best = self.followers_in_step(now).max_by_key(|seat| self.replica.matched(*seat));
+        let rank = |seat: &Seat| (heirs.contains(seat), self.replica.matched(*seat));
+        let best = self.followers_in_step(now).max_by_key(rank);
         if let (Some(leadership), Some(heir)) = (&mut self.leadership, best) {
             leadership.hand_over_until = Some(self.clock.uptime() + self.timing.election_min());
             self.replica.begin_hand_over(heir);
             self.settle();
         }
+    }
+
+    /// Whether a hand-over has begun, and has neither succeeded nor been given up.
+    pub fn is_handing_over(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|it| it.hand_over_until.is_some())
     }
 
     /// Begins or ends our leadership when Raft does.

@@ -97,6 +97,11 @@ impl Admission {
         self.pending
     }
 
+    /// Whether any of those are in the log.
+    pub(crate) fn has_proposed(&self) -> bool {
+        !self.proposed.is_empty()
+    }
+
     /// How many wait for an earlier nonce.
     pub(crate) fn early(&self) -> u64 {
         self.early.operations()

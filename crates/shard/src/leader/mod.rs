@@ -127,6 +127,9 @@ impl Leader {
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
         self.has_majority = followers.len() + 1 >= MAJORITY;
         self.turns.advance(context, chain, prover, &followers);
+        if context.stopping && self.has_majority {
+            return self.hand_over(context, &followers, log.committee);
+        }
         let sealing = self.may_seal(context, chain, &followers);
         if sealing || self.admission.is_due(context) {
             let busy = self.channels.busy(context, chain);
@@ -164,6 +167,14 @@ impl Leader {
         tracing::info!(term = %self.term, "no longer leading");
         self.admission.resign(context, refusal);
         self.deliveries.resign(context, refusal);
+    }
+
+    /// Proposes no more orders, and passes the lead on once the last are acknowledged. So nobody is
+    /// answered "unknown": those who came later are refused, and go to the heir.
+    fn hand_over(&self, context: &Context, followers: &[Seat], committee: &mut Committee) {
+        if !self.admission.has_proposed() && !committee.is_handing_over() {
+            committee.hand_over_among(context.now, &self.turns.heirs(context, followers));
+        }
     }
 
     /// When provers are busy the open block stays open, and grows, instead of joining a queue.

@@ -68,6 +68,9 @@ impl Turns {
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
         self.form.note_submitted(context.now, seat, &pulse.submitted);
+        if pulse.stopping {
+            self.shunned_until[seat.index()] = context.now + SILENCE;
+        }
         let proving = pulse.proving.iter().map(|height| (height, false));
         for (height, submitted) in proving.chain(pulse.submitted.iter().map(|it| (it, true))) {
             if let Some(turn) = self.unproved.get_mut(height)
@@ -108,6 +111,11 @@ impl Turns {
     pub(crate) fn has_free_prover(&self, context: &Context, followers: &[Seat]) -> bool {
         self.unproved.values().all(|turn| turn.prover.is_some())
             && self.provers(context, followers).any(|seat| self.is_free(seat))
+    }
+
+    /// The followers that could lead at once: they have executed the log, and are staying.
+    pub(crate) fn heirs(&self, context: &Context, followers: &[Seat]) -> Vec<Seat> {
+        self.provers(context, followers).collect()
     }
 
     /// Whether provers are short of processor time. One alone may just have a bad machine.

@@ -1,6 +1,6 @@
 //! Members that die, or are cut off, in the middle of their work.
 
-use kedge_host::Event;
+use kedge_host::{Event, MAX_STOP};
 use kedge_ledger::{
     Height, MainHeight,
     testing::{account, shard},
@@ -167,5 +167,48 @@ fn a_bundle_that_gets_into_the_log_twice_is_credited_once() -> Check {
 
     run.calm()?;
     assert!(run.count("voids") > 0);
+    run.finish()
+}
+
+#[test]
+fn a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer() -> Check {
+    for seed in 0..5 {
+        let mut plan = Plan::quiet(2);
+        plan.setup.seed = seed;
+        let mut run = Run::started(plan)?;
+        let campaigns = run.count("campaigns");
+        let mut stops = 0;
+        for committee in [committee(0), Committee::Main] {
+            let (leader, followers) = run.leader_and_followers(committee)?;
+            for node in [leader].into_iter().chain(followers) {
+                run.clients.apply_load(run.world.now, run.world.now + seconds(3));
+                run.run_for(millis(700))?;
+                run.world.tell(node, Event::Stop);
+                stops += 1;
+                run.wait_for(|run| {
+                    let is_back =
+                        run.count("halts_as_asked") == stops && run.world.is_healthy(node);
+                    (!is_back).then(|| format!("{node} has not stopped and come back"))
+                })?;
+            }
+        }
+        run.calm()?;
+        assert_eq!((run.count("campaigns"), run.count("submissions_unknown")), (campaigns, 0));
+        let blocks = run.world.shards().into_iter().map(|it| run.world.oracle.final_height(it).0);
+        let blocks: u64 = blocks.sum();
+        assert_eq!((run.count("proofs_made"), run.count("provers_silent")), (blocks, 0));
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_is_asked_to_stop_does_so_though_nobody_takes_over() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers) = run.leader_and_followers(committee(0))?;
+    followers.iter().for_each(|&node| run.world.machine(node).disk_delay = seconds(10));
+    run.world.tell(leader, Event::Stop);
+    run.run_for(MAX_STOP + millis(10))?;
+    assert_eq!(run.count("halts_as_asked"), 1);
     run.finish()
 }

@@ -128,6 +128,7 @@ impl World {
     pub(super) fn halt(&mut self, node: NodeId, halt: &Halt) -> Check {
         let machine = self.machine(node);
         match halt {
+            Halt::Asked => self.paths.count("halts_as_asked"),
             Halt::Disk(error) => {
                 require!(
                     machine.is_disk_failing,

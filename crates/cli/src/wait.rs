@@ -1,0 +1,90 @@
+//! `kedge wait`: the step between one restart and the next.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+use kedge_client::{Client, Error};
+use kedge_ledger::{NodeId, Seat};
+use kedge_service::{Readiness, Status};
+use serde_json::json;
+
+use crate::{output, target::Target};
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a long wait says what it is for.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// How many blocks a member may have yet to execute. It holds its log long before it has replayed it.
+const MAX_LAG: u64 = 2;
+
+type Statuses = BTreeMap<NodeId, Result<Status, Error>>;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It gives up after --timeout, which is 600 seconds unless you say otherwise."
+)]
+pub(crate) struct Args {
+    /// The nodes to wait for, such as shard-3-1 [default: all]
+    nodes: Vec<NodeId>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.target.run_with_timeout(TIMEOUT, async |connection| {
+        let all = &connection.cluster.nodes;
+        for node in &args.nodes {
+            ensure!(all.contains_key(node), "this ledger has no {node}; `kedge status` lists them");
+        }
+        let nodes = if args.nodes.is_empty() { all.keys().copied().collect() } else { args.nodes };
+        until(&connection.client, &nodes, Readiness::Healthy, connection.timeout).await?;
+        output::print(args.target.json, &json!({ "ready": nodes }), || "ready")
+    })
+}
+
+/// Waits until each of `nodes` has come as far as `wanted`, and keeps up with a leader.
+pub(crate) async fn until(
+    client: &Client,
+    nodes: &[NodeId],
+    wanted: Readiness,
+    timeout: Duration,
+) -> Result<()> {
+    let (began, mut reported) = (Instant::now(), Instant::now());
+    loop {
+        let statuses = client.status().await;
+        let Some(obstacle) = nodes.iter().find_map(|&node| obstacle(&statuses, node, wanted))
+        else {
+            return Ok(());
+        };
+        if began.elapsed() >= timeout {
+            bail!("{obstacle}; stop no other member of its committee, and look at its log");
+        }
+        if reported.elapsed() >= REPORT_INTERVAL {
+            eprintln!("Still waiting: {obstacle}");
+            reported = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn obstacle(statuses: &Statuses, node: NodeId, wanted: Readiness) -> Option<String> {
+    let status = match statuses.get(&node)? {
+        Ok(status) => status,
+        Err(error) => return Some(format!("{node} does not answer ({error})")),
+    };
+    let Status { readiness, waiting_for, .. } = status;
+    // One that is healthy, and yet waits for something, is about to stop.
+    if *readiness < wanted || (*readiness == Readiness::Healthy && waiting_for.is_some()) {
+        return Some(format!("{node} is {readiness}: {}", waiting_for.as_deref().unwrap_or("")));
+    }
+    node.seat()?;
+    let colleagues = Seat::ALL.into_iter().filter_map(|seat| statuses.get(&node.colleague(seat)?));
+    match colleagues.flatten().find(|it| it.leading && it.term >= status.term) {
+        None => Some(format!("the committee of {node} has no leader")),
+        Some(leader) => (status.sealed.0 + MAX_LAG < leader.sealed.0)
+            .then(|| format!("{node} has executed {} blocks of {}", status.sealed, leader.sealed)),
+    }
+}

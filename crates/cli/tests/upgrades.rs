@@ -1,0 +1,108 @@
+//! Restarting every node of a ledger that is in use, and meeting another version.
+
+mod common;
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    process::Stdio,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use common::{BALANCE, Dev, Lines, Process, eventually, refuse, succeed};
+use rustix::process::Signal;
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use serde_json::Value;
+
+#[test]
+fn a_rolling_restart_of_every_node_fails_no_payment() {
+    let dev = Dev::start(&["--verifiers", "1"]);
+    let mut paying = dev.kedge(&["pay", "--stdin", "--json", "--timeout", "100"]);
+    let mut paying = paying.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut orders = paying.stdin.take().unwrap();
+
+    let (mut sent, mut restarted) = (0, Vec::new());
+    thread::scope(|scope| {
+        let rolling = scope.spawn(|| {
+            for node in dev.nodes() {
+                node.signal(Signal::TERM);
+                eventually("it stops", || (!node.is_alive()).then_some(()));
+                refuse(
+                    &mut dev.kedge(&["wait", &node.name, "--timeout", "0.1"]),
+                    "does not answer",
+                );
+                restarted.push(node.restart());
+                succeed(&mut dev.kedge(&["wait", &node.name]));
+                let log = dev.path().join(format!("logs/{}.log", node.name));
+                assert!(fs::read_to_string(log).unwrap().contains("passing duties on"));
+            }
+        });
+        while !rolling.is_finished() {
+            orders.write_all(b"1 2 1\n4 3 1\n").unwrap();
+            sent += 1;
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+    drop(orders);
+
+    let output = paying.wait_with_output().unwrap();
+    assert!(output.status.success());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let payments = report["payments"].as_array().unwrap();
+    assert_eq!(payments.iter().filter(|it| it["outcome"] == "credited").count() as u64, 2 * sent);
+    let balances = succeed(&mut dev.kedge(&["balance", "2", "3", "--json", "--timeout", "100"]));
+    assert_eq!(balances.matches(&format!(r#""balance":{}"#, BALANCE + sent)).count(), 2);
+}
+
+#[test]
+fn a_node_says_that_it_cannot_read_data_of_another_version_and_leaves_it_alone() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let node = dev.node("shard-0-0");
+    node.kill();
+    let path = node.data_dir.join("identity");
+    let ours = fs::read_to_string(&path).unwrap();
+    let owner = ours.lines().next().unwrap().splitn(3, ' ').last().unwrap();
+    let body = format!("99 {owner}");
+    let future = format!("{:08x} {body}\n", crc32fast::hash(body.as_bytes())).repeat(2);
+    fs::write(&path, &future).unwrap();
+
+    refuse(&mut node.command(), "in format 99, which this build cannot read; run the build that");
+    assert_eq!(fs::read_to_string(&path).unwrap(), future);
+}
+
+#[test]
+fn a_node_says_that_a_peer_speaks_another_version_and_carries_on() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let node = dev.node("shard-0-0");
+    node.kill();
+    let mut process = Process(node.command().stderr(Stdio::piped()).spawn().unwrap());
+    let log = Lines::of(process.0.stderr.take().unwrap());
+    let listening = log.expect("serves peers on ");
+    let address = listening.split("serves peers on ").last().unwrap().split(' ').next().unwrap();
+
+    let file = |name: &str| dev.path().join("nodes/main-0").join(name);
+    let certificate = |name| CertificateDer::from_pem_file(file(name)).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate("authority.pem")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(file("tls.key")).unwrap();
+    kedge_node::prefer_cheap_handshakes();
+    let config =
+        ClientConfig::builder_with_provider(CryptoProvider::get_default().unwrap().clone());
+    let config =
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = config.with_client_auth_cert(vec![certificate("certificate.pem")], key).unwrap();
+    let tls = ClientConnection::new(Arc::new(config), "shard-0-0".try_into().unwrap()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
+    stream.write_all(&9999_u16.to_le_bytes()).unwrap();
+    let _ = stream.read_to_end(&mut Vec::new());
+
+    log.expect("it speaks version 9999 of the protocol, and this build version");
+    succeed(&mut dev.kedge(&["wait", "shard-0-0"]));
+}
