@@ -42,7 +42,7 @@ enum Command {
     Status(status::Args),
     /// Wait until nodes have caught up, so that the next may be restarted
     Wait(wait::Args),
-    /// Make a payment, or many, and follow each stage
+    /// Make a payment, or a file of them, and follow each stage
     Pay(pay::Args),
     /// Show what became of a payment
     Payment(pay::PaymentArgs),

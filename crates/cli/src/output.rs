@@ -27,13 +27,20 @@ pub(crate) enum Unpaid {
     Unknown = 6,
 }
 
+/// The same exit code, with other advice.
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
+pub(crate) struct Explained(pub(crate) Unpaid, pub(crate) &'static str);
+
 /// Reports `error`, and gives the code that goes with it.
 pub(crate) fn exit_with(error: &anyhow::Error) -> ExitCode {
     // A reader such as `head` has seen enough, and needs no message.
     if error.downcast_ref().is_none_or(|it: &io::Error| it.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");
     }
-    error.downcast_ref().map_or(ExitCode::FAILURE, |&unpaid: &Unpaid| ExitCode::from(unpaid as u8))
+    let explained = error.downcast_ref().map(|Explained(unpaid, _)| unpaid);
+    let unpaid = explained.or(error.downcast_ref());
+    unpaid.map_or(ExitCode::FAILURE, |&unpaid| ExitCode::from(unpaid as u8))
 }
 
 /// Prints `value` on one line if `json`, and otherwise what `for_people` makes.

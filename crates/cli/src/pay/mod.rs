@@ -3,6 +3,7 @@
 //! Each stage is shown as it is reached. The exit code tells how the worst order ended: see
 //! [`Unpaid`].
 
+mod file;
 mod session;
 
 use std::{io, path::PathBuf, str::FromStr, thread};
@@ -16,11 +17,11 @@ use tokio::sync::mpsc;
 use crate::{
     output::{self, Unpaid},
     record::{RecordedView, parse_reference},
-    target::Target,
+    target::{LONG_TIMEOUT, Target},
 };
 use session::Session;
 
-/// The most payments from stdin that are under way, and the most that are read ahead.
+/// The most payments from stdin or a file that are under way, and the most that are read ahead.
 const MAX_UNDER_WAY: usize = 256;
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ const MAX_UNDER_WAY: usize = 256;
 )]
 pub(crate) struct Args {
     /// Who pays
-    #[arg(required_unless_present = "stdin", requires_all = ["payee", "amount"])]
+    #[arg(required_unless_present_any = ["stdin", "file"], requires_all = ["payee", "amount"])]
     payer: Option<AccountId>,
     /// Who is paid
     payee: Option<AccountId>,
@@ -45,6 +46,13 @@ pub(crate) struct Args {
     /// Read many payments, each a line of PAYER PAYEE AMOUNT and perhaps a REFERENCE
     #[arg(long, conflicts_with_all = ["payer", "reference", "nonce"])]
     stdin: bool,
+    /// Pay a CSV with the columns payer,payee,amount,reference. A payer pays each reference only
+    /// once, ever, so it is safe to run again
+    #[arg(long, value_name = "CSV", conflicts_with_all = ["payer", "reference", "nonce", "stdin"])]
+    file: Option<PathBuf>,
+    /// Confirm that the file holds nothing that was paid before this ledger was restored
+    #[arg(long, requires = "file")]
+    after_restore: bool,
     /// acknowledged, final or credited
     #[arg(long, value_name = "STAGE", default_value_t = Stage::Credited)]
     wait: Stage,
@@ -87,6 +95,13 @@ struct Request {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let Signer { key, target } = &args.signer;
+    if let Some(path) = &args.file {
+        let Args { wait: until, after_restore, .. } = args;
+        let options =
+            file::Options { key: key.as_deref(), until, after_restore, json: target.json };
+        let pay = async |connection| file::run(&connection, path, options).await;
+        return target.run_with_timeout(LONG_TIMEOUT, pay);
+    }
     target.run(async |connection| {
         let mut session = Session::new(&connection, key.as_deref(), args.wait, target.json);
         let (Some(payer), Some(payee), Some(amount)) = (args.payer, args.payee, args.amount) else {
@@ -161,13 +176,17 @@ async fn stream(session: &mut Session<'_>) -> Result<()> {
 
 impl Request {
     async fn send(self, session: &mut Session<'_>, nonce: Option<Nonce>) -> Result<()> {
-        let Self { payer, payee, amount, reference } = self;
-        ensure!(amount > Amount::ZERO, "the amount must be above zero");
+        ensure!(self.amount > Amount::ZERO, "the amount must be above zero");
         let nonce = match nonce {
             Some(nonce) => nonce,
-            None => session.next_nonce(payer).await?,
+            None => session.next_nonce(self.payer).await?,
         };
-        session.submit(Order::Pay(Transfer { payer, nonce, payee, amount, reference }))
+        session.submit(Order::Pay(self.with_nonce(nonce)))
+    }
+
+    fn with_nonce(&self, nonce: Nonce) -> Transfer {
+        let Self { payer, payee, amount, reference } = *self;
+        Transfer { payer, nonce, payee, amount, reference }
     }
 }
 

@@ -1,0 +1,252 @@
+//! `kedge pay --file`: payouts that can be run again, at any time and from any machine.
+//!
+//! A payout is known by its payer and its reference, and the only record of what has been paid is
+//! the payer's statement. One rule then keeps any from being paid twice:
+//!
+//! > A payout is signed for nonce `n` only after every order below `n` has been seen, and none of
+//! > them has paid its reference.
+//!
+//! Of two orders for one payout, the one with the higher nonce would have had to be signed in sight
+//! of the other. That holds for the orders of a crashed run that are still on their way, for an
+//! edited file, and for two runs at once. The price is that the lines go one acknowledgement apart.
+
+mod payer;
+mod sheet;
+
+use std::{collections::BTreeMap, io, path::Path, pin::pin};
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Fate, Outcome, Stage};
+use kedge_ledger::{Account, AccountId, Amount, Nonce};
+use serde::Serialize;
+use serde_json::json;
+
+use self::{
+    payer::Payer,
+    sheet::{Flaws, Payout},
+};
+use super::MAX_UNDER_WAY;
+use crate::{
+    output::{self, Explained, Unpaid},
+    target::Connection,
+};
+
+/// The most accounts that are being looked up at once.
+const LOOKUPS_AT_ONCE: usize = 32;
+
+type Payers = BTreeMap<AccountId, Payer>;
+
+pub(super) struct Options<'a> {
+    pub(super) key: Option<&'a Path>,
+    pub(super) until: Stage,
+    pub(super) after_restore: bool,
+    pub(super) json: bool,
+}
+
+/// What became of one line.
+#[derive(Serialize)]
+struct Report<'a> {
+    line: u64,
+    payer: AccountId,
+    payee: AccountId,
+    amount: Amount,
+    reference: &'a str,
+    nonce: Option<Nonce>,
+    /// Whether the ledger had it already, so that this run did not send it.
+    earlier: bool,
+    outcome: String,
+    #[serde(skip)]
+    unpaid: Option<Unpaid>,
+}
+
+pub(super) async fn run(connection: &Connection, path: &Path, options: Options<'_>) -> Result<()> {
+    let client = &connection.client.with_patience(connection.timeout);
+    let mut flaws = Flaws::default();
+    let payouts = sheet::read(path, &mut flaws)?;
+    let accounts = look_up(client, &payouts).await?;
+    let payers = read_payers(connection, &payouts, &accounts, &options).await?;
+    check(&payouts, &accounts, &payers, &mut flaws);
+    flaws.ensure_none()?;
+
+    let bar = output::progress("lines", payouts.len() as u64);
+    let sent =
+        stream::unfold((payers, false, payouts.iter()), async |(mut payers, stopped, mut rest)| {
+            let payout = rest.next()?;
+            let payer = payers.get_mut(&payout.request.payer).filter(|_| !stopped);
+            let (goes_on, report) = send(client, payer, payout, options.until).await;
+            Some((report, (payers, !goes_on, rest)))
+        });
+    let mut ended = pin!(sent.buffered(MAX_UNDER_WAY));
+    let (mut reports, mut csv) = (Vec::new(), csv::Writer::from_writer(io::stdout()));
+    while let Some(report) = ended.next().await {
+        bar.inc(1);
+        if !options.json {
+            bar.suspend(|| anyhow::Ok(csv.serialize(&report).map(|()| csv.flush())??))?;
+        }
+        reports.push(report);
+    }
+    drop(bar);
+    sum_up(&reports, options.json)
+}
+
+/// The payers and payees that exist.
+async fn look_up(client: &Client, payouts: &[Payout]) -> Result<BTreeMap<AccountId, Account>> {
+    let mut ids =
+        Vec::from_iter(payouts.iter().flat_map(|it| [it.request.payer, it.request.payee]));
+    ids.sort();
+    ids.dedup();
+    let bar = output::progress("accounts checked", ids.len() as u64);
+    let read = async |id| anyhow::Ok(client.account(id).await?.map(|account| (id, account)));
+    let found = stream::iter(ids).map(read).buffered(LOOKUPS_AT_ONCE).inspect(|_| bar.inc(1));
+    found.try_filter_map(async |it| Ok(it)).try_collect().await
+}
+
+async fn read_payers(
+    connection: &Connection,
+    payouts: &[Payout],
+    accounts: &BTreeMap<AccountId, Account>,
+    options: &Options<'_>,
+) -> Result<Payers> {
+    let mut references = BTreeMap::<_, Vec<_>>::new();
+    for Payout { request, .. } in payouts {
+        references.entry(request.payer).or_default().push(request.reference);
+    }
+    let bar = output::progress("statements read", references.len() as u64);
+    let mut payers = Payers::new();
+    for (id, references) in bar.wrap_iter(references.into_iter()) {
+        let key = connection.key(id, options.key)?;
+        let Some(&account) = accounts.get(&id).filter(|it| it.owner == key.public()) else {
+            continue;
+        };
+        let payer =
+            Payer::read(&connection.client, (id, account), key, references.into_iter()).await?;
+        ensure!(
+            payer.unseen == 0 || options.after_restore,
+            "nothing was sent: {} orders of account {id} came before this ledger was restored, and \
+             cannot be checked. Take out the lines that the old ledger had paid by the backup's \
+             height, and add --after-restore",
+            payer.unseen
+        );
+        payers.insert(id, payer);
+    }
+    Ok(payers)
+}
+
+/// Finds the lines that the ledger would turn down as it stands.
+fn check(
+    payouts: &[Payout],
+    accounts: &BTreeMap<AccountId, Account>,
+    payers: &Payers,
+    flaws: &mut Flaws,
+) {
+    let mut owed = BTreeMap::<AccountId, u128>::new();
+    for Payout { line, request, .. } in payouts {
+        let (from, to) = (request.payer, request.payee);
+        if let Some(absent) = [from, to].into_iter().find(|id| !accounts.contains_key(id)) {
+            flaws.add(*line, format!("account {absent} does not exist"));
+        } else if let Some(payer) = payers.get(&from) {
+            match payer.paid(request.reference) {
+                Some((paid, _)) if paid == request.with_nonce(paid.nonce) => {}
+                Some((paid, _)) => {
+                    let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
+                    flaws.add(
+                        *line,
+                        format!("{id} has paid this reference, as {amount} to {payee}"),
+                    );
+                }
+                None => {
+                    let (owed, funds) = (owed.entry(from).or_default(), payer.account.balance);
+                    let had_enough = *owed <= funds.into();
+                    *owed += u128::from(request.amount);
+                    if had_enough && *owed > funds.into() {
+                        flaws.add(*line, format!("account {from} has {funds}, and runs out here"));
+                    }
+                }
+            }
+        } else {
+            flaws.add(*line, format!("the key is not that of account {from}; give it with --key"));
+        }
+    }
+}
+
+/// Takes a line as far as its acknowledgement, unless there is no `payer` to send it. Tells whether
+/// the next line may follow, and gives the rest of this one's way.
+async fn send<'a>(
+    client: &'a Client,
+    payer: Option<&mut Payer>,
+    payout: &'a Payout,
+    until: Stage,
+) -> (bool, impl Future<Output = Report<'a>> + use<'a>) {
+    let Payout { line, request, name } = payout;
+    let mut report = Report {
+        line: *line,
+        payer: request.payer,
+        payee: request.payee,
+        amount: request.amount,
+        reference: name,
+        nonce: None,
+        earlier: false,
+        outcome: "not sent".into(),
+        unpaid: Some(Unpaid::Refused),
+    };
+    let mut following = None;
+    if let Some(payer) = payer {
+        match payer.pay(client, request).await {
+            Ok((transfer, fate, earlier)) => {
+                (report.nonce, report.earlier) = (Some(transfer.nonce), earlier);
+                report.note(&fate, until);
+                // The same transfer again has no effect, and is followed like the first.
+                following = (report.unpaid == Some(Unpaid::Pending))
+                    .then(|| client.submit(payer.sign(client, transfer), until));
+            }
+            Err(error) => {
+                (report.outcome, report.unpaid) =
+                    (format!("unknown: {error:#}"), Some(Unpaid::Unknown));
+            }
+        }
+    }
+    let goes_on = !matches!(report.unpaid, Some(Unpaid::Refused | Unpaid::Unknown));
+    let rest = async move {
+        if let Some(following) = following
+            && let Some(fate @ Fate::Acknowledged(_)) = following.await.pop()
+        {
+            report.note(&fate, until);
+        }
+        report
+    };
+    (goes_on, rest)
+}
+
+impl Report<'_> {
+    fn note(&mut self, fate: &Fate, until: Stage) {
+        (self.outcome, self.unpaid) = match fate {
+            Fate::Acknowledged(progress) => {
+                let unpaid = match progress.outcome() {
+                    Outcome::InFlight | Outcome::Credited if progress.reached(until) => None,
+                    Outcome::InFlight | Outcome::Credited => Some(Unpaid::Pending),
+                    _ => Some(Unpaid::Declined),
+                };
+                (progress.outcome().to_string(), unpaid)
+            }
+            Fate::Refused(error) => (format!("refused: {error}"), Some(Unpaid::Refused)),
+            Fate::Conflict(_) | Fate::Unknown => ("unknown".into(), Some(Unpaid::Unknown)),
+        };
+    }
+}
+
+fn sum_up(reports: &[Report], json: bool) -> Result<()> {
+    let count = |is_it: fn(&Report) -> bool| reports.iter().filter(|it| is_it(it)).count();
+    let (left, earlier) =
+        (count(|it| it.unpaid.is_some()), count(|it| it.unpaid.is_none() && it.earlier));
+    let paid = reports.len() - left - earlier;
+    if json {
+        output::print_json(
+            &json!({ "paid": paid, "paid_earlier": earlier, "left": left, "lines": reports }),
+        )?;
+    }
+    eprintln!("{paid} paid now, {earlier} paid earlier, {left} left");
+    let advice = "some lines are left; run the same command again, which pays nobody twice";
+    let worst = reports.iter().filter_map(|report| report.unpaid).max();
+    worst.map_or(Ok(()), |unpaid| Err(Explained(unpaid, advice).into()))
+}

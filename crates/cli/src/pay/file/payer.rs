@@ -1,0 +1,116 @@
+//! One account that pays out, and what the ledger says that it has paid.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{Client, Fate, Outcome, Progress, Stage};
+use kedge_ledger::{
+    Account, AccountId, Nonce, Order, Orders, Place, Receipt, Record, Reference, SecretKey, Signed,
+    Transfer,
+};
+use kedge_service::{MAX_PAGE, Recorded};
+
+use crate::pay::Request;
+
+pub(super) struct Payer {
+    id: AccountId,
+    pub(super) account: Account,
+    key: SecretKey,
+    /// The file's references, each with the records that have paid it.
+    paid: HashMap<[u8; 16], Vec<Recorded>>,
+    /// Every order below this nonce has been seen, and is in `paid` if it belongs there.
+    next: Nonce,
+    /// Where to go on reading the statement.
+    cursor: Place,
+    /// How many of its orders the statement does not show, because they came before a restore.
+    pub(super) unseen: u64,
+}
+
+impl Payer {
+    /// Reads the account's whole statement, looking for `references`.
+    pub(super) async fn read(
+        client: &Client,
+        (id, account): (AccountId, Account),
+        key: SecretKey,
+        references: impl Iterator<Item = Reference>,
+    ) -> Result<Self> {
+        let paid = references.map(|reference| (reference.0, Vec::new())).collect();
+        let (next, cursor) = Default::default();
+        let mut payer = Self { id, account, key, paid, next, cursor, unseen: 0 };
+        payer.catch_up(client).await?;
+        payer.unseen += account.nonce.0.saturating_sub(payer.next.0);
+        payer.next = payer.next.max(account.nonce);
+        Ok(payer)
+    }
+
+    /// The transfer that has paid `reference`, and its record.
+    pub(super) fn paid(&self, reference: Reference) -> Option<(Transfer, Recorded)> {
+        let recorded = *self.paid.get(&reference.0)?.first()?;
+        let Order::Pay(transfer) = recorded.record.order()? else { return None };
+        Some((transfer, recorded))
+    }
+
+    /// Pays `request` unless its reference is paid. Gives the transfer that stands for it, what
+    /// became of that, and whether it was found in the ledger rather than sent.
+    pub(super) async fn pay(
+        &mut self,
+        client: &Client,
+        request: &Request,
+    ) -> Result<(Transfer, Fate, bool)> {
+        loop {
+            if let Some((transfer, recorded)) = self.paid(request.reference) {
+                let is_same = transfer == request.with_nonce(transfer.nonce);
+                ensure!(is_same, "{} has just paid its reference differently", transfer.id());
+                return Ok((transfer, Fate::Acknowledged(Progress::new(recorded)), true));
+            }
+            let transfer = request.with_nonce(self.next);
+            let fate = client.submit(self.sign(client, transfer), Stage::Acknowledged).await.pop();
+            match fate.context("the client has stopped")? {
+                Fate::Conflict(_) => {
+                    let unseen = self.unseen;
+                    self.catch_up(client).await?;
+                    ensure!(self.unseen == unseen, "the statement of {} has a gap", self.id);
+                }
+                fate => {
+                    if let Fate::Acknowledged(progress) = &fate {
+                        self.note(progress.recorded);
+                    }
+                    return Ok((transfer, fate, false));
+                }
+            }
+        }
+    }
+
+    pub(super) fn sign(&self, client: &Client, transfer: Transfer) -> Signed<Orders> {
+        Signed::new(client.genesis().id(), Orders(vec![Order::Pay(transfer)]), &self.key)
+    }
+
+    async fn catch_up(&mut self, client: &Client) -> Result<()> {
+        loop {
+            let page = client.statement(self.id, self.cursor, MAX_PAGE).await?;
+            page.items.iter().for_each(|line| self.note(line.recorded));
+            self.cursor = page.next;
+            if !page.more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// A payment that was declined or has come back leaves its reference unpaid.
+    fn note(&mut self, recorded: Recorded) {
+        let record = recorded.record;
+        if let Some(order) = record.order().filter(|order| order.id().nonce >= self.next) {
+            self.unseen += order.id().nonce.0 - self.next.0;
+            self.next = order.id().nonce.next();
+            if let (Order::Pay(transfer), Some(_)) = (order, record.debit()) {
+                self.paid.entry(transfer.reference.0).and_modify(|it| it.push(recorded));
+            }
+        }
+        if let Record::Received(Receipt::Credit(back) | Receipt::Return(back), ..) = record
+            && Outcome::after(&record) == Outcome::Returned
+            && let Some(paid) = self.paid.get_mut(&back.reference.0)
+        {
+            paid.retain(|it| it.record.order() != Some(Order::Pay(back)));
+        }
+    }
+}

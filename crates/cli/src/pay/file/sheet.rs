@@ -1,0 +1,97 @@
+//! Reading a file of payouts.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use kedge_ledger::{Amount, Reference};
+use serde::Deserialize;
+
+use crate::{pay::Request, record::parse_reference};
+
+const COLUMNS: [&str; 4] = ["payer", "payee", "amount", "reference"];
+/// The most bad lines that are named.
+const MAX_NAMED: usize = 20;
+
+/// One line of the file.
+pub(super) struct Payout {
+    /// Counting from 1, as an editor does.
+    pub(super) line: u64,
+    pub(super) request: Request,
+    /// The reference, as it is written.
+    pub(super) name: String,
+}
+
+#[derive(Deserialize)]
+struct Row {
+    payer: String,
+    payee: String,
+    amount: String,
+    reference: String,
+}
+
+/// The bad lines that have been found.
+#[derive(Default)]
+pub(super) struct Flaws(Vec<(u64, String)>);
+
+impl Flaws {
+    pub(super) fn add(&mut self, line: u64, what: impl ToString) {
+        self.0.push((line, what.to_string()));
+    }
+
+    pub(super) fn ensure_none(mut self) -> Result<()> {
+        self.0.sort();
+        let named = self.0.iter().take(MAX_NAMED);
+        let named: String = named.map(|(line, what)| format!("\n  line {line}: {what}")).collect();
+        let more = self.0.len().saturating_sub(MAX_NAMED);
+        let more = if more > 0 { &format!("\n  and {more} more") } else { "" };
+        ensure!(self.0.is_empty(), "nothing was sent; mend these and run it again:{named}{more}");
+        Ok(())
+    }
+}
+
+/// The good lines. The columns may come in any order, and others are ignored.
+pub(super) fn read(path: &Path, flaws: &mut Flaws) -> Result<Vec<Payout>> {
+    let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut reader =
+        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(&text[..]);
+    let header = reader.byte_headers()?.clone();
+    let has_once = |name: &&str| header.iter().filter(|&it| it == name.as_bytes()).count() == 1;
+    ensure!(COLUMNS.iter().all(has_once), "line 1 must name the columns {}", COLUMNS.join(","));
+
+    let (mut payouts, mut seen) = (Vec::new(), HashMap::new());
+    for record in reader.byte_records() {
+        let record = record?;
+        // A record's position is that of the blank lines before it.
+        let start = record.position().context("a record has no position")?;
+        let blank = text[start.byte() as usize..].iter().take_while(|it| b"\r\n".contains(it));
+        let line = start.line() + blank.filter(|&&it| it == b'\n').count() as u64;
+        let mut read = || {
+            let (found, wanted) = (record.len(), header.len());
+            ensure!(found == wanted, "it has {found} columns, and not {wanted}");
+            let row: Row = record.deserialize(Some(&header))?;
+            let request = row.parse()?;
+            let first = *seen.entry((request.payer, request.reference.0)).or_insert(line);
+            ensure!(first == line, "line {first} has the same payer and reference");
+            anyhow::Ok(Payout { line, request, name: row.reference })
+        };
+        match read() {
+            Ok(payout) => payouts.push(payout),
+            Err(error) => flaws.add(line, error),
+        }
+    }
+    Ok(payouts)
+}
+
+impl Row {
+    fn parse(&self) -> Result<Request> {
+        let account = |text: &str| text.parse().with_context(|| format!("`{text}` is no account"));
+        let (payer, payee) = (account(&self.payer)?, account(&self.payee)?);
+        let amount = self.amount.parse().ok().filter(|&amount| amount > Amount::ZERO);
+        let amount = amount.with_context(|| {
+            format!("`{}` is no amount: give whole minor units, above zero", self.amount)
+        })?;
+        let reference = parse_reference(&self.reference)?;
+        ensure!(reference != Reference::default(), "it needs a reference, to be known by");
+        Ok(Request { payer, payee, amount, reference })
+    }
+}

@@ -1,0 +1,136 @@
+//! `kedge pay --file` pays each line once, whatever happens between one run and the next.
+
+mod common;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::{Command, Stdio},
+    thread,
+};
+
+use common::{BALANCE, Dev, Lines, Process, refuse, succeed};
+use serde_json::Value;
+
+const HEADER: &str = "payer,payee,amount,reference";
+
+fn pay(dev: &Dev, name: &str, text: &str) -> Command {
+    fs::write(dev.path().join(name), text).unwrap();
+    let mut command = dev.kedge(&["pay", "--file", name, "--timeout", "100"]);
+    command.current_dir(dev.path());
+    command
+}
+
+/// Payout `n` gives `n` from account 1 to one of ten payees, on both shards.
+fn sheet(numbers: impl Iterator<Item = u64>) -> String {
+    let lines: String = numbers.map(|n| format!("1,{},{n},run-{n}\n", 10 + n % 10)).collect();
+    format!("{HEADER}\n{lines}")
+}
+
+fn ask(dev: &Dev, args: &[&str]) -> Value {
+    serde_json::from_str(&succeed(dev.kedge(args).args(["--json", "--timeout", "100"]))).unwrap()
+}
+
+/// Checks that payouts 1 to `count` have each reached their payees once.
+fn assert_paid_once(dev: &Dev, count: u64) {
+    let mut received = BTreeMap::<u64, u32>::new();
+    for payee in 10..20 {
+        let statement = ask(dev, &["statement", &payee.to_string(), "--limit", "10000"]);
+        for line in statement["lines"].as_array().unwrap() {
+            *received.entry(line["amount"].as_u64().unwrap()).or_default() += 1;
+        }
+    }
+    assert_eq!(received, (1..=count).map(|amount| (amount, 1)).collect());
+}
+
+#[test]
+fn nobody_is_paid_twice_after_a_kill_an_edit_and_other_payments() {
+    let dev = Dev::start(&[]);
+    for round in 0..8 {
+        // Each round turns the file round and adds to it, so that lines meet other nonces.
+        let numbers = 1..=100 + 20 * round;
+        let text = if round % 2 == 0 { sheet(numbers) } else { sheet(numbers.rev()) };
+        let mut command = pay(&dev, "payouts.csv", &text);
+        command.args(["--wait", "acknowledged"]).stdout(Stdio::piped());
+        let mut run = Process(command.spawn().unwrap());
+        let results = Lines::of(run.0.stdout.take().unwrap());
+        (0..=round).for_each(|_| drop(results.expect(",false,")));
+        drop(run);
+        // It may lose its nonce to an order of the dead run.
+        dev.kedge(&["pay", "1", "2", "7", "--wait", "acknowledged"]).output().unwrap();
+    }
+    let text = sheet(1..=250);
+    let last = succeed(&mut pay(&dev, "renamed.csv", &text));
+    assert!(last.contains(",true,credited") && last.contains(",false,credited"), "{last}");
+    assert_eq!(last.matches(",credited\n").count(), 250);
+
+    let again: Value =
+        serde_json::from_str(&succeed(pay(&dev, "renamed.csv", &text).arg("--json"))).unwrap();
+    assert_eq!((&again["paid"], &again["paid_earlier"]), (&0.into(), &250.into()));
+    assert_paid_once(&dev, 250);
+}
+
+#[test]
+fn nobody_is_paid_twice_by_three_runs_at_once_in_different_orders() {
+    let dev = Dev::start(&[]);
+    let texts = [sheet(1..=60), sheet((1..=60).rev()), sheet((1..=60).map(|n| n * 7 % 61))];
+    thread::scope(|scope| {
+        for (name, text) in ["a", "b", "c"].into_iter().zip(&texts) {
+            let mut command = pay(&dev, name, text);
+            scope.spawn(move || succeed(&mut command));
+        }
+    });
+    assert_paid_once(&dev, 60);
+}
+
+#[test]
+fn every_bad_line_is_named_before_any_money_moves() {
+    let dev = Dev::start(&[]);
+    let first = "\u{feff}name,reference,payer,payee,amount\r\n\"Doe, Jo\",june,1,2,5\r\n";
+    assert!(
+        succeed(&mut pay(&dev, "first.csv", first)).ends_with("2,1,2,5,june,0,false,credited\n")
+    );
+
+    let lines = [
+        ("1,3,5,good", ""),
+        ("1,2,6,june", "1/0 has paid this reference, as 5 to 2"),
+        ("", ""),
+        ("1,4,5,good", "line 2 has the same payer and reference"),
+        ("1,5000,5,a", "account 5000 does not exist"),
+        ("1,3,1.50,b", "`1.50` is no amount"),
+        ("1,3,0,c", "`0` is no amount"),
+        ("1,3,1,000,d", "it has 5 columns, and not 4"),
+        ("1,Jo,5,e", "`Jo` is no account"),
+        ("1,3,5,", "it needs a reference"),
+        ("1,3,5,seventeen-letters", "a reference is up to 16 bytes"),
+        (&format!("1,3,{},f", BALANCE - 9), "account 1 has 999995, and runs out here"),
+    ];
+    for end in ["\n", "\r\n"] {
+        let text = format!("{HEADER}{end}{}", lines.map(|(line, _)| line).join(end));
+        let said = pay(&dev, "bad.csv", &text).output().unwrap();
+        assert_eq!((said.status.code(), &said.stdout[..]), (Some(1), &b""[..]));
+        let said = String::from_utf8(said.stderr).unwrap();
+        for (number, (_, flaw)) in (2..).zip(lines) {
+            assert_eq!(
+                said.contains(&format!("line {number}: {flaw}")),
+                !flaw.is_empty(),
+                "{said}"
+            );
+        }
+    }
+    refuse(&mut pay(&dev, "bad.csv", "1,3,5,good\n"), "line 1 must name the columns");
+    let mut stranger = pay(&dev, "bad.csv", &sheet(1..=1));
+    refuse(stranger.args(["--key", "operator/operator.key"]), "line 2: the key is not that of");
+    assert_eq!(ask(&dev, &["balance", "1"])["accounts"][0]["nonce"], 1);
+}
+
+#[test]
+fn a_reference_that_was_declined_or_returned_is_still_to_be_paid() {
+    let dev = Dev::start(&[]);
+    for (payee, reference) in [("1001", "run-1"), ("1000", "run-2")] {
+        let mut command = dev.kedge(&["pay", "1", payee, "5", "--reference", reference]);
+        assert_eq!(command.args(["--timeout", "100"]).output().unwrap().status.code(), Some(3));
+    }
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=2)));
+    assert_paid_once(&dev, 2);
+}
