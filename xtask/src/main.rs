@@ -1,6 +1,6 @@
 //! `cargo xtask ci` is all of continuous integration, and runs the same on any machine.
 //!
-//! It needs `typos` and `cargo-machete`, which `.ci/run` installs.
+//! It needs `typos`, `cargo-machete` and the Python packages in `.venv`, which `.ci/run` installs.
 
 use std::{fs, path::Path, process::Command, time::Instant};
 
@@ -19,6 +19,7 @@ const STEPS: &[Step] = &[
     ("clippy", || run("cargo clippy --workspace --all-targets -- --deny warnings")),
     ("docs", || run("cargo doc --workspace --no-deps --document-private-items")),
     ("test", || run_from_readme("cargo test --workspace")),
+    ("web", web),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
     ("chaos", chaos),
 ];
@@ -63,6 +64,12 @@ fn lock_file() -> Result<()> {
         bail!("Cargo.lock names a source other than crates.io: {line}");
     }
     run("cargo fetch --locked")
+}
+
+/// All that is served over HTTP, tried by clients that share no code with it.
+fn web() -> Result<()> {
+    run("cargo build --workspace")?;
+    run(".venv/bin/python -m pytest tests/web")
 }
 
 /// A minute of real faults. It starts the `kedge` that is built beside it.

@@ -62,7 +62,8 @@ impl Error {
         proto::Failure::decode(&detail.value[..]).ok().map(Self::from)
     }
 
-    fn code(&self) -> Code {
+    /// The gRPC code that comes closest.
+    pub fn code(&self) -> Code {
         match self {
             Self::Unknown => Code::Unknown,
             Self::Token(_) => Code::Unauthenticated,

@@ -60,7 +60,7 @@ pub struct Token {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
     /// The call came without one.
-    #[error("a token is needed: send the metadata `authorization: Bearer TOKEN`")]
+    #[error("a token is needed: send the header `authorization: Bearer TOKEN`")]
     Missing,
     /// The text is not a token.
     #[error("the token is malformed: it should be `{PREFIX}` and then hexadecimal digits")]

@@ -22,14 +22,11 @@ const REST: Duration = Duration::from_millis(100);
 
 /// A socket that holds a place among the connections.
 pub(crate) struct Connection {
-    socket: TcpStream,
+    pub(crate) socket: TcpStream,
     _place: OwnedSemaphorePermit,
 }
 
-pub(crate) fn accept(
-    listener: TcpListener,
-    limit: u32,
-) -> impl Stream<Item = io::Result<Connection>> {
+pub(crate) fn accept(listener: TcpListener, limit: u32) -> impl Stream<Item = Connection> {
     let room = Arc::new(Semaphore::new(limit as usize));
     stream::unfold((listener, room), |(listener, room)| async {
         let place = room.clone().acquire_owned().await.ok()?;
@@ -37,7 +34,7 @@ pub(crate) fn accept(
             let accepted = listener.accept().await;
             match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
                 Ok(socket) => {
-                    return Some((Ok(Connection { socket, _place: place }), (listener, room)));
+                    return Some((Connection { socket, _place: place }, (listener, room)));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -46,6 +43,15 @@ pub(crate) fn accept(
             }
         }
     })
+}
+
+impl Connection {
+    /// Has the system close the socket once what was written has gone nowhere for this long.
+    pub(crate) fn close_if_unread_for(&self, _patience: Duration) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(_patience))?;
+        Ok(())
+    }
 }
 
 impl Connected for Connection {

@@ -1,4 +1,4 @@
-//! The `Ledger` service: the Rust client's work, done on behalf of callers who have only gRPC.
+//! The `Ledger` service: the Rust client's work, done on behalf of callers who have only gRPC or HTTP.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,7 +23,7 @@ use crate::{
 
 /// The longest that a caller can have a payment followed.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
-/// The lines in a page of a statement, if the caller does not say.
+/// The items in a page, if the caller does not say.
 const DEFAULT_PAGE: u32 = 100;
 /// How often a feed that has reached its end is read again.
 const FEED_POLL: Duration = Duration::from_millis(50);
@@ -34,7 +34,10 @@ type Answer<M> = Result<Response<M>, Status>;
 
 impl Service {
     /// Lets a call in. It holds its place until that is dropped.
-    async fn admit<M>(&self, request: Request<M>) -> Result<(Arc<Caller>, M, room::Place), Error> {
+    pub(crate) async fn admit<M>(
+        &self,
+        request: Request<M>,
+    ) -> Result<(Arc<Caller>, M, room::Place), Error> {
         let (caller, message) = Caller::of(request)?;
         let (limits, usage) = (&self.0.limits, &caller.usage);
         let place =
@@ -132,7 +135,7 @@ impl Ledger for Service {
         let (caller, proto::StatementRequest { account, from, limit }, _place) =
             self.admit(request).await?;
         let (account, from) = (number(account)?, from.unwrap_or_default().into());
-        let limit = if limit == 0 { DEFAULT_PAGE } else { limit };
+        let limit = page_limit(limit);
         Ok(Response::new(caller.client.statement(account, from, limit).await?.into()))
     }
 
@@ -180,6 +183,10 @@ impl Ledger for Service {
             anchored_height: evidence.anchor.main_height().0,
         }))
     }
+}
+
+pub(crate) fn page_limit(asked: u32) -> u32 {
+    if asked == 0 { DEFAULT_PAGE } else { asked }
 }
 
 /// Submits the orders at once, and gives the wait for what becomes of them.

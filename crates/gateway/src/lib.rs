@@ -1,7 +1,8 @@
-//! A node's front door: gRPC over TLS, with reflection and health.
+//! A node's front door: gRPC and HTTP, on one port and over TLS.
 //!
-//! It serves two services. `Node` gives this node's own answers, by way of the [`Backend`].
-//! `Ledger` answers for the whole ledger, by being a client of `Node` with the caller's token.
+//! It serves two gRPC services. `Node` gives this node's own answers, by way of the [`Backend`].
+//! `Ledger` answers for the whole ledger, by being a client of `Node` with the caller's token, and is
+//! also offered as JSON.
 //!
 //! Nothing reaches the backend without a good token and, for a submission, a good signature. All
 //! that a caller can make the node hold is counted against a limit in [`Settings`], and past that
@@ -12,10 +13,12 @@ mod backend;
 mod checker;
 mod connections;
 mod exchange;
+mod http;
 mod ledger;
 mod limits;
 mod node;
 mod pace;
+mod port;
 mod room;
 mod tokens;
 
@@ -31,15 +34,13 @@ use kedge_ledger::Genesis;
 pub use limits::Settings;
 use tokio::{net::TcpListener, sync::watch};
 use tonic::{
-    service::interceptor::InterceptedService,
-    transport::{Identity, Server, ServerTlsConfig},
+    service::{Routes, interceptor::InterceptedService},
+    transport::Server,
 };
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::{checker::Checker, limits::Limits, tokens::Tokens};
 
-/// How long a new connection may take over TLS.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may be quiet before it is pinged, and then how long it has to answer.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
 /// The most calls open at once on one connection. Further ones wait at the client.
@@ -67,7 +68,10 @@ pub struct Config {
 pub enum ServeError {
     /// The certificate or its key cannot be used.
     #[error("cannot serve TLS with this node's certificate and key")]
-    Tls(#[from] tonic::transport::Error),
+    Tls(#[from] rustls::Error),
+    /// The server itself failed.
+    #[error("cannot serve clients")]
+    Server(#[from] tonic::transport::Error),
     /// The system refused a thread.
     #[error("cannot start the thread that checks signatures")]
     Thread(#[from] io::Error),
@@ -94,6 +98,7 @@ pub async fn serve(
     let checker = Checker::start(genesis.clone(), backend.clone())?;
     let gateway = Arc::new(Gateway { genesis, backend, checker, limits: Limits::new(settings) });
 
+    let web = http::routes(gateway.clone(), tokens.clone());
     let node = node_server::NodeServer::new(node::Service(gateway.clone()))
         .max_decoding_message_size(MAX_REQUEST_BYTES);
     let ledger = ledger_server::LedgerServer::new(ledger::Service(gateway))
@@ -106,20 +111,20 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
 
-    let identity = Identity::from_pem(certificate, key);
+    let http_2 = port::open(listener, port::tls(&certificate, &key)?, settings, web.clone());
     let server = Server::builder()
-        .tls_config(ServerTlsConfig::new().identity(identity).timeout(HANDSHAKE_TIMEOUT))?
         .http2_keepalive_interval(Some(KEEP_ALIVE))
         .http2_keepalive_timeout(Some(KEEP_ALIVE))
         .max_concurrent_streams(CALLS_PER_CONNECTION)
         // A node that wakes from a pause finds many calls that their clients have since dropped.
         .http2_max_pending_accept_reset_streams(Some(CALLS_PER_CONNECTION as usize))
+        .add_routes(Routes::from(web))
         .add_service(InterceptedService::new(node, tokens.clone()))
         .add_service(InterceptedService::new(ledger, tokens))
         .add_service(health)
         .add_service(reflection().build_v1().expect("the schema was compiled"))
         .add_service(reflection().build_v1alpha().expect("the schema was compiled"))
-        .serve_with_incoming(connections::accept(listener, settings.connections));
+        .serve_with_incoming(http_2);
     tokio::select! {
         result = server => Ok(result?),
         () = follow_health(reporter, ready) => Ok(()),

@@ -70,6 +70,10 @@ pub struct Settings {
     pub refusal_percent: u32,
     /// How long a client may leave a stream unread before the stream is closed.
     pub unread_ms: u32,
+    /// How long an HTTP client may take to send a request's headers, and then again its body.
+    pub unsent_ms: u32,
+    /// Whether callers on this machine may leave out TLS and speak plain HTTP. They still need tokens.
+    pub plain_on_loopback: bool,
 }
 
 impl Default for Settings {
@@ -89,6 +93,8 @@ impl Default for Settings {
             read_percent: 25,
             refusal_percent: 25,
             unread_ms: 10_000,
+            unsent_ms: 10_000,
+            plain_on_loopback: false,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A ledger's own certificate authority, and the TLS settings that follow from it.
 //!
-//! A node's certificate is issued to one name, its [`NodeId`], which fixes its role and its seat.
-//! Host names appear in no certificate, so a node can move. Certificates do not expire, so a wrong
+//! A node's certificate is issued to its [`NodeId`], which fixes its role and its seat, and also
+//! to [`ANY_NODE`]. Host names appear in no certificate, so a node can move. Certificates do not expire, so a wrong
 //! clock cannot cut a node off.
 
 use std::sync::Arc;
@@ -20,6 +20,9 @@ use rustls::{
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The name that every node answers to, for clients that do not care which they reach.
+const ANY_NODE: &str = "kedge.internal";
 
 /// A key or certificate is unusable.
 #[derive(Debug, thiserror::Error)]
@@ -86,7 +89,7 @@ impl Authority {
 
     /// A fresh key, and a certificate that binds it to `node`.
     pub fn issue(&self, node: NodeId) -> Result<Credentials, PkiError> {
-        let mut params = CertificateParams::new([node.to_string()])?;
+        let mut params = CertificateParams::new([node.to_string(), ANY_NODE.into()])?;
         params.distinguished_name.push(DnType::CommonName, node.to_string());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
@@ -165,7 +168,7 @@ impl Tls {
 /// The one node that a certificate names. Whether it is genuine is for the handshake to check.
 pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Option<NodeId> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    match certificate.valid_dns_names().collect::<Vec<_>>()[..] {
+    match certificate.valid_dns_names().filter(|&name| name != ANY_NODE).collect::<Vec<_>>()[..] {
         [name] => name.parse().ok(),
         _ => None,
     }

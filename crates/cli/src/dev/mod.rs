@@ -202,6 +202,7 @@ impl Shape {
         let committee = || array::from_fn(|_| Address::loopback(0));
         let mut settings = toml::Table::new();
         Assignment::new("block.group_commit_us", SHARED_GROUP_COMMIT_US).apply(&mut settings);
+        Assignment::new("gateway.plain_on_loopback", true).apply(&mut settings);
         Topology {
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],

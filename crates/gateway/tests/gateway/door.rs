@@ -107,6 +107,19 @@ async fn a_node_is_believed_only_under_its_own_name() {
 }
 
 #[tokio::test]
+async fn plain_http_is_answered_only_if_the_operator_has_allowed_it() {
+    use std::io::{Read, Write};
+    for plain_on_loopback in [false, true] {
+        let rig = Rig::with(Settings { plain_on_loopback, ..Settings::default() });
+        let mut socket = std::net::TcpStream::connect(&rig.cluster.nodes[&member(0, 0)]).unwrap();
+        socket.write_all(b"GET /v1/ledger HTTP/1.0\r\n\r\n").unwrap();
+        let mut answer = Vec::new();
+        let _ = socket.read_to_end(&mut answer);
+        assert_eq!(answer.starts_with(b"HTTP/1.0 401"), plain_on_loopback);
+    }
+}
+
+#[tokio::test]
 async fn bad_submissions_are_refused_one_by_one_and_the_rest_keep_their_order() {
     let rig = Rig::new();
     let good = |nonce| proto::SignedOrders::from(&rig.signed(transfer(0, nonce, 2, 1)));

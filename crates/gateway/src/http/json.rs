@@ -1,0 +1,235 @@
+//! What callers send, and the values that are written as strings.
+
+use std::str::FromStr;
+
+use axum::body::Bytes;
+use kedge_api::proto::{self, order::Kind};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Money, in minor units. It is a string, because many parsers round numbers above 2^53.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$", examples("250"))]
+pub(super) struct Amount(pub(super) u64);
+
+/// Where a record is in its shard, for good: its block, and its position there. As a cursor it
+/// stays valid for ever, and `0.0` is the beginning.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = r"^[0-9]{1,20}\.[0-9]{1,10}$", examples("12.3"))]
+pub(super) struct Place(pub(super) proto::Place);
+
+/// Bytes, in hexadecimal.
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]
+pub(super) struct Hex(pub(super) Bytes);
+
+/// Digits alone: Rust's own parser would allow a sign.
+fn decimal<T: FromStr>(text: &str) -> Option<T> {
+    text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+'))
+}
+
+impl TryFrom<String> for Amount {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        decimal(&text).map(Self).ok_or("an amount is a string of digits, below 2^64")
+    }
+}
+
+impl From<Amount> for String {
+    fn from(amount: Amount) -> Self {
+        amount.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Place {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let read = |(height, index)| {
+            Some(proto::Place { height: decimal(height)?, index: decimal(index)? })
+        };
+        text.split_once('.').and_then(read).map(Self).ok_or("a cursor is of the form 12.3")
+    }
+}
+
+impl From<Place> for String {
+    fn from(place: Place) -> Self {
+        kedge_ledger::Place::from(place.0).to_string()
+    }
+}
+
+impl TryFrom<String> for Hex {
+    type Error = hex::FromHexError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        hex::decode(text).map(|bytes| Self(bytes.into()))
+    }
+}
+
+impl From<Hex> for String {
+    fn from(bytes: Hex) -> Self {
+        hex::encode(bytes.0)
+    }
+}
+
+/// Orders whose payers share an owner and a shard, under one signature.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PayRequest {
+    #[schema(min_items = 1, max_items = 4096)]
+    orders: Vec<Order>,
+    /// The owner's Ed25519 key: 32 bytes.
+    signer: Hex,
+    /// 64 bytes.
+    signature: Hex,
+    #[serde(default)]
+    wait_for: Stage,
+    /// When to answer with whatever is known by then: 10 s by default, and at most 60 s.
+    #[serde(default)]
+    timeout_ms: u32,
+}
+
+/// One use of a nonce. (payer, nonce) is the idempotency key.
+#[derive(Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+enum Order {
+    /// Moves money.
+    Pay {
+        payer: u64,
+        /// Counts the payer's orders from 0, with no gaps.
+        nonce: u64,
+        payee: u64,
+        amount: Amount,
+        /// 16 bytes of your own, carried to the payee's statement. They are zeros by default.
+        #[serde(default)]
+        reference: Hex,
+    },
+    /// Takes the nonce and does nothing, so that no transfer can.
+    Cancel { payer: u64, nonce: u64 },
+}
+
+/// What to wait for. `acknowledged`, the default: it will never be undone. `final`: its block is
+/// proved and anchored. `credited`: the payee can spend it, or certainly never will.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Stage {
+    #[default]
+    Acknowledged,
+    Final,
+    Credited,
+}
+
+impl From<PayRequest> for proto::PayRequest {
+    fn from(PayRequest { orders, signer, signature, wait_for, timeout_ms }: PayRequest) -> Self {
+        let orders = orders.into_iter().map(|order| proto::Order { kind: Some(order.into()) });
+        let (orders, signer, signature) = (orders.collect(), signer.0, signature.0);
+        let wait_for = match wait_for {
+            Stage::Acknowledged => proto::Stage::Acknowledged,
+            Stage::Final => proto::Stage::Final,
+            Stage::Credited => proto::Stage::Credited,
+        };
+        let orders = Some(proto::SignedOrders { orders, signer, signature });
+        Self { orders, wait_for: wait_for.into(), timeout_ms, tag: 0 }
+    }
+}
+
+impl From<Order> for Kind {
+    fn from(order: Order) -> Self {
+        match order {
+            Order::Pay {
+                payer,
+                nonce,
+                payee,
+                amount: Amount(amount),
+                reference: Hex(reference),
+            } => Self::Pay(proto::Transfer { payer, nonce, payee, amount, reference }),
+            Order::Cancel { payer, nonce } => Self::Cancel(proto::OrderId { payer, nonce }),
+        }
+    }
+}
+
+/// The owner's signature over orders that hold this one cancellation.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CancelRequest {
+    pub(super) signer: Hex,
+    pub(super) signature: Hex,
+}
+
+/// New accounts of one shard, under the operator's signature.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OpenRequest {
+    #[schema(min_items = 1, max_items = 4096)]
+    openings: Vec<Opening>,
+    signer: Hex,
+    signature: Hex,
+}
+
+/// A new account, with no money.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Opening {
+    /// Below 2^40.
+    account: u64,
+    /// The Ed25519 key whose signature will spend from it.
+    owner: Hex,
+}
+
+impl From<OpenRequest> for proto::SignedOpenings {
+    fn from(OpenRequest { openings, signer, signature }: OpenRequest) -> Self {
+        let opening = |Opening { account, owner }| proto::Opening { account, owner: owner.0 };
+        let openings = openings.into_iter().map(opening).collect();
+        Self { openings, signer: signer.0, signature: signature.0 }
+    }
+}
+
+/// Accounts of any shards.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BalancesRequest {
+    #[schema(max_items = 4096, examples(json!([1, 2])))]
+    pub(super) accounts: Vec<u64>,
+    /// The newest, if it is absent.
+    pub(super) anchored_height: Option<u64>,
+}
+
+/// Names a nonce.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct OrderId {
+    #[param(example = 0)]
+    payer: u64,
+    #[param(example = 0)]
+    nonce: u64,
+}
+
+impl From<OrderId> for proto::OrderId {
+    fn from(OrderId { payer, nonce }: OrderId) -> Self {
+        Self { payer, nonce }
+    }
+}
+
+/// Which page of a list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Paging {
+    /// An earlier page's `next`. The default is the beginning.
+    pub(super) from: Option<Place>,
+    /// The most items to give: 100 by default, and never more than 4,096.
+    #[serde(default)]
+    #[param(required = false)]
+    pub(super) limit: u32,
+}
+
+/// Where a stream begins.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Start {
+    /// A cursor. The default is the beginning, and the header `Last-Event-ID` overrides it.
+    pub(super) from: Option<Place>,
+}

@@ -1,0 +1,142 @@
+//! HTTP and JSON, on the same port as gRPC.
+//!
+//! A call here is turned into a call of the `Ledger` service, so the two cannot differ in their
+//! rules, scopes or limits. What is added is a bound on the size and the time of each request.
+
+mod calls;
+mod json;
+mod problem;
+mod records;
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes, HttpBody},
+    extract::{Request, State},
+    http::StatusCode,
+    middleware::{Next, from_fn_with_state, map_response},
+    response::Response,
+    routing::get,
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use kedge_api::{Error, Malformed};
+use kedge_service::Refusal;
+use tokio::time::timeout;
+use tonic::{metadata::MetadataMap, service::Interceptor};
+use utoipa::{
+    OpenApi,
+    openapi::security::{Http, HttpAuthScheme, SecurityScheme},
+};
+use utoipa_axum::router::OpenApiRouter;
+
+use self::problem::Problem;
+use crate::{
+    Gateway, ledger,
+    tokens::{Caller, Tokens},
+};
+
+/// The largest body that is read. The largest submission takes three quarters of it.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Kedge",
+        description = "A sharded payments ledger. Any node answers for the whole of it. \
+            docs/api.md is the guide, and gives the bytes that are signed."
+    ),
+    components(schemas(Problem)),
+    security(("token" = []))
+)]
+struct Document;
+
+/// Everything that is not gRPC.
+pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
+    Router::from(calls::routes())
+        .route_layer(from_fn_with_state((gateway, tokens), guard))
+        .route("/v1/openapi.json", get(async || Json(document())))
+        .layer(map_response(problem::explain))
+}
+
+fn document() -> &'static utoipa::openapi::OpenApi {
+    static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(|| {
+        let routes = OpenApiRouter::with_openapi(Document::openapi()).merge(calls::routes());
+        let mut document = routes.into_openapi();
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("token", bearer);
+        document
+    });
+    &DOCUMENT
+}
+
+/// The holder of a good token, at this gateway.
+#[derive(Clone)]
+struct Guest {
+    gateway: Arc<Gateway>,
+    caller: Arc<Caller>,
+}
+
+/// Reads no body before the token is known to be good, and makes the token pay for large ones.
+async fn guard(
+    State((gateway, mut tokens)): State<(Arc<Gateway>, Tokens)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let (mut head, body) = request.into_parts();
+    let metadata = MetadataMap::from_headers(head.headers.clone());
+    let (caller, ()) =
+        Caller::of(tokens.call(tonic::Request::from_parts(metadata, Default::default(), ()))?)?;
+    let guest = Guest { gateway, caller };
+    let body = guest.read(body).await?;
+    head.extensions.insert(guest.clone());
+    let response = next.run(Request::from_parts(head, body.into())).await;
+    guest.pay_for(response.body().size_hint().lower() as usize).await;
+    Ok(response)
+}
+
+impl Guest {
+    fn ledger(&self) -> ledger::Service {
+        ledger::Service(self.gateway.clone())
+    }
+
+    /// `message`, as it would have come by gRPC.
+    fn sends<M>(&self, message: impl Into<M>) -> tonic::Request<M> {
+        let mut request = tonic::Request::new(message.into());
+        request.extensions_mut().insert(self.caller.clone());
+        request
+    }
+
+    async fn read(&self, body: Body) -> Result<Bytes, Problem> {
+        if body.is_end_stream() {
+            return Ok(Bytes::new());
+        }
+        let (_, (), _place) = self.ledger().admit(self.sends(())).await?;
+        let patience = Duration::from_millis(self.gateway.limits.settings.unsent_ms.into());
+        let (error, status) =
+            match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+                Ok(Ok(body)) => {
+                    let body = body.to_bytes();
+                    self.pay_for(body.len()).await;
+                    return Ok(body);
+                }
+                Ok(Err(error)) if error.is::<LengthLimitError>() => {
+                    (Error::from(Refusal::TooLarge), StatusCode::PAYLOAD_TOO_LARGE)
+                }
+                Ok(Err(error)) => (Malformed(error.to_string()).into(), StatusCode::BAD_REQUEST),
+                Err(_) => {
+                    let late = Malformed(format!("the body did not arrive within {patience:?}"));
+                    (late.into(), StatusCode::REQUEST_TIMEOUT)
+                }
+            };
+        Err(Problem::from(error).with_status(status))
+    }
+
+    /// JSON is read and written on the thread that carries payments, so it is paced like reads.
+    async fn pay_for(&self, length_bytes: usize) {
+        self.gateway.limits.pay_for_reply(&self.caller.usage, length_bytes).await;
+    }
+}

@@ -1,0 +1,241 @@
+//! What callers are told. Each is the message of the same name in the gRPC schema.
+
+use kedge_api::proto::{self, record};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::json::{Amount, Hex, Place};
+
+/// A value of one of the schema's enumerations: `STATE_IN_FLIGHT` is `in_flight`.
+pub(super) fn word(name: &str) -> String {
+    name.split_once('_').map_or(name, |(_, word)| word).to_lowercase()
+}
+
+pub(super) fn each<M, T: From<M>>(items: Vec<M>) -> Vec<T> {
+    items.into_iter().map(T::from).collect()
+}
+
+/// A field that the service always fills.
+pub(super) fn given<M: Default, T: From<M>>(field: Option<M>) -> T {
+    field.unwrap_or_default().into()
+}
+
+/// What is known of one nonce.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Payment {
+    /// - `credited`: the payee can spend it.
+    /// - `in_flight`: the payer is debited, and the money is between shards.
+    /// - `declined`, `returned`, `cancelled`: the nonce is used, and the payer has the money.
+    /// - `conflict`: a different order took the nonce. The record is that order's.
+    /// - `unused`: nothing has taken the nonce so far. An order that is on its way still may.
+    /// - `unknown`: it is not known whether this order took the nonce. Send it again.
+    #[schema(examples("credited"))]
+    state: String,
+    /// Whether `record` is final.
+    is_final: bool,
+    /// What took the nonce, on the payer's shard.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    record: Option<Record>,
+    /// Where the money ended up, once it has, if it left the payer's shard.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delivery: Option<Record>,
+}
+
+impl From<proto::Payment> for Payment {
+    fn from(payment: proto::Payment) -> Self {
+        Self {
+            state: word(payment.state().as_str_name()),
+            is_final: payment.is_final,
+            record: payment.record.map(Into::into),
+            delivery: payment.delivery.map(Into::into),
+        }
+    }
+}
+
+/// One thing that happened on a shard. It is acknowledged, and so will never be undone.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Record {
+    place: Place,
+    /// Microseconds since 1970, by the leader's clock.
+    time_us: u64,
+    /// Set if the answering node knows that the record is final.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    anchored_height: Option<u64>,
+    #[serde(flatten)]
+    event: Option<Event>,
+}
+
+impl From<proto::Record> for Record {
+    fn from(proto::Record { place, time_us, anchored_height, kind }: proto::Record) -> Self {
+        Self { place: given(place), time_us, anchored_height, event: kind.map(Into::into) }
+    }
+}
+
+/// What a record says. Pass over a kind that you do not know.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Event {
+    /// An account was opened.
+    Opened { account: u64, owner: Hex },
+    /// A nonce was taken by a cancellation.
+    Cancelled { payer: u64, nonce: u64 },
+    /// A transfer took its nonce and moved no money.
+    Declined {
+        transfer: Transfer,
+        /// `insufficient_funds`, `no_such_payee` or `destination_busy`.
+        reason: String,
+    },
+    /// A transfer was debited and credited in one step, within one shard.
+    Paid { transfer: Transfer },
+    /// A transfer was debited, and a receipt is on its way to the payee's shard.
+    Sent { transfer: Transfer, ticket: Ticket },
+    /// A receipt arrived from another shard.
+    Received {
+        transfer: Transfer,
+        /// Whether the money is owed back to the payer, rather than to the payee.
+        is_return: bool,
+        ticket: Ticket,
+        /// - `credited`: whoever was owed the money can spend it.
+        /// - `returned`: the payee does not exist, and the money is on its way back.
+        /// - `refunded`: the same, but the payer lives here now, and has it again.
+        /// - `forwarded`: the account has moved to another shard, and the money follows it.
+        delivery: String,
+        /// The receipt that carries the money on, if it was returned or forwarded.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        onward: Option<Ticket>,
+    },
+}
+
+impl From<record::Kind> for Event {
+    fn from(kind: record::Kind) -> Self {
+        use record::Kind;
+        match kind {
+            Kind::Opened(it) => Self::Opened { account: it.account, owner: Hex(it.owner) },
+            Kind::Cancelled(it) => Self::Cancelled { payer: it.payer, nonce: it.nonce },
+            Kind::Declined(it) => Self::Declined {
+                reason: word(it.reason().as_str_name()),
+                transfer: given(it.transfer),
+            },
+            Kind::Paid(transfer) => Self::Paid { transfer: transfer.into() },
+            Kind::Sent(it) => Self::Sent { transfer: given(it.transfer), ticket: given(it.ticket) },
+            Kind::Received(it) => Self::Received {
+                delivery: word(it.delivery().as_str_name()),
+                transfer: given(it.transfer),
+                is_return: it.is_return,
+                ticket: given(it.ticket),
+                onward: it.onward.map(Into::into),
+            },
+        }
+    }
+}
+
+/// An order to move money.
+#[derive(Serialize, ToSchema)]
+struct Transfer {
+    payer: u64,
+    nonce: u64,
+    payee: u64,
+    amount: Amount,
+    /// 16 bytes of the payer's own.
+    reference: Hex,
+}
+
+impl From<proto::Transfer> for Transfer {
+    fn from(proto::Transfer { payer, nonce, payee, amount, reference }: proto::Transfer) -> Self {
+        let reference = if reference.is_empty() { (&[0; 16][..]).into() } else { reference };
+        Self { payer, nonce, payee, amount: Amount(amount), reference: Hex(reference) }
+    }
+}
+
+/// Names one receipt, which is money on its way between two shards.
+#[derive(Serialize, ToSchema)]
+struct Ticket {
+    source: u32,
+    destination: u32,
+    sequence: u64,
+}
+
+impl From<proto::Ticket> for Ticket {
+    fn from(proto::Ticket { source, destination, sequence }: proto::Ticket) -> Self {
+        Self { source, destination, sequence }
+    }
+}
+
+impl From<proto::Place> for Place {
+    fn from(place: proto::Place) -> Self {
+        Self(place)
+    }
+}
+
+/// An account as it stands.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Account {
+    owner: Hex,
+    balance: Amount,
+    /// The nonce that its next order must have.
+    nonce: u64,
+}
+
+impl From<proto::Account> for Account {
+    fn from(proto::Account { owner, balance, nonce }: proto::Account) -> Self {
+        Self { owner: Hex(owner), balance: Amount(balance), nonce }
+    }
+}
+
+/// An account at an anchored height.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Standing {
+    /// If not, the rest is zero.
+    exists: bool,
+    balance: Amount,
+    nonce: u64,
+}
+
+impl From<proto::Standing> for Standing {
+    fn from(proto::Standing { exists, balance, nonce }: proto::Standing) -> Self {
+        Self { exists, balance: Amount(balance), nonce }
+    }
+}
+
+/// Part of an account's statement, oldest first.
+#[derive(Serialize, ToSchema)]
+pub(super) struct StatementPage {
+    lines: Vec<Line>,
+    /// Where to go on from, now or at any later time.
+    next: Place,
+    /// Whether there may be more already.
+    more: bool,
+}
+
+/// A record, and the account's balance just afterwards.
+#[derive(Serialize, ToSchema)]
+struct Line {
+    record: Record,
+    balance: Amount,
+}
+
+impl From<proto::StatementPage> for StatementPage {
+    fn from(proto::StatementPage { lines, next, more }: proto::StatementPage) -> Self {
+        let line = |it: proto::statement_page::Line| Line {
+            record: given(it.record),
+            balance: Amount(it.balance),
+        };
+        Self { lines: lines.into_iter().map(line).collect(), next: given(next), more }
+    }
+}
+
+/// Part of the list of all of a shard's records, oldest first.
+#[derive(Serialize, ToSchema)]
+pub(super) struct FeedPage {
+    records: Vec<Record>,
+    /// Where to go on from, now or at any later time.
+    pub(super) next: Place,
+    /// Whether there may be more already.
+    more: bool,
+}
+
+impl From<proto::FeedPage> for FeedPage {
+    fn from(proto::FeedPage { records, next, more }: proto::FeedPage) -> Self {
+        Self { records: each(records), next: given(next), more }
+    }
+}

@@ -1,0 +1,113 @@
+//! One port for everything. The handshake tells HTTP/2, which gRPC needs, from HTTP/1.1.
+
+use std::{io, pin::pin, sync::Arc, time::Duration};
+
+use axum::Router;
+use futures_util::{Stream, StreamExt};
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use rustls::{
+    ServerConfig,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpListener,
+    sync::mpsc,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+
+use crate::{
+    Settings,
+    connections::{self, Connection},
+};
+
+/// How long a new connection may take over TLS.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most that is buffered for HTTP/1.1, and so the longest that a request's headers can be.
+const BUFFER_BYTES: usize = 64 << 10;
+/// TLS begins with this byte, and no HTTP request does.
+const TLS_HANDSHAKE: u8 = 22;
+const HTTP_2: &[u8] = b"h2";
+
+/// The server's side of TLS, from a certificate and a key in PEM.
+pub(crate) fn tls(certificate: &str, key: &str) -> Result<ServerConfig, rustls::Error> {
+    let unreadable = |error| rustls::Error::General(format!("it is not PEM: {error}"));
+    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unreadable)?;
+    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unreadable)?;
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
+    let provider =
+        CryptoProvider::get_default().cloned().unwrap_or(ring::default_provider().into());
+    ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate], key)
+}
+
+/// Serves HTTP/1.1 with `routes`, and gives the connections that chose HTTP/2 to the caller.
+/// It accepts for as long as those are wanted.
+pub(crate) fn open(
+    listener: TcpListener,
+    mut tls: ServerConfig,
+    settings: Settings,
+    routes: Router,
+) -> impl Stream<Item = io::Result<TlsStream<Connection>>> {
+    tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec()];
+    // The limit on connections bounds this queue.
+    let (http_2, chosen) = mpsc::unbounded_channel();
+    let port = Arc::new(Port { acceptor: Arc::new(tls).into(), settings, routes, http_2 });
+    tokio::spawn(async move {
+        let accepted = connections::accept(listener, settings.connections);
+        let mut accepted = pin!(accepted.take_until(port.http_2.closed()));
+        while let Some(connection) = accepted.next().await {
+            tokio::spawn(port.clone().serve(connection));
+        }
+    });
+    UnboundedReceiverStream::new(chosen).map(Ok)
+}
+
+struct Port {
+    acceptor: TlsAcceptor,
+    settings: Settings,
+    routes: Router,
+    http_2: mpsc::UnboundedSender<TlsStream<Connection>>,
+}
+
+impl Port {
+    /// An error here is the client's own, and concerns nobody else.
+    async fn serve(self: Arc<Self>, connection: Connection) -> io::Result<()> {
+        let (socket, mut first) = (&connection.socket, [0]);
+        let unread = Duration::from_millis(self.settings.unread_ms.into());
+        if self.settings.plain_on_loopback && socket.peer_addr()?.ip().to_canonical().is_loopback()
+        {
+            timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await??;
+            if first != [TLS_HANDSHAKE] {
+                connection.close_if_unread_for(unread)?;
+                return self.serve_http_1(connection).await;
+            }
+        }
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(connection)).await??;
+        let (connection, session) = stream.get_ref();
+        if session.alpn_protocol() == Some(HTTP_2) {
+            return self.http_2.send(stream).map_err(|_| io::ErrorKind::BrokenPipe.into());
+        }
+        connection.close_if_unread_for(unread)?;
+        self.serve_http_1(stream).await
+    }
+
+    async fn serve_http_1(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(Duration::from_millis(self.settings.unsent_ms.into()))
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.routes.clone()))
+            .await
+            .map_err(io::Error::other)
+    }
+}

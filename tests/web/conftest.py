@@ -1,0 +1,10 @@
+import pytest
+from ledger import Ledger
+
+
+@pytest.fixture(scope="module")
+def ledger(request, tmp_path_factory):
+    """Each file gets a ledger of its own, with the flags in its `FLAGS`."""
+    flags = getattr(request.module, "FLAGS", [])
+    with Ledger.run(tmp_path_factory.mktemp("ledger"), *flags) as running:
+        yield running

@@ -1,0 +1,142 @@
+"""The HTTP API keeps the promises of docs/api.md."""
+
+import json
+import subprocess
+
+import requests
+from ledger import PATIENCE, eventually
+
+
+def problem(response):
+    assert response.headers["Content-Type"] == "application/problem+json"
+    body = response.json()
+    assert body["status"] == response.status_code
+    assert ("Retry-After" in response.headers) == ("retry_after_ms" in body)
+    return response.status_code, body["outcome"], body["reason"]
+
+
+def test_a_payment_between_shards_is_made_once_at_whichever_node_it_is_repeated(ledger):
+    payer, payee = ledger.open(0, funds=1000), ledger.open(1)
+    reference = b"invoice 2027-001"
+    first = payer.pay(0, payee.number, 250, reference=reference)
+    assert (first["state"], first["is_final"]) == ("credited", True)
+    assert (first["record"]["kind"], first["delivery"]["kind"]) == ("sent", "received")
+    assert first["delivery"]["transfer"]["reference"] == reference.hex()
+
+    again = payer.pay(0, payee.number, 250, reference=reference, node="shard-1-3")
+    asked = ledger.get(f"/v1/payments/{payer.number}/0").json()
+    assert again["record"]["place"] == asked["record"]["place"] == first["record"]["place"]
+    assert payer.pay(0, payee.number, 251)["state"] == "conflict"
+    assert (payer.balance(), payee.balance()) == ("750", "250")
+
+
+def test_a_no_is_definite_and_the_largest_amount_keeps_every_digit(ledger):
+    payer = ledger.open(0, funds=10)
+    record = payer.pay(0, 1, 2**64 - 1)["record"]
+    assert (record["kind"], record["reason"]) == ("declined", "insufficient_funds")
+    assert record["transfer"]["amount"] == "18446744073709551615"
+    assert payer.pay(1, 999_999, 5)["state"] == "returned"
+    assert ledger.get(f"/v1/payments/{payer.number}/2").json()["state"] == "unused"
+    assert payer.cancel(2)["state"] == "cancelled"
+    assert payer.pay(2, 1, 5)["state"] == "conflict"
+    assert payer.cancel(1)["record"]["kind"] == "sent"
+    assert payer.balance() == "10"
+
+
+def test_refusals_say_why_and_whether_to_try_again(ledger):
+    payer = ledger.open(0, funds=10)
+    good = payer.orders([0], 1, 5)
+
+    def send(body, **options):
+        return problem(ledger.post("/v1/payments", body, **options))
+
+    assert send({**good, "signature": "00" * 64}) == (400, "refused", "bad_signature")
+    assert send({**good, "orders": [{**good["orders"][0], "amount": 5}]})[2] == "malformed"
+    assert send({**good, "wait_fro": "final"}) == (400, "refused", "malformed")
+    assert send(good, token=ledger.kedge("token", "read")) == (403, "refused", "forbidden")
+    assert send(good, token="kedge_00") == (401, "refused", "token_malformed")
+    assert problem(requests.get(ledger.url("/v1/ledger"))) == (401, "refused", "token_missing")
+    assert problem(ledger.get("/v1/accounts/999999")) == (404, "refused", "no_such_account")
+    assert problem(ledger.get("/v1/shards/7/feed/events")) == (400, "refused", "malformed")
+    assert problem(ledger.get("/v1/nothing"))[0] == 404
+
+    early = ledger.post("/v1/payments", payer.orders([3], 1, 5))
+    assert problem(early) == (409, "refused", "nonce_gap")
+    assert (early.json()["nonce"], early.headers["Retry-After"]) == (0, "1")
+    assert payer.balance() == "10"
+
+
+def test_a_payment_that_may_have_been_taken_is_unknown_and_never_refused(ledger):
+    payer = ledger.open(1, funds=10)
+    # This leaves the node with an open stream to the leader, so the next order really is sent.
+    payer.pay(0, 1, 1)
+    with ledger.paused(*(f"shard-1-{seat}" for seat in range(5))):
+        lost = ledger.post("/v1/payments", payer.orders([1], 1, 2, timeout_ms=500))
+        assert problem(lost) == (504, "unknown", "unknown")
+        assert problem(ledger.post("/v1/balances", {"accounts": [1]}))[:2] == (503, "refused")
+    assert payer.pay(1, 1, 2)["state"] == "credited"
+    assert payer.balance() == "7"
+
+
+def test_cursors_give_each_line_of_the_largest_batch_once(ledger):
+    payer = ledger.open(0, funds=4096)
+    batch = payer.orders(range(4096), 2, 1, timeout_ms=60_000)
+    assert len(ledger.settle("/v1/payments", batch)["payments"]) == 4096
+    balances, page = [], {"next": "0.0", "more": True}
+    while page["more"]:
+        query = {"from": page["next"], "limit": 1000}
+        page = ledger.get(f"/v1/accounts/{payer.number}/statement", params=query).json()
+        assert len(page["lines"]) <= 1000
+        balances += [int(line["balance"]) for line in page["lines"]]
+    assert balances == [0, *range(4096, -1, -1)]
+
+
+def events(response):
+    """The fields of each server-sent event."""
+    assert response.headers["Content-Type"] == "text/event-stream"
+    fields = {}
+    for line in response.iter_lines(chunk_size=None, decode_unicode=True):
+        if line and not line.startswith(":"):
+            fields.update([line.split(": ", 1)])
+        elif not line and fields:
+            yield fields
+            fields = {}
+
+
+def test_the_feed_resumes_at_another_node_with_nothing_missed_or_repeated(ledger):
+    payer = ledger.open(1, funds=10)
+    seen, headers = [], {}
+    for nonce, node in enumerate(["main-0", "shard-0-2", "main-4"]):
+        payer.pay(2 * nonce, 1, 1)
+        path = "/v1/shards/1/feed/events?from=0.0"
+        with ledger.get(path, node=node, headers=headers, stream=True) as response:
+            last = payer.pay(2 * nonce + 1, 1, 1)["record"]["place"]
+            for event in events(response):
+                seen += [record["place"] for record in json.loads(event["data"])["records"]]
+                headers = {"Last-Event-ID": event["id"]}
+                if last in seen:
+                    break
+    whole = ledger.get("/v1/shards/1/feed?limit=4096").json()
+    assert seen == [record["place"] for record in whole["records"]]
+
+
+def test_evidence_checks_offline_and_agrees_with_anchored_balances(ledger, tmp_path):
+    payer = ledger.open(0, funds=10)
+    payer.pay(0, 1, 4)
+    for path in f"/v1/payments/{payer.number}/0", f"/v1/accounts/{payer.number}":
+        answer = eventually(lambda: ledger.get(f"{path}/evidence")).json()
+        (tmp_path / "evidence").write_bytes(bytes.fromhex(answer["evidence"]))
+        assert str(payer.number) in ledger.kedge("verify", tmp_path / "evidence")
+    query = {"accounts": [payer.number, 999_999], "anchored_height": answer["anchored_height"]}
+    found, missing = ledger.post("/v1/balances", query).json()["standings"]
+    assert (found["balance"], answer["account"]["balance"], missing["exists"]) == ("6", "6", False)
+
+
+def test_both_versions_of_http_work_over_tls_under_either_name(ledger):
+    for version, name in ("1.1", "kedge.internal"), ("2", "shard-0-1"):
+        command = ["curl", "--silent", "--show-error", "--noproxy", "*", f"--http{version}"]
+        command += ["--cacert", ledger.authority, "--oauth2-bearer", ledger.token]
+        command += ["--connect-to", f"::{ledger.addresses['shard-0-1']}"]
+        command += ["--write-out", "\n%{http_version}", f"https://{name}/v1/ledger"]
+        body, spoken = subprocess.check_output(command, text=True, timeout=PATIENCE).split("\n")
+        assert (json.loads(body)["ledger_id"], spoken) == (ledger.id.hex(), version)
