@@ -5,7 +5,7 @@ use std::io::{self, BufWriter};
 use anyhow::{Result, ensure};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
-use kedge_load::{Audit, Standings};
+use kedge_load::{Audit, Source, Standings};
 use serde::Serialize;
 
 use crate::{
@@ -64,9 +64,12 @@ pub(crate) fn export(args: Args) -> Result<()> {
     })
 }
 
-pub(crate) async fn audit(client: &Client, cut: &Cut) -> Result<Audit> {
+pub(crate) async fn audit(
+    source: &impl Source<Error: Into<anyhow::Error>>,
+    cut: &Cut,
+) -> Result<Audit> {
     let bar = output::progress("shards added up", cut.anchors.len() as u64);
-    Ok(kedge_load::audit(client, cut, || bar.inc(1)).await?)
+    kedge_load::audit(source, cut, || bar.inc(1)).await.map_err(Into::into)
 }
 
 pub(crate) async fn standings(client: &Client, cut: &Cut) -> Result<Standings> {

@@ -19,8 +19,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let ledger =
-        Ledger::create(&args.dir, Topology::load(&args.topology)?, !args.no_accounts_files)?;
+    announce(&Ledger::create(&args.dir, Topology::load(&args.topology)?, !args.no_accounts_files)?)
+}
+
+/// Says which folder goes to which machine.
+pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
     for (node, address) in ledger.topology.nodes() {
         println!("{:<24} {}", address.to_string(), ledger.node_folder(node).display());
     }

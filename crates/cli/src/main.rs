@@ -4,6 +4,7 @@
 
 mod accounts;
 mod audit;
+mod backup;
 mod bench;
 mod dev;
 mod evidence;
@@ -24,11 +25,16 @@ mod wait;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
 
 /// A sharded payments ledger.
 #[derive(Parser)]
 #[command(name = "kedge", version)]
+#[command(
+    after_help = "To begin, run `kedge dev`, and then `kedge pay 1 2 250` in another terminal.
+When something is wrong, run `kedge status`, and see docs/runbook.md."
+)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -66,6 +72,10 @@ enum Command {
     Audit(audit::Args),
     /// Print every account as CSV
     Export(audit::Args),
+    /// Copy a running ledger at one anchored height into a folder
+    Backup(backup::Args),
+    /// Check a backup, and make a new ledger that starts from it
+    Restore(backup::restore::Args),
     /// Send a workload or a trace, and report the waits
     Bench(bench::Args),
     /// Report on a bench that was split over several generators
@@ -86,6 +96,8 @@ enum Command {
     Seed(seed::Args),
     /// Prepare a new machine to take the place of a dead one
     Replace(replace::Args),
+    /// Print a shell's completions, as in `source <(kedge completions bash)`
+    Completions { shell: Shell },
 }
 
 impl Command {
@@ -106,6 +118,8 @@ impl Command {
             Self::Verify(args) => evidence::verify(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => audit::export(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => backup::restore::run(args),
             Self::Bench(args) => bench::run(args),
             Self::BenchMerge(args) => bench::merge(args),
             Self::Reconcile(args) => reconcile::run(args),
@@ -116,8 +130,16 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Seed(args) => seed::run(args),
             Self::Replace(args) => replace::run(args),
+            Self::Completions { shell } => completions(shell),
         }
     }
+}
+
+/// The script is made in memory, because the library panics if stdout is closed.
+fn completions(shell: Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "kedge", &mut script);
+    output::print_line(String::from_utf8(script)?)
 }
 
 fn main() -> ExitCode {

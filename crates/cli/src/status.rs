@@ -197,7 +197,7 @@ mod tests {
         let status = json!({
             "node": name, "readiness": "healthy", "alarms": ["a proof was rejected"],
             "leading": leading, "term": term,
-            "sealed": 2, "anchored": 1, "main_height": term, "counters": {},
+            "sealed": 2, "anchored": 1, "main_height": term, "counters": {}, "gauges": {},
         });
         let status: Status = serde_json::from_value(status).unwrap();
         Node { name: status.node, status: Some(status), error: None }

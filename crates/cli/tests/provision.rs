@@ -28,6 +28,8 @@ treasury = 7
 trial = { accounts = 9000, balance = 10 }
 "#;
 
+const ANY_PORTS: &str = "--set listen.peers=127.0.0.1:0 --set listen.clients=127.0.0.1:0";
+
 struct Folder(TempDir);
 
 impl Folder {
@@ -55,9 +57,8 @@ impl Folder {
 
     /// Runs a node on ports of the system's choosing.
     fn node(&self, name: &str) -> Command {
-        let ports = "--set listen.peers=127.0.0.1:0 --set listen.clients=127.0.0.1:0";
         let small = "--set store.log_segment_bytes=65536";
-        self.kedge(&format!("node --config ledger/nodes/{name}/node.toml {ports} {small}"))
+        self.kedge(&format!("node --config ledger/nodes/{name}/node.toml {ANY_PORTS} {small}"))
     }
 
     fn cluster(&self) -> Cluster {
@@ -207,4 +208,28 @@ fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
     let peers = fs::read_to_string(folder.path("ledger/nodes/main-0/peers.toml")).unwrap();
     assert!(peers.contains(r#"shard-1-0 = "new-machine:7100""#));
     start(&mut folder.node("shard-1-0"));
+}
+
+#[test]
+fn the_systemd_unit_starts_a_node_of_the_example_topology() {
+    let folder = Folder::with(include_str!("../../../deploy/topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml"));
+    let unit = include_str!("../../../deploy/kedge@.service");
+    let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/kedge "));
+    let line =
+        line.unwrap().replace("/etc/kedge", "ledger/nodes").replace("/var/lib/kedge", "data");
+    let mut command = folder.kedge(&line.replace("%i", "shard-1-4"));
+    let mut node = start(command.args(ANY_PORTS.split(' ')));
+    node.signal(Signal::TERM);
+    assert!(node.wait().success());
+    assert!(folder.path("data/shard-1-4/identity").exists());
+}
+
+#[test]
+fn bash_completes_commands_and_flags() {
+    let script = succeed(&mut kedge(["completions", "bash"]));
+    let folder = Folder::with("");
+    let ask = "COMP_WORDS=(kedge pay --fi); COMP_CWORD=2; _kedge kedge --fi pay; echo $COMPREPLY";
+    fs::write(folder.path("script"), script + ask).unwrap();
+    assert_eq!(succeed(Command::new("bash").arg(folder.path("script"))), "--file\n");
 }

@@ -10,13 +10,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Account, AccountId, Amount, BucketMap, PublicKey, ShardId, State};
+use kedge_ledger::{Account, AccountId, BucketMap, ShardId, State};
 
-const MAGIC: [u8; 16] = *b"kedge/accounts/1";
+const MAGIC: [u8; 16] = *b"kedge/accounts/2";
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// An account at genesis: its number, its owner and its balance.
-pub type Holding = (AccountId, PublicKey, Amount);
+/// An account at genesis: its nonce is 0, unless the ledger was restored from a backup.
+pub type Holding = (AccountId, Account);
 
 /// Writes a file of accounts.
 pub struct OriginWriter(BufWriter<File>);
@@ -44,7 +44,7 @@ impl OriginWriter {
 pub fn read_origin(path: &Path, shard: ShardId, map: BucketMap) -> io::Result<State> {
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
     if <[u8; 16]>::deserialize_reader(&mut file)? != MAGIC {
-        return Err(io::Error::other("it is not a file of accounts"));
+        return Err(io::Error::other("it is not a file of accounts, or not of this version"));
     }
     let holdings = iter::from_fn(|| match file.fill_buf() {
         Ok([]) => None,
@@ -62,7 +62,6 @@ pub fn origin_state(
 ) -> io::Result<State> {
     let mut failure = None;
     let holdings = holdings.map_while(|holding| holding.map_err(|it| failure = Some(it)).ok());
-    let accounts = holdings.map(|(id, owner, balance)| (id, Account::new(owner, balance)));
-    let state = State::origin(shard, map, accounts);
+    let state = State::origin(shard, map, holdings);
     failure.map_or(state.map_err(io::Error::other), Err)
 }

@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use kedge_client::Trial;
-use kedge_ledger::{AccountId, Amount, BUCKETS, BucketId, BucketMap, PublicKey, ShardId, Summary};
+use kedge_ledger::{
+    Account, AccountId, Amount, BUCKETS, BucketId, BucketMap, PublicKey, ShardId, Summary,
+};
 use kedge_node::{Holding, OriginWriter, origin_state};
 use rayon::prelude::*;
 
@@ -62,16 +64,7 @@ impl Seeder {
 
     /// Sums up the state that `shard` starts from, and writes its accounts to `file` if asked.
     pub(super) fn origin(&self, shard: ShardId, file: Option<&Path>) -> Result<Summary> {
-        let seed = || {
-            let mut writer = file.map(OriginWriter::create).transpose()?;
-            let holdings = self.holdings(shard).map(|holding| match &mut writer {
-                Some(writer) => writer.push(holding).map(|()| holding),
-                None => Ok(holding),
-            });
-            let summary = *origin_state(shard, self.map.clone(), holdings)?.summary();
-            writer.map_or(Ok(()), OriginWriter::finish).map(|()| summary)
-        };
-        seed().with_context(|| format!("cannot write the accounts of shard {shard}"))
+        write_origin(shard, &self.map, self.holdings(shard), file)
     }
 
     fn holdings(&self, shard: ShardId) -> impl Iterator<Item = Holding> {
@@ -91,9 +84,29 @@ impl Seeder {
 
     fn holding(&self, account: AccountId) -> Holding {
         let own_key = || self.trial.key(account).public();
-        match account {
-            AccountId::TREASURY => (account, own_key(), self.treasury),
-            _ => (account, self.custodian.unwrap_or_else(own_key), self.balance),
-        }
+        let (owner, balance) = match account {
+            AccountId::TREASURY => (own_key(), self.treasury),
+            _ => (self.custodian.unwrap_or_else(own_key), self.balance),
+        };
+        (account, Account::new(owner, balance))
     }
+}
+
+/// Sums up the state that `holdings` give `shard`, and writes them to `file` if asked.
+pub(super) fn write_origin(
+    shard: ShardId,
+    map: &BucketMap,
+    holdings: impl Iterator<Item = Holding>,
+    file: Option<&Path>,
+) -> Result<Summary> {
+    let write = || {
+        let mut writer = file.map(OriginWriter::create).transpose()?;
+        let holdings = holdings.map(|holding| match &mut writer {
+            Some(writer) => writer.push(holding).map(|()| holding),
+            None => Ok(holding),
+        });
+        let summary = *origin_state(shard, map.clone(), holdings)?.summary();
+        writer.map_or(Ok(()), OriginWriter::finish).map(|()| summary)
+    };
+    write().with_context(|| format!("cannot write the accounts of shard {shard}"))
 }

@@ -21,13 +21,13 @@ use kedge_client::{
     ClusterFile, Grant, Scope, Token, TrialFile, read_genesis, read_seed, write_seed,
 };
 use kedge_ledger::{
-    Charter, CommitteeKeys, Format, Genesis, NodeId, Registry, SEATS, Seat, SecretKey, ShardId,
-    Summary, VerifierId,
+    Amount, BucketMap, Charter, CommitteeKeys, Format, Genesis, NodeId, Registry, SEATS, Seat,
+    SecretKey, ShardId, Summary, VerifierId,
 };
-use kedge_node::{Addresses, Authority, NodeFile, file};
+use kedge_node::{Addresses, Authority, Holding, NodeFile, file};
 use rayon::prelude::*;
 
-use self::accounts::Seeder;
+use self::accounts::{Seeder, write_origin};
 pub(crate) use self::topology::{Address, DEFAULT_TREASURY, Topology, TrialAccounts};
 
 const CLUSTER: &str = "cluster.toml";
@@ -74,15 +74,32 @@ impl Ledger {
 
     /// Makes a new ledger, or leaves nothing.
     pub(crate) fn create(folder: &Path, topology: Topology, accounts_files: bool) -> Result<Self> {
-        ensure!(
-            !Self::is_begun(folder),
-            "{} holds a ledger already; choose another folder",
-            folder.display()
-        );
-        topology.check()?;
-        create_private_folder(&folder.join(OPERATOR))?;
-        Self::fill(folder, topology, accounts_files)
-            .inspect_err(|_| Self::discard_incomplete(folder))
+        let (supply, seed) = (topology.supply()?, rand::random());
+        Self::begin(folder, topology, supply, Some(seed), |topology| {
+            let with_file = |shard| (shard, accounts_files.then(|| accounts_file(folder, shard)));
+            let shards: Vec<_> = ShardId::first(topology.shards.len()).map(with_file).collect();
+            Seeder::new(topology, seed, shards.len())?.origins(&shards)
+        })
+    }
+
+    /// The same, from given accounts. `seed` is that of the trial accounts among them.
+    pub(crate) fn restore(
+        folder: &Path,
+        topology: Topology,
+        supply: Amount,
+        accounts: impl IntoIterator<Item = Holding>,
+        seed: Option<[u8; 32]>,
+    ) -> Result<Self> {
+        Self::begin(folder, topology, supply, seed, |topology| {
+            let map = BucketMap::dealt(topology.shards.len());
+            let mut shards =
+                Vec::from_iter(ShardId::first(topology.shards.len()).map(|it| (it, vec![])));
+            accounts.into_iter().for_each(|it| shards[map.shard_of(it.0).index()].1.push(it));
+            let write = |(shard, holdings): (_, Vec<_>)| {
+                write_origin(shard, &map, holdings.into_iter(), Some(&accounts_file(folder, shard)))
+            };
+            shards.into_par_iter().map(write).collect()
+        })
     }
 
     pub(crate) fn open(folder: &Path) -> Result<Self> {
@@ -152,7 +169,11 @@ impl Ledger {
                 Grant { id: 0, scope: Scope::Operate },
             ),
             operator_key: Some(OPERATOR_KEY.into()),
-            trial: Some(TrialFile { seed: ACCOUNTS_SEED.into(), accounts, custodial }),
+            trial: (self.folder.join(ACCOUNTS_SEED).exists()).then(|| TrialFile {
+                seed: ACCOUNTS_SEED.into(),
+                accounts,
+                custodial,
+            }),
             nodes: addresses.clients,
         };
         write_file(&self.cluster_file(), toml::to_string(&cluster)?, SECRET)?;
@@ -177,17 +198,40 @@ impl Ledger {
         Ok(path)
     }
 
-    fn fill(folder: &Path, topology: Topology, accounts_files: bool) -> Result<Self> {
+    fn begin(
+        folder: &Path,
+        topology: Topology,
+        supply: Amount,
+        accounts_seed: Option<[u8; 32]>,
+        origins: impl FnOnce(&Topology) -> Result<Vec<Summary>>,
+    ) -> Result<Self> {
+        ensure!(
+            !Self::is_begun(folder),
+            "{} holds a ledger already; choose another folder",
+            folder.display()
+        );
+        topology.check()?;
+        create_private_folder(&folder.join(OPERATOR))?;
+        let make = || {
+            accounts_seed.iter().try_for_each(|it| write_seed(&folder.join(ACCOUNTS_SEED), it))?;
+            let origins = origins(&topology)?;
+            Self::fill(folder, topology, supply, origins)
+        };
+        make().inspect_err(|_| Self::discard_incomplete(folder))
+    }
+
+    fn fill(
+        folder: &Path,
+        topology: Topology,
+        supply: Amount,
+        origins: Vec<Summary>,
+    ) -> Result<Self> {
         let new_seed = |name| {
             let seed = rand::random();
             write_seed(&folder.join(name), &seed).map(|()| seed)
         };
-        let seeder = Seeder::new(&topology, new_seed(ACCOUNTS_SEED)?, topology.shards.len())?;
-        let with_file = |shard| (shard, accounts_files.then(|| accounts_file(folder, shard)));
-        let shards: Vec<_> = ShardId::first(topology.shards.len()).map(with_file).collect();
-        let origins = seeder.origins(&shards)?;
         let operator = SecretKey::from_seed(new_seed(OPERATOR_KEY)?);
-        let genesis = genesis(&topology, &operator, &new_seed(NODES_SEED)?, origins)?;
+        let genesis = genesis(&topology, &operator, &new_seed(NODES_SEED)?, supply, origins)?;
 
         let authority = Authority::generate(genesis.id())?;
         write_file(&folder.join(GENESIS), genesis.encode(), PUBLIC)?;
@@ -222,6 +266,7 @@ fn genesis(
     topology: &Topology,
     operator: &SecretKey,
     nodes_seed: &[u8; 32],
+    supply: Amount,
     origins: Vec<Summary>,
 ) -> Result<Genesis> {
     let key = |node| SecretKey::from_seed(node_seed(nodes_seed, node)).public();
@@ -231,7 +276,7 @@ fn genesis(
         salt: rand::random(),
         operator: operator.public(),
         main: CommitteeKeys(Seat::ALL.map(|seat| key(NodeId::Main(seat)))),
-        supply: topology.supply()?,
+        supply,
         limits: topology.limits,
         registry: Registry {
             committees: ShardId::first(topology.shards.len()).map(committee).collect(),

@@ -193,6 +193,12 @@ impl Dev {
         process.wait()
     }
 
+    /// Stops the ledger, and lets another have its turn.
+    pub(crate) fn into_folder(mut self) -> TempDir {
+        self.stop(Signal::TERM);
+        std::mem::replace(&mut self.folder, TempDir::new().unwrap())
+    }
+
     pub(crate) fn path(&self) -> &Path {
         self.folder.path()
     }

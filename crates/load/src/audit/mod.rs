@@ -3,6 +3,7 @@
 //! The audit fetches every account and every undelivered receipt, hashes them up to roots that
 //! three main members signed, and adds them up itself. No total that a node reports is used.
 
+mod source;
 mod tally;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,6 +13,7 @@ use serde::Serialize;
 
 use crate::Fingerprint;
 use crate::Standings;
+pub use source::Source;
 pub use tally::Finding;
 use tally::Total;
 
@@ -43,7 +45,11 @@ pub struct Audit {
 
 /// Audits the ledger at `cut`. An error means that it could not be read, and says nothing of its
 /// books. `shard_done` is called as each shard's accounts have been added up.
-pub async fn audit(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<Audit, Error> {
+pub async fn audit<S: Source>(
+    client: &S,
+    cut: &Cut,
+    shard_done: impl Fn(),
+) -> Result<Audit, S::Error> {
     let genesis = client.genesis();
     let mut findings = Vec::from_iter(tally::check_cut(genesis, cut.height, &cut.anchors).err());
     let mut sum = |totals: Vec<Result<Total, Finding>>| -> Total {
@@ -64,7 +70,7 @@ pub async fn audit(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<
     let receipts = stream::iter(&books).map(async |source| {
         let received = tally::received_from(source.shard, &books);
         let bundles = client.in_flight(cut, source.shard, received).await?;
-        Ok::<_, Error>(tally::add_receipts(genesis, source, &books, &bundles))
+        Ok::<_, S::Error>(tally::add_receipts(genesis, source, &books, &bundles))
     });
     let receipts = sum(receipts.buffered(SHARDS_AT_ONCE).try_collect().await?);
 
@@ -94,11 +100,11 @@ pub async fn export(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result
 }
 
 /// What `digest` makes of each shard's state, in order of shard. Each runs as a task of its own.
-fn read_shards<T: Send + 'static>(
-    client: &Client,
+fn read_shards<S: Source, T: Send + 'static>(
+    client: &S,
     cut: &Cut,
     digest: fn(Anchor, State) -> T,
-) -> impl Stream<Item = Result<T, Error>> {
+) -> impl Stream<Item = Result<T, S::Error>> {
     let shards = ShardId::first(cut.anchors.len()).zip(cut.anchors.iter().cloned());
     let tasks = stream::iter(shards).map(move |(shard, anchor)| {
         let (client, cut) = (client.clone(), cut.clone());

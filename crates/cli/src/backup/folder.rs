@@ -1,0 +1,62 @@
+//! A backup's files. They need no checksums, because all that they hold is under anchored roots.
+//!
+//! ```text
+//! cut.bin            every shard's header in one certified main block
+//! accounts-N.bin     shard N's books and accounts after that block
+//! receipts-N.bin     the bundles that it had sent and that had not arrived, with their evidence
+//! ```
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, BufWriter},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+use kedge_ledger::ShardId;
+use tokio::task::block_in_place;
+
+/// It goes up whenever the encoding of anything in a backup changes.
+const MAGIC: [u8; 14] = *b"kedge/backup/1";
+
+#[derive(Clone, Copy, Display)]
+pub(super) enum Part {
+    #[display("cut.bin")]
+    Cut,
+    #[display("accounts-{_0}.bin")]
+    Accounts(ShardId),
+    #[display("receipts-{_0}.bin")]
+    Receipts(ShardId),
+}
+
+#[derive(Clone)]
+pub(super) struct Folder(pub(super) PathBuf);
+
+impl Folder {
+    pub(super) fn write(&self, part: Part, value: &impl BorshSerialize) -> Result<()> {
+        let path = self.0.join(part.to_string());
+        let write = || -> io::Result<()> {
+            let mut file = BufWriter::new(File::create(&path)?);
+            (MAGIC, value).serialize(&mut file)?;
+            file.into_inner()?.sync_all()
+        };
+        block_in_place(write).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(super) fn read<T: BorshDeserialize>(&self, part: Part) -> Result<T> {
+        let path = self.0.join(part.to_string());
+        let read = || {
+            let mut file = BufReader::new(File::open(&path)?);
+            ensure!(
+                <[u8; MAGIC.len()]>::deserialize_reader(&mut file)? == MAGIC,
+                "it is no backup of this version; use the build that wrote it"
+            );
+            let value = T::deserialize_reader(&mut file)?;
+            ensure!(file.fill_buf()?.is_empty(), "it runs on past its end");
+            Ok(value)
+        };
+        block_in_place(read).with_context(|| format!("cannot read {}", path.display()))
+    }
+}

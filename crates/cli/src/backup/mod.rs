@@ -1,0 +1,89 @@
+//! `kedge backup` and `kedge restore`.
+//!
+//! A backup is an audit that keeps what it reads, and a restore begins with the same audit of those
+//! files. So a backup holds exactly what is needed to show that it is the ledger at one height.
+
+mod folder;
+pub(crate) mod restore;
+
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{Client, Cut};
+use kedge_ledger::{Bundle, Evidence, Genesis, MainHeight, Sequence, ShardId, State};
+use kedge_load::Source;
+
+use self::folder::{Folder, Part};
+use crate::{
+    audit, output,
+    target::{LONG_TIMEOUT, Target},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The folder to make. It appears only once it is whole and has passed an audit
+    folder: PathBuf,
+    /// The anchored height to back up [default: the newest]
+    #[arg(long, value_name = "H")]
+    at: Option<MainHeight>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// A ledger that is copied into a folder as it is read.
+#[derive(Clone)]
+struct Copying {
+    client: Client,
+    folder: Folder,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (path, shown) = (std::path::absolute(&args.folder)?, args.folder.display());
+    ensure!(!path.exists(), "{shown} exists already, and a backup is never overwritten");
+    let parent = path.parent().context("name a folder")?;
+    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+        let draft = tempfile::Builder::new().prefix(".unfinished-backup").tempdir_in(parent);
+        let draft = draft.with_context(|| format!("cannot write in {}", parent.display()))?;
+        let cut = connection.cut(args.at).await?;
+        let copying = Copying { client: connection.client, folder: Folder(draft.path().into()) };
+        copying.folder.write(Part::Cut, &cut.anchors)?;
+        let found = audit::audit(&copying, &cut).await?;
+        ensure!(found.ok, "no backup was made, as the audit failed:\n{}", audit::summary(&found));
+
+        File::open(draft.path())?.sync_all()?;
+        fs::rename(draft.path(), &path).with_context(|| format!("cannot create {shown}"))?;
+        File::open(parent)?.sync_all()?;
+        output::print(args.target.json, &found, || audit::summary(&found))?;
+        eprintln!(
+            "Wrote {shown}. It holds accounts and receipts, but no history and no secrets.\n\
+             `kedge restore` will need the genesis file too."
+        );
+        Ok(())
+    })
+}
+
+impl Source for Copying {
+    type Error = anyhow::Error;
+
+    fn genesis(&self) -> &Genesis {
+        self.client.genesis()
+    }
+
+    async fn snapshot(&self, cut: &Cut, shard: ShardId) -> Result<State> {
+        let state = self.client.snapshot(cut, shard).await?;
+        self.folder.write(Part::Accounts(shard), state.sealed()).map(|()| state)
+    }
+
+    async fn in_flight(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+        received: Vec<(ShardId, Sequence)>,
+    ) -> Result<Vec<Evidence<Bundle>>> {
+        let bundles = self.client.in_flight(cut, shard, received).await?;
+        self.folder.write(Part::Receipts(shard), &bundles).map(|()| bundles)
+    }
+}

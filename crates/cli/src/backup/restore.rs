@@ -1,0 +1,170 @@
+//! `kedge restore`: a new ledger that starts where a backup ends.
+//!
+//! It cannot be the old ledger again, which may have made payments final since. So it gets an id,
+//! an authority and keys of its own, and whatever was signed for either is void in the other.
+
+use std::{
+    collections::BTreeMap,
+    fmt::Write,
+    mem,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{Cut, read_genesis, read_seed};
+use kedge_ledger::{
+    Account, AccountId, Bundle, Evidence, Genesis, Receipt, Sequence, ShardId, State, Transfer,
+};
+use kedge_load::{Audit, Source};
+use serde_json::json;
+
+use super::folder::{Folder, Part};
+use crate::{
+    audit, init, output,
+    provision::{Ledger, PUBLIC, Topology, write_file},
+};
+
+/// Lists the receipts that were in flight, in the new ledger's folder.
+const SETTLED: &str = "settled.csv";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The folder that `kedge backup` made
+    backup: PathBuf,
+    /// The new ledger's machines, in any number of shards. The balances in it are ignored
+    topology: PathBuf,
+    /// Your own copy of the old ledger's genesis file, which the backup is checked against
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The old ledger's operator/accounts.seed, which gives the treasury's and trial accounts' keys
+    #[arg(long, value_name = "FILE")]
+    accounts_seed: Option<PathBuf>,
+    /// The folder to make the new ledger in
+    #[arg(long)]
+    dir: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// A backup that keeps whatever is read from it, so that what is restored is what was audited.
+#[derive(Clone)]
+struct Reading {
+    genesis: Arc<Genesis>,
+    folder: Folder,
+    read: Arc<Mutex<Contents>>,
+}
+
+#[derive(Default)]
+struct Contents {
+    accounts: BTreeMap<AccountId, Account>,
+    receipts: Vec<Receipt>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (old, topology) = (Arc::new(read_genesis(&args.genesis)?), Topology::load(&args.topology)?);
+    let seed = args.accounts_seed.as_deref().map(read_seed).transpose()?;
+    let checked = tokio::runtime::Runtime::new()?.block_on(check(&old, Folder(args.backup)));
+    let (found, mut contents) = checked.context("nothing was restored")?;
+    let settled = contents.settle()?;
+
+    let ledger = Ledger::restore(&args.dir, topology, old.supply, contents.accounts, seed)?;
+    write_file(&args.dir.join(SETTLED), settled, PUBLIC)?;
+    let (old, new, height) = (old.id().to_string(), ledger.genesis.id().to_string(), found.height);
+    eprintln!(
+        "{}\n\n\
+         This is a NEW ledger. It starts from ledger {old} at anchored height {height}.\n\
+         Nothing that came after that height is in it, even if it was acknowledged or final.\n\
+         Owners, balances and nonces are kept, and history is not. {SETTLED} lists the {} receipts \
+         that were in flight.\n\
+         Stop the old ledger for good: the two do not know of each other, and each holds all the \
+         money.\n\
+         No old data folder, certificate, token or signature works here. Give clients the new \
+         genesis, authority and tokens.",
+        audit::summary(&found),
+        found.receipts,
+    );
+    if args.json {
+        return output::print_json(&json!({ "ledger": new, "old_ledger": old, "audit": found }));
+    }
+    init::announce(&ledger)
+}
+
+async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Audit, Contents)> {
+    let cut = Cut::check(genesis, folder.read(Part::Cut)?)
+        .context("that genesis did not anchor this backup: it is damaged, or of another ledger")?;
+    let reading = Reading { genesis: genesis.clone(), folder, read: Arc::default() };
+    let found = audit::audit(&reading, &cut).await?;
+    ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
+    Ok((found, reading.contents(mem::take)))
+}
+
+impl Contents {
+    /// Gives each receipt's money to whom the ledger would have, and lists them as CSV.
+    fn settle(&mut self) -> Result<String> {
+        let mut list = String::from("payer,nonce,payee,amount,reference,outcome\n");
+        for receipt in &self.receipts {
+            let Transfer { payer, nonce, payee, amount, reference } = *receipt.transfer();
+            let (owed, outcome) = match receipt {
+                Receipt::Credit(_) if self.accounts.contains_key(&payee) => (payee, "credited"),
+                _ => (payer, "returned"),
+            };
+            let account = self.accounts.get_mut(&owed).context("a receipt has no payer")?;
+            account.balance = account.balance.checked_add(amount).context("a balance overflows")?;
+            writeln!(list, "{payer},{nonce},{payee},{amount},{reference},{outcome}")?;
+        }
+        Ok(list)
+    }
+}
+
+impl Reading {
+    fn contents<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> T {
+        work(&mut self.read.lock().expect("no holder panics"))
+    }
+}
+
+impl Source for Reading {
+    type Error = anyhow::Error;
+
+    fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    async fn snapshot(&self, _: &Cut, shard: ShardId) -> Result<State> {
+        let state: State = self.folder.read(Part::Accounts(shard))?;
+        self.contents(|it| it.accounts.extend(state.sealed().accounts()));
+        Ok(state)
+    }
+
+    async fn in_flight(
+        &self,
+        _: &Cut,
+        shard: ShardId,
+        _: Vec<(ShardId, Sequence)>,
+    ) -> Result<Vec<Evidence<Bundle>>> {
+        let bundles: Vec<Evidence<Bundle>> = self.folder.read(Part::Receipts(shard))?;
+        self.contents(|it| it.receipts.extend(bundles.iter().flat_map(|it| &it.claim.receipts)));
+        Ok(bundles)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{Amount, Nonce, PublicKey, Reference};
+
+    use super::*;
+
+    #[test]
+    fn money_on_its_way_back_goes_to_the_payer_though_the_payee_has_been_opened_since() {
+        let [payer, payee] = [1, 2].map(|id| AccountId::new(id).unwrap());
+        let empty = Account::new(PublicKey([0; 32]), Amount::ZERO);
+        let (nonce, reference) = (Nonce(0), Reference::default());
+        let back = Receipt::Return(Transfer { payer, nonce, payee, amount: Amount(5), reference });
+        let accounts = [(payer, empty), (payee, empty)].into();
+        let mut contents = Contents { accounts, receipts: vec![back] };
+
+        assert!(contents.settle().unwrap().ends_with(",returned\n"));
+        assert_eq!([payer, payee].map(|id| contents.accounts[&id].balance.0), [5, 0]);
+    }
+}

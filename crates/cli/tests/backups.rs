@@ -1,0 +1,141 @@
+//! A backup is the ledger at one height, and what is restored from it is another ledger.
+
+mod common;
+
+use std::{fs, path::Path, process::Command};
+
+use common::{BALANCE, Dev, kedge, refuse, succeed};
+use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
+use kedge_ledger::{AccountId, Amount, Flaw, Nonce, Order, Orders, Reference, Signed, Transfer};
+use kedge_service::Refusal;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+fn command(dev: &Dev, line: &str) -> Command {
+    let mut command = dev.kedge(&line.split(' ').collect::<Vec<_>>());
+    command.args(["--timeout", "100"]).current_dir(dev.path());
+    command
+}
+
+fn ask(dev: &Dev, line: &str) -> Value {
+    serde_json::from_str(&succeed(command(dev, line).arg("--json"))).unwrap()
+}
+
+/// Restores the backup in `old` onto the machines of the topology there.
+fn restore(old: &Path, new: &Path) -> Command {
+    let line = "restore backup operator/topology.toml --genesis operator/genesis.bin \
+                --accounts-seed operator/accounts.seed --dir";
+    let mut command = kedge(line.split(' '));
+    command.arg(new).current_dir(old);
+    command
+}
+
+/// Runs a ledger of three shards, and leaves its folder with a backup in it. At the backup's height,
+/// 7 is on its way from account 1 to account 2, and 9 to an account that does not exist.
+fn backed_up() -> TempDir {
+    let dev = Dev::start(&["--shards", "3"]);
+    ask(&dev, "pay 3 6 100 --wait final");
+    let payees = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-2-{seat}")));
+    payees.iter().for_each(|member| member.signal(Signal::STOP));
+    ask(&dev, "pay 1 2 7 --wait final");
+    ask(&dev, "pay 1 1001 9 --wait final");
+    let height = ask(&dev, "balance 1 --anchored")["height"].clone();
+    payees.iter().for_each(|member| member.signal(Signal::CONT));
+    ask(&dev, "pay 4 5 1000");
+
+    let backup = ask(&dev, &format!("backup backup --at {height}"));
+    assert_eq!((&backup["ok"], &backup["in_flight"]), (&true.into(), &16.into()));
+    refuse(&mut command(&dev, "backup backup"), "never overwritten");
+    dev.into_folder()
+}
+
+#[test]
+fn a_restored_ledger_has_the_money_and_nonces_of_that_height_and_takes_nothing_of_the_old_one() {
+    let old = backed_up();
+    // The new ledger has a shard fewer, at the old addresses.
+    let path = old.path().join("operator/topology.toml");
+    let mut topology: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    topology["shards"].as_array_mut().unwrap().pop();
+    fs::write(path, topology.to_string()).unwrap();
+
+    let mut dev = Dev::empty();
+    let said = restore(old.path(), dev.path()).output().unwrap();
+    assert!(String::from_utf8(said.stderr).unwrap().contains("This is a NEW ledger"));
+    let settled = fs::read_to_string(dev.path().join("settled.csv")).unwrap();
+    let blank = Reference::default();
+    assert!(settled.ends_with(&format!("1,0,2,7,{blank},credited\n1,1,1001,9,{blank},returned\n")));
+    fs::write(dev.path().join("dev.pid"), "").unwrap();
+    dev.resume(&[]);
+
+    let rows = [(1, -7, 2), (2, 7, 0), (3, -100, 1), (4, 0, 0), (5, 0, 0), (6, 100, 0)];
+    let rows =
+        rows.map(|(id, change, nonce)| format!("{id},{},{nonce}\n", BALANCE as i64 + change));
+    assert!(succeed(&mut command(&dev, "export")).contains(&rows.concat()));
+    assert_eq!(ask(&dev, "pay 1 2 1")["nonce"], 2);
+    assert_eq!(ask(&dev, "audit")["ok"], true);
+    nothing_carries_over(&Cluster::load(&old.path().join("cluster.toml")).unwrap(), &dev.cluster());
+
+    fs::write(dev.path().join("due.csv"), "payer,payee,amount,reference\n3,6,1,june\n").unwrap();
+    refuse(&mut command(&dev, "pay --file due.csv"), "came before this ledger was restored");
+    assert_eq!(ask(&dev, "pay --file due.csv --after-restore")["lines"][0]["nonce"], 1);
+
+    let node = dev.node("shard-0-0");
+    node.kill();
+    let mut with_old_data = kedge(["node", "--config"]);
+    with_old_data.arg(dev.path().join("nodes/shard-0-0/node.toml"));
+    refuse(with_old_data.arg("--data").arg(old.path().join("data/shard-0-0")), "belongs to");
+}
+
+/// The old ledger's token, authority and signed orders, each tried on the new one.
+fn nothing_carries_over(old: &Cluster, new: &Cluster) {
+    let [payer, payee] = [4, 5].map(|id| AccountId::new(id).unwrap());
+    let (nonce, amount, reference) = (Nonce(0), Amount(1000), Reference::default());
+    let order = Order::Pay(Transfer { payer, nonce, payee, amount, reference });
+    let replayed =
+        Signed::new(old.genesis.id(), Orders(vec![order]), &old.trial.unwrap().key(payer));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = |cluster| Client::connect(&cluster).unwrap().with_timeout(common::PATIENCE);
+        let fates = connect(new.clone()).submit(replayed, Stage::Acknowledged).await;
+        assert_eq!(fates, [Fate::Refused(Refusal::Flawed(Flaw::Signature).into())]);
+
+        let status = async |it| connect(it).node("main-0".parse().unwrap()).status().await;
+        let with_token = status(Cluster { token: old.token.clone(), ..new.clone() }).await;
+        assert_eq!(with_token, Err(Error::Token(TokenError::NotIssued)));
+        let trusting = status(Cluster { authority: old.authority.clone(), ..new.clone() }).await;
+        assert!(trusting.unwrap_err().to_string().contains("certificate"));
+    });
+}
+
+#[test]
+fn a_backup_that_is_changed_cut_short_or_of_another_ledger_restores_nothing() {
+    let (old, new) = (backed_up(), TempDir::new().unwrap());
+    let refused = |reason| {
+        refuse(&mut restore(old.path(), new.path()), reason);
+        assert_eq!(fs::read_dir(new.path()).unwrap().count(), 0);
+    };
+    for name in ["cut.bin", "accounts-1.bin", "receipts-1.bin"] {
+        let path = old.path().join("backup").join(name);
+        let honest = fs::read(&path).unwrap();
+        for at in (0..honest.len()).step_by(honest.len() / 25) {
+            let mut forged = honest.clone();
+            forged[at] ^= 1;
+            for bytes in [&forged[..], &honest[..at]] {
+                fs::write(&path, bytes).unwrap();
+                refused("nothing was restored");
+            }
+        }
+        fs::write(path, honest).unwrap();
+    }
+
+    // Each file is sound, but the receipts are left out.
+    let file = |name: &str| old.path().join(name);
+    fs::rename(file("backup/receipts-1.bin"), file("kept")).unwrap();
+    fs::copy(file("backup/receipts-0.bin"), file("backup/receipts-1.bin")).unwrap();
+    refused("are not what the two ends count");
+    fs::rename(file("kept"), file("backup/receipts-1.bin")).unwrap();
+
+    succeed(&mut restore(old.path(), &file("other")));
+    fs::copy(file("other/operator/genesis.bin"), file("operator/genesis.bin")).unwrap();
+    refused("of another ledger");
+}

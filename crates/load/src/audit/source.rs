@@ -1,0 +1,49 @@
+//! Where an audit gets what it checks: a running ledger, or a backup of one.
+
+use kedge_client::{Client, Cut, Error};
+use kedge_ledger::{Bundle, Evidence, Genesis, Sequence, ShardId, State};
+
+/// A ledger's accounts and receipts at a cut. Only its genesis is believed.
+pub trait Source: Clone + Send + Sync + 'static {
+    /// Why something could not be read.
+    type Error: Send;
+
+    /// What everything else is checked against.
+    fn genesis(&self) -> &Genesis;
+
+    /// As [`Client::snapshot`].
+    fn snapshot(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+    ) -> impl Future<Output = Result<State, Self::Error>> + Send;
+
+    /// As [`Client::in_flight`].
+    fn in_flight(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+        received: Vec<(ShardId, Sequence)>,
+    ) -> impl Future<Output = Result<Vec<Evidence<Bundle>>, Self::Error>>;
+}
+
+impl Source for Client {
+    type Error = Error;
+
+    fn genesis(&self) -> &Genesis {
+        Client::genesis(self)
+    }
+
+    async fn snapshot(&self, cut: &Cut, shard: ShardId) -> Result<State, Error> {
+        Client::snapshot(self, cut, shard).await
+    }
+
+    async fn in_flight(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+        received: Vec<(ShardId, Sequence)>,
+    ) -> Result<Vec<Evidence<Bundle>>, Error> {
+        Client::in_flight(self, cut, shard, received).await
+    }
+}
