@@ -106,10 +106,9 @@ impl Fleet {
         }
         let mut command = Command::new(self.cores.map_or(&*self.kedge, |_| Path::new("taskset")));
         if let Some(cores) = self.cores {
-            command
-                .arg("--cpu-list")
-                .arg(format!("0-{}", cores.saturating_sub(1)))
-                .arg(&self.kedge);
+            let first = first_core().unwrap_or(0);
+            let list = format!("{first}-{}", first + cores.saturating_sub(1));
+            command.args(["--cpu-list", &list]).arg(&self.kedge);
         }
         command.args(["node", "--config"]).arg(self.folder(node).join("node.toml"));
         command.args(self.settings.iter().flat_map(|setting| ["--set", setting]));
@@ -192,6 +191,13 @@ impl Fleet {
     fn log(&self, node: NodeId) -> PathBuf {
         self.folder.join("logs").join(format!("{node}.log"))
     }
+}
+
+/// The lowest core that this process may use, on a system that has `/proc`.
+fn first_core() -> Option<usize> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
+    list.trim().split([',', '-']).next()?.parse().ok()
 }
 
 impl Drop for Fleet {

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use kedge_ledger::{NodeId, ShardId};
 use tokio::time::{Duration, sleep};
 
-use super::{Fault, Flags, Load, Plot, Report, Run, Size, Stage, Waits};
+use super::{Calm, Fault, Flags, Load, Payments, Plot, Report, Run, Size, Stage, Waits};
 
 /// The seconds of calm before the first fault.
 const WARM_UP: f64 = 5.0;
@@ -30,7 +30,7 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
     let (first, second) = (WARM_UP, WARM_UP + size.seconds / 2.0);
     let end = second + TAKEOVER + size.seconds;
     let load = Load::peak(&size, end)?;
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let run = Run::new("deaths", &size, &load, async |stage| {
         for (nth, at) in [first, second].into_iter().enumerate() {
             stage.at(at).await;
@@ -45,7 +45,7 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
 
     let mut report = Report::new("follower-death", &size);
     let [one, one_calm] =
-        [&run, &calm].map(|run| run.payments().due(first + TAKEOVER..second - TAKEOVER));
+        [run.payments(), calm.payments()].map(|it| it.due(first + TAKEOVER..second - TAKEOVER));
     let usual = one_calm.credit().p99();
     report.at_most("elections", run.samples.elections() as f64, 0.0, "");
     let silence = |shard| {
@@ -61,7 +61,7 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
     for (name, payments) in [("calm", one_calm), ("one down", one), ("two down", two)] {
         report.note(format!("{name}: {payments}"));
     }
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// Shard leaders are struck in turn, and acknowledgements must resume.
@@ -70,7 +70,7 @@ pub(super) async fn leaders(flags: &Flags, fault: Fault) -> Result<Report> {
     let size = Size { relayed: fault == Fault::CutOff, ..size };
     let count = (size.seconds / PERIOD).round() as usize;
     let load = Load::peak(&size, WARM_UP + size.seconds)?;
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let mut strikes = Vec::new();
     let run = Run::new("failovers", &size, &load, async |stage| {
         for (nth, shard) in size.shards().cycle().take(count).enumerate() {
@@ -82,10 +82,10 @@ pub(super) async fn leaders(flags: &Flags, fault: Fault) -> Result<Report> {
     })
     .await?;
 
-    let gap = |run: &Run, (shard, at): &(ShardId, f64)| {
-        run.payments().between(|source, _| source == *shard).longest_silence_ms(around(*at))
+    let gap = |payments: Payments, (shard, at): &(ShardId, f64)| {
+        payments.between(|source, _| source == *shard).longest_silence_ms(around(*at))
     };
-    let gaps: Vec<_> = strikes.iter().map(|strike| gap(&run, strike)).collect();
+    let gaps: Vec<_> = strikes.iter().map(|strike| gap(run.payments(), strike)).collect();
     let resumed = Waits::from_iter(gaps.iter().copied());
     let mut report = match fault {
         Fault::Killed => Report::new("leader-killed", &size),
@@ -103,10 +103,10 @@ pub(super) async fn leaders(flags: &Flags, fault: Fault) -> Result<Report> {
         "ms",
     );
     report.at_most("longest credit", run.payments().credit().max(), CREDIT_MAX_MS, "ms");
-    let usual = strikes.iter().map(|strike| gap(&calm, strike)).fold(0.0, f64::max);
+    let usual = strikes.iter().map(|strike| gap(calm.payments(), strike)).fold(0.0, f64::max);
     report.note(format!("each, in ms: {gaps:.0?}; calm: {usual:.0} at worst"));
     report.note(format!("terms rose by {}", run.samples.elections()));
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// Nothing goes wrong for a long time, so nobody should be elected.
@@ -143,7 +143,7 @@ pub(super) async fn machines(flags: &Flags) -> Result<Report> {
     let size = flags.size(Size::peak(round), Size::small(round));
     let count = (size.seconds / PERIOD).round() as usize;
     let load = Load::peak(&size, WARM_UP + size.seconds)?;
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let mut strikes = Vec::new();
     let run = Run::new("deaths", &size, &load, async |stage| {
         let turns = cases.cycle().zip(size.shards().cycle()).take(count);
@@ -168,7 +168,7 @@ pub(super) async fn machines(flags: &Flags) -> Result<Report> {
     }
     report.at_most("whole run: longest credit", run.payments().credit().max(), CREDIT_MAX_MS, "ms");
     report.note(format!("calm: {}", calm.payments()));
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// Waits until a follower has burnt nearly all of a proof, which is when most is lost with it.

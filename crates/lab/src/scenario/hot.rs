@@ -5,7 +5,7 @@ use kedge_ledger::{AccountId, Order, Place, ShardId};
 use kedge_load::{Outcome, Payment, Row, Workload};
 
 use super::{
-    Fault, Flags, Load, Payments, Report, Run, Series, Size, Stage,
+    Calm, Fault, Flags, Load, Payments, Report, Run, Series, Size, Stage,
     failover::{SAME, around},
 };
 
@@ -23,7 +23,7 @@ pub(super) async fn merchant(flags: &Flags) -> Result<Report> {
     let usual = Size { rate: background_rate(&size), ..size.clone() };
     let peak =
         Run::new("peak", &usual, &Load::peak(&usual, size.seconds)?, async |_| Ok(())).await?;
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let run = Run::new("kills", &size, &load, async |stage| {
         let sources = size.shards().filter(|&shard| shard != home);
         for (nth, shard) in (1..).zip(sources.chain([home])) {
@@ -40,14 +40,16 @@ pub(super) async fn merchant(flags: &Flags) -> Result<Report> {
     let missing = run.payments().count() - run.payments().ended(Outcome::Credited);
     report.at_most("with kills, not credited", missing, 0.0, "");
     report.at_most("with kills, longest credit", run.payments().credit().max(), 3500.0, "ms");
-    for run in [&peak, &calm, &run] {
-        report.note(format!("{}: {}", run.name, run.payments()));
+    for (name, it) in
+        [("peak", peak.payments()), ("calm", calm.payments()), ("kills", run.payments())]
+    {
+        report.note(format!("{name}: {it}"));
     }
     let last_kill = run.marks.last().map_or(0.0, |mark| mark.at_s);
     let failover = run.payments().due(last_kill - 2.0..last_kill + 2.0);
     report.note(format!("around the merchant's failover: {failover}"));
     report.runs.push(peak);
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// On top of `peak`, the merchant is paid more than its shard can credit. No load that one machine
@@ -69,7 +71,7 @@ pub(super) async fn flooded(flags: &Flags) -> Result<Report> {
     let spending = spending.payments().iter().map(|&it| Payment { payer: merchant, ..it });
     let ordinary = Load::workload(&size, Workload::Peak, background_rate(&size), None, all)?;
     let ordinary = ordinary.and(spending.filter(|it| it.payee != merchant).collect()).impatient();
-    let calm = Run::calm(&size, &ordinary).await?;
+    let calm = Calm::new(flags, &size, &ordinary).await?;
     let run = Run::new("flooded", &size, &ordinary.and(flood), async |_| Ok(())).await?;
 
     let mut report = Report::new("flooded-merchant", &size);
@@ -77,7 +79,8 @@ pub(super) async fn flooded(flags: &Flags) -> Result<Report> {
     let is_spared = |row: &Row| map.shard_of(row.payment.payee) != home;
     let is_local = |row: &Row| map.shard_of(row.payment.payer) == home;
     let mut keeps_p99 = |what: &str, is_wanted: &dyn Fn(&Row) -> bool| {
-        let [flooded, usual] = [&run, &calm].map(|it| it.payments().only(is_wanted).credit().p99());
+        let [flooded, usual] =
+            [run.payments(), calm.payments()].map(|it| it.only(is_wanted).credit().p99());
         report.at_most(format!("credit p99 of {what}"), flooded, SAME * usual, "ms");
     };
     keeps_p99("its shard's payers", &|row| is_local(row) && is_spared(row));
@@ -106,7 +109,7 @@ pub(super) async fn flooded(flags: &Flags) -> Result<Report> {
     ));
     report.note(format!("all others: {others}"));
     let line = Series::by_due("credit of all others", &others, |it| it.credit().p99());
-    Ok(report.comparing(run, calm).with_waits([line]))
+    Ok(report.comparing(run, &calm).with_waits([line]))
 }
 
 /// One account pays as fast as it can, and its shard's leader is killed.
@@ -116,7 +119,7 @@ pub(super) async fn payer(flags: &Flags) -> Result<Report> {
     let load = Load::workload(&size, Workload::HotPayer, size.rate, None, 0.0..size.seconds)?;
     let payer = load.payments().first().context("the load is empty")?.payer;
     let home = size.map().shard_of(payer);
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let (mut killed, mut in_order) = (0.0, 0);
     let run = Run::new("failover", &size, &load, async |stage| {
         stage.at(size.seconds / 2.0).await;
@@ -136,7 +139,7 @@ pub(super) async fn payer(flags: &Flags) -> Result<Report> {
     report.at_most("acknowledgements resume", silence, 600.0, "ms");
     report.at_most("longest credit", payments.credit().max(), 3500.0, "ms");
     report.note(format!("calm: {}\nfailover: {payments}", calm.payments()));
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// Payments at the size's rate, all from other shards to one merchant.

@@ -7,7 +7,8 @@ use kedge_ledger::NodeId;
 use kedge_load::Outcome;
 
 use super::{
-    Fault, Flags, Load, Report, Run, Sample, Size, Stage, failover::SAME, plot::member_memory,
+    Calm, Fault, Flags, Load, Report, Run, Sample, Size, Stage, failover::SAME,
+    plot::member_memory, samples::peak,
 };
 
 const WARM_UP: f64 = 8.0;
@@ -37,7 +38,7 @@ pub(super) async fn play(flags: &Flags, cause: Cause) -> Result<Report> {
     let size = flags.size(Size::peak(seconds), Size::small(30.0));
     let trouble = WARM_UP..WARM_UP + size.seconds;
     let load = Load::peak(&size, trouble.end + AFTERWARDS)?.impatient();
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let run = Run::new("lagging", &size, &load, async |stage| {
         stage.at(trouble.start).await;
         stage.mark(name.replace('-', " "));
@@ -51,7 +52,7 @@ pub(super) async fn play(flags: &Flags, cause: Cause) -> Result<Report> {
     let mut report = Report::new(name, &size);
     let payments = run.payments();
     let during = payments.due(trouble.clone());
-    levels_off(&mut report, cause, [&run, &calm], &trouble);
+    levels_off(&mut report, cause, &run, &calm, &trouble);
     let dropped = payments.only(|row| row.was_applied() && row.outcome != Outcome::Credited);
     report.at_most("acknowledged and not credited", dropped.count(), 0.0, "");
     if cause != Cause::DearProofs {
@@ -79,16 +80,14 @@ pub(super) async fn play(flags: &Flags, cause: Cause) -> Result<Report> {
         during.ack_to_credit().p50(),
         during.ack_to_credit().p99(),
     ));
-    Ok(report.comparing(run, calm))
+    Ok(report.comparing(run, &calm))
 }
 
 /// Holds the second half of the trouble against the first.
-fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble: &Range<f64>) {
+fn levels_off(report: &mut Report, cause: Cause, run: &Run, calm: &Calm, trouble: &Range<f64>) {
     let middle = trouble.start.midpoint(trouble.end);
     let halves = [trouble.start..middle, middle..trouble.end];
-    let peaks = |run: &Run, measure: fn(&Sample) -> Option<f64>| {
-        halves.clone().map(|half| run.samples.peak(half, measure))
-    };
+    let peaks = |line: &[(f64, f64)]| halves.clone().map(|half| peak(line, half));
     let mut compare = |what: &str, [first, second]: [f64; 2], unit| {
         report.at_most(
             format!("second half's {what} (first: {first:.1})"),
@@ -98,7 +97,7 @@ fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble
         );
     };
     let megabytes = |it: &Sample| Some(it.gauge("limits.unanchored_bytes")?.used as f64 / 1e6);
-    compare("unanchored work", peaks(run, megabytes), "MB");
+    compare("unanchored work", peaks(&run.samples.highest(megabytes)), "MB");
     if cause == Cause::MainStopped {
         // Nothing can be credited, so the waits level off by there being no more of them.
         let rate = run.payments().rate(|row| row.acked_us, halves[1].clone());
@@ -111,7 +110,8 @@ fn levels_off(report: &mut Report, cause: Cause, [run, calm]: [&Run; 2], trouble
         );
     }
     // A new ledger's memory grows for minutes anyway, until its logs are first cut.
-    let ([first, second], usual) = (peaks(run, member_memory), peaks(calm, member_memory));
+    let ([first, second], usual) =
+        (peaks(&run.samples.highest(member_memory)), peaks(calm.memory()));
     let bound = SAME * first + (usual[1] - usual[0]).max(0.0);
     let what =
         format!("second half's memory (first: {first:.1}; calm: {:.1}, {:.1})", usual[0], usual[1]);

@@ -7,6 +7,7 @@
 //! A target that is missed is reported as missed, and no more, since it may be the machine's fault.
 //! Only a wrong answer or a payment that never ended makes a scenario fail.
 
+mod calm;
 mod failover;
 mod hot;
 mod lag;
@@ -27,6 +28,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, bail};
 
 pub use self::{
+    calm::Calm,
     ledger::{Fault, Ledger},
     load::Load,
     payments::{Payments, Waits},

@@ -9,7 +9,7 @@ use kedge_ledger::{
 use kedge_load::Outcome;
 use kedge_service::Refusal;
 
-use super::{Fault, Flags, Load, Report, Run, Series, Size, Stage, failover::SAME};
+use super::{Calm, Fault, Flags, Load, Report, Run, Series, Size, Stage, failover::SAME};
 
 const WARM_UP: f64 = 5.0;
 const AFTERWARDS: f64 = 12.0;
@@ -21,7 +21,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let size = flags.size(Size::peak(20.0), Size { shards: 3, ..Size::small(8.0) });
     let (down, back) = (size.map().shard_of(AccountId::TREASURY), WARM_UP + size.seconds);
     let load = Load::peak(&size, back + AFTERWARDS)?.impatient();
-    let calm = Run::calm(&size, &load).await?;
+    let calm = Calm::new(flags, &size, &load).await?;
     let (mut refusing_ms, mut answer_ms) = (f64::INFINITY, f64::INFINITY);
     let run = Run::new("outage", &size, &load, async |stage| {
         stage.at(WARM_UP).await;
@@ -49,7 +49,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     report.at_most("until writes are refused with \"no majority\"", refusing_ms, PROMPTLY_MS, "ms");
     let elsewhere = |source, destination| source != down && destination != down;
     let [others, usual] =
-        [&run, &calm].map(|it| it.payments().due(WARM_UP..back).between(elsewhere));
+        [run.payments(), calm.payments()].map(|it| it.due(WARM_UP..back).between(elsewhere));
     report.at_most(
         "the others' credit p99",
         others.credit().p99(),
@@ -67,7 +67,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let line = Series::by_due("the others' credit", &run.payments().between(elsewhere), |it| {
         it.credit().p99()
     });
-    Ok(report.comparing(run, calm).with_waits([line]))
+    Ok(report.comparing(run, &calm).with_waits([line]))
 }
 
 /// Asks with a payment of nothing, which no leader would admit, so that asking changes nothing.

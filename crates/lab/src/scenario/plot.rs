@@ -8,7 +8,7 @@ use kedge_load::Row;
 use plotters::{coord::Shift, prelude::*};
 use serde::Serialize;
 
-use super::{Payments, Run, Sample, payments::to_seconds};
+use super::{Calm, Payments, Run, Sample, payments::to_seconds};
 
 const WIDTH: u32 = 960;
 const PANEL_HEIGHT: u32 = 180;
@@ -94,7 +94,7 @@ impl Series {
 
 impl Plot {
     /// The usual four panels of a run: rates, waits, backlog and memory.
-    pub fn of(run: &Run, calm: Option<&Run>) -> Self {
+    pub fn of(run: &Run, calm: Option<&Calm>) -> Self {
         let payments = run.payments();
         let admitted = payments.only(Row::was_applied);
         let rates = vec![
@@ -113,7 +113,7 @@ impl Plot {
         if let Some(calm) = calm {
             let credit = |it: &Payments| it.ack_to_credit().p99();
             waits.push(Series::by_due("the same, calm", &calm.payments(), credit));
-            memory.push(Series::new("shard member, calm", calm.samples.highest(member_memory)));
+            memory.push(Series::new("shard member, calm", calm.memory().to_vec()));
         }
         let panels = vec![
             Panel { title: "payments a second", series: rates },

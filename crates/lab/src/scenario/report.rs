@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 
-use super::{Plot, Run, Series, Size};
+use super::{Calm, Plot, Run, Series, Size};
 use crate::Findings;
 
 /// A scenario's findings. As text they are short enough to be read alone.
@@ -52,9 +52,10 @@ impl Report {
 
     /// Adds a run and its calm twin, and draws them.
     #[must_use]
-    pub fn comparing(mut self, run: Run, calm: Run) -> Self {
-        self.plot = Plot::of(&run, Some(&calm));
-        self.runs.extend([calm, run]);
+    pub fn comparing(mut self, run: Run, calm: &Calm) -> Self {
+        self.plot = Plot::of(&run, Some(calm));
+        self.note(calm);
+        self.runs.push(run);
         self
     }
 

@@ -86,8 +86,7 @@ impl Samples {
 
     /// The highest that `measure` gives for any node within these seconds.
     pub fn peak(&self, seconds: Range<f64>, measure: impl Fn(&Sample) -> Option<f64>) -> f64 {
-        let within = self.highest(measure).into_iter().filter(|(at_s, _)| seconds.contains(at_s));
-        within.map(|(_, value)| value).fold(f64::NAN, f64::max)
+        peak(&self.highest(measure), seconds)
     }
 
     /// By how much the committees' terms rose in all, which is how many elections there were.
@@ -101,6 +100,12 @@ impl Samples {
         }
         terms.values().map(|(first, last)| last - first).sum()
     }
+}
+
+/// The highest point of a line within these seconds.
+pub(super) fn peak(line: &[(f64, f64)], seconds: Range<f64>) -> f64 {
+    let within = line.iter().filter(|(at_s, _)| seconds.contains(at_s));
+    within.map(|&(_, value)| value).fold(f64::NAN, f64::max)
 }
 
 /// How many threads wanted a core over the last minute, on a system that has `/proc`.

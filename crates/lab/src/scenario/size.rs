@@ -1,6 +1,6 @@
 //! How large a scenario is. Each has its own defaults, which any flag overrides.
 
-use std::fmt;
+use std::{fmt, path::PathBuf};
 
 use kedge_ledger::{BucketMap, ShardId};
 use serde::Serialize;
@@ -38,6 +38,10 @@ pub struct Flags {
     /// Change a setting of every node.
     #[arg(long, global = true, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Keep the run without trouble in this folder, or compare with the one that is there. Scenarios
+    /// of one size can share the longest.
+    #[arg(long, global = true, value_name = "DIR")]
+    pub calm: Option<PathBuf>,
 }
 
 /// A ledger and its load. Each field is as its flag describes it.
