@@ -19,19 +19,29 @@ const PATIENCE_PER_KILOBYTE: Duration = Duration::from_micros(100);
 const MAX_DOUBLINGS: u32 = 2;
 /// How long a verifier that was slow, or unreachable, is asked only as a last resort.
 const SUSPICION: Duration = millis(5000);
+/// How many times longer than a first verdict the second may take. Queues are never even.
+const UNEVENNESS: u32 = 4;
+/// The most patience that queues earn, since an outage looks like a very long one.
+const MAX_QUEUEING: Duration = millis(4000);
 
-/// The verifiers that one member has lately found slow or unreachable.
+/// What one member has lately seen of the verifiers.
 #[derive(Debug, Default)]
-pub struct Suspects(BTreeMap<VerifierId, Moment>);
+pub struct Experience {
+    /// Those that were slow or unreachable, and until when that is held against them.
+    suspects: BTreeMap<VerifierId, Moment>,
+    /// The longest that a proof's first verdict has taken, fading with each proof. If even that is
+    /// long, all verifiers have queues, and asking more of them would only make those longer.
+    first_verdict: Duration,
+}
 
-impl Suspects {
+impl Experience {
     /// Has `verifier` asked only as a last resort, for a while.
-    pub fn add(&mut self, now: Moment, verifier: VerifierId) {
-        self.0.insert(verifier, now + SUSPICION);
+    pub fn suspect(&mut self, now: Moment, verifier: VerifierId) {
+        self.suspects.insert(verifier, now + SUSPICION);
     }
 
     fn until(&self, now: Moment, verifier: VerifierId) -> Option<Moment> {
-        self.0.get(&verifier).copied().filter(|&until| until > now)
+        self.suspects.get(&verifier).copied().filter(|&until| until > now)
     }
 }
 
@@ -45,6 +55,8 @@ pub struct Hearing {
     /// Those who have been asked, and have neither answered nor run out of time.
     asked: BTreeMap<VerifierId, Moment>,
     accepted: BTreeMap<VerifierId, Verdict>,
+    /// When each was first asked. A verdict that comes after its time has run out still counts.
+    first_asked: BTreeMap<VerifierId, Moment>,
     /// How many times a verifier has been asked.
     requests: usize,
 }
@@ -52,14 +64,24 @@ pub struct Hearing {
 impl Hearing {
     /// Nobody has been asked yet.
     pub fn new(header: Header, endorsements: Quorum, proof: Bytes, prover: Seat) -> Self {
-        let (asked, accepted) = Default::default();
-        Self { header, endorsements, proof, prover, asked, accepted, requests: 0 }
+        let (asked, accepted, first_asked) = Default::default();
+        Self { header, endorsements, proof, prover, asked, accepted, first_asked, requests: 0 }
     }
 
     /// Takes a genuine verdict, and gives the candidate if that was the last one needed.
-    pub fn handle_verdict(&mut self, verdict: Verdict) -> Option<Candidate> {
+    pub fn handle_verdict(
+        &mut self,
+        now: Moment,
+        verdict: Verdict,
+        experience: &mut Experience,
+    ) -> Option<Candidate> {
         if verdict.finding != (Finding { header: self.header.hash(), accepted: true }) {
             return None;
+        }
+        if let Some(&asked_at) = self.first_asked.get(&verdict.verifier)
+            && self.accepted.is_empty()
+        {
+            experience.first_verdict = now.since(asked_at).max(experience.first_verdict * 3 / 4);
         }
         self.asked.remove(&verdict.verifier);
         self.accepted.insert(verdict.verifier, verdict);
@@ -78,9 +100,9 @@ impl Hearing {
     }
 
     /// Gives up on the verifiers whose time has run out, and tells how many they were.
-    pub fn expire(&mut self, now: Moment, suspects: &mut Suspects) -> usize {
+    pub fn expire(&mut self, now: Moment, experience: &mut Experience) -> usize {
         let slow = self.asked.extract_if(.., |_, until| now >= *until);
-        slow.map(|(verifier, _)| suspects.add(now, verifier)).count()
+        slow.map(|(verifier, _)| experience.suspect(now, verifier)).count()
     }
 
     /// Whom to ask next among the first `verifiers`, unless enough of them are at work.
@@ -88,7 +110,7 @@ impl Hearing {
         &mut self,
         now: Moment,
         verifiers: usize,
-        suspects: &Suspects,
+        experience: &Experience,
     ) -> Option<(VerifierId, ToVerifier)> {
         if self.asked.len() + self.accepted.len() >= ACCEPTANCES {
             return None;
@@ -97,11 +119,13 @@ impl Hearing {
         let free =
             |it: &VerifierId| !self.asked.contains_key(it) && !self.accepted.contains_key(it);
         let verifier =
-            self.rota(verifiers).filter(free).min_by_key(|&it| suspects.until(now, it))?;
+            self.rota(verifiers).filter(free).min_by_key(|&it| experience.until(now, it))?;
 
         let patience = PATIENCE + PATIENCE_PER_KILOBYTE * (self.proof.len() / 1000) as u32;
         let doublings = ((self.requests / (2 * ACCEPTANCES)) as u32).min(MAX_DOUBLINGS);
-        self.asked.insert(verifier, now + patience * (1 << doublings));
+        let queueing = (UNEVENNESS * experience.first_verdict).min(MAX_QUEUEING);
+        self.asked.insert(verifier, now + (patience * (1 << doublings)).max(queueing));
+        self.first_asked.entry(verifier).or_insert(now);
         self.requests += 1;
         Some((verifier, ToVerifier { height: self.header.height(), proof: self.proof.clone() }))
     }

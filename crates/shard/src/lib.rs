@@ -48,7 +48,7 @@ pub use backlog::{CheckJob, CheckedEntries};
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use entry::Entry;
-pub use hearing::{Hearing, Suspects};
+pub use hearing::{Experience, Hearing};
 pub use member::Member;
 pub use outbox::Outbox;
 pub use prover::{ProveJob, Proved};

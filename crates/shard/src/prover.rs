@@ -19,7 +19,7 @@ use kedge_proof::{Cost, Cpu, Proof, prove};
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
 
 use crate::{
-    Action, Chain, Hearing, Suspects, context::Context, endorsements::Endorsements,
+    Action, Chain, Experience, Hearing, context::Context, endorsements::Endorsements,
     settings::millis,
 };
 
@@ -101,7 +101,7 @@ pub(crate) struct Prover {
     turns: BTreeMap<Height, Stage>,
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
-    suspects: Suspects,
+    experience: Experience,
     /// When each turn's present stage began.
     since: BTreeMap<Height, Moment>,
 }
@@ -158,7 +158,8 @@ impl Prover {
             self.turns.remove(&height);
             return;
         }
-        if let Some(candidate) = hearing.handle_verdict(verdict).map(Box::new) {
+        let candidate = hearing.handle_verdict(context.now, verdict, &mut self.experience);
+        if let Some(candidate) = candidate.map(Box::new) {
             note_time(context, &mut self.since, height, "verifying_us");
             context.tell_main(&ToMain::Candidate(candidate.clone()));
             context.tell_all(&ToShard::Proved(candidate.clone()));
@@ -179,7 +180,7 @@ impl Prover {
     }
 
     pub(crate) fn handle_link_down(&mut self, context: &Context, verifier: VerifierId) {
-        self.suspects.add(context.now, verifier);
+        self.experience.suspect(context.now, verifier);
         for stage in self.turns.values_mut() {
             if let Stage::Submitted(hearing) = stage {
                 hearing.handle_link_down(verifier);
@@ -211,7 +212,7 @@ impl Prover {
                     }
                 }
                 Stage::Burning { .. } => {}
-                Stage::Submitted(it) => ask_verifiers(context, it, &mut self.suspects),
+                Stage::Submitted(it) => ask_verifiers(context, it, &mut self.experience),
             }
         }
     }
@@ -242,12 +243,12 @@ fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: 
     Stage::Burning { header: block.header, endorsements: by, _wanted: Wanted(wanted) }
 }
 
-fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, suspects: &mut Suspects) {
-    for _ in 0..hearing.expire(context.now, suspects) {
+fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, experience: &mut Experience) {
+    for _ in 0..hearing.expire(context.now, experience) {
         context.counters.count("verifiers_slow");
     }
     let verifiers = context.genesis.registry.verifiers.len();
-    while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, suspects) {
+    while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, experience) {
         context.send(NodeId::of_verifier(verifier), request);
     }
 }

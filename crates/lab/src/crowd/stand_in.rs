@@ -11,7 +11,7 @@ use kedge_committee::Moment;
 use kedge_host::Event;
 use kedge_ledger::{Anchor, Candidate, Genesis, Height, NodeId, SEATS, Seat, ShardId, Verdict};
 use kedge_node::Switchboard;
-use kedge_shard::{Hearing, LimitSettings, Suspects};
+use kedge_shard::{Experience, Hearing, LimitSettings};
 use kedge_wire::{Message, ToMain, ToShard};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ pub(super) struct StandIn {
     anchored: usize,
     hearings: BTreeMap<usize, Hearing>,
     candidates: BTreeMap<usize, Candidate>,
-    suspects: [Suspects; SEATS],
+    experience: [Experience; SEATS],
     chases: usize,
     chase_at: Moment,
     /// The block that was already accepted, and next to be anchored, at the last chase.
@@ -83,7 +83,7 @@ impl StandIn {
             anchored: 0,
             hearings: BTreeMap::new(),
             candidates: BTreeMap::new(),
-            suspects: Default::default(),
+            experience: Default::default(),
             chases: shard.index(),
             stuck: None,
         }
@@ -128,9 +128,9 @@ impl StandIn {
     fn ask_verifiers(&mut self, now: Moment) {
         let verifiers = self.manner.ask.unwrap_or(self.genesis.registry.verifiers.len());
         for (&block, hearing) in &mut self.hearings {
-            let suspects = &mut self.suspects[prover(block).index()];
-            hearing.expire(now, suspects);
-            while let Some((verifier, request)) = hearing.next_request(now, verifiers, suspects) {
+            let experience = &mut self.experience[prover(block).index()];
+            hearing.expire(now, experience);
+            while let Some((verifier, request)) = hearing.next_request(now, verifiers, experience) {
                 self.passages[block].verifiers_asked += 1;
                 let from = NodeId::Shard(self.shard, prover(block));
                 self.board.send(from, NodeId::of_verifier(verifier), request);
@@ -177,7 +177,9 @@ impl StandIn {
             }
             Event::LinkDown(node) => {
                 let Some(verifier) = node.verifier() else { return Ok(()) };
-                self.suspects.iter_mut().for_each(|it| it.add(Moment(start.elapsed()), verifier));
+                self.experience
+                    .iter_mut()
+                    .for_each(|it| it.suspect(Moment(start.elapsed()), verifier));
                 self.hearings.values_mut().for_each(|it| it.handle_link_down(verifier));
             }
             _ => {}
@@ -187,7 +189,9 @@ impl StandIn {
 
     fn handle_verdict(&mut self, start: Instant, block: usize, verdict: Verdict) {
         let Some(hearing) = self.hearings.get_mut(&block) else { return };
-        let Some(candidate) = hearing.handle_verdict(verdict) else { return };
+        let (now, experience) =
+            (Moment(start.elapsed()), &mut self.experience[prover(block).index()]);
+        let Some(candidate) = hearing.handle_verdict(now, verdict, experience) else { return };
         self.hearings.remove(&block);
         self.passages[block].accepted_us = Some(start.elapsed().as_micros() as u64);
         self.tell_main(prover(block), ToMain::Candidate(candidate.clone().into()));

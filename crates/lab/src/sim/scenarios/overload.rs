@@ -165,6 +165,21 @@ fn one_prover_that_dawdles_is_replaced() -> Check {
 }
 
 #[test]
+fn verifiers_that_are_all_slow_are_not_sent_more_copies() -> Check {
+    let mut story = Story::new(1, |_| ())?;
+    let verifiers = Committee::Main.members();
+    verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 8);
+    story.load(seconds(10))?;
+    let before = story.count(&verifiers, "proofs_judged");
+    story.load(seconds(10))?;
+    // Twenty blocks need two verdicts each.
+    let judged = story.count(&verifiers, "proofs_judged") - before;
+    assert!((36..=44).contains(&judged), "{judged}");
+    verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 1);
+    story.recovers()
+}
+
+#[test]
 fn a_stopped_main_shard_stops_admission_and_loses_nothing() -> Check {
     let mut story = Story::new(1, |_| ())?;
     let until = story.run.world.now + seconds(30);
