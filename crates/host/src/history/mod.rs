@@ -6,6 +6,7 @@
 mod query;
 mod recall;
 mod rows;
+mod visits;
 
 use std::{
     ops::RangeInclusive,
@@ -155,7 +156,7 @@ impl History {
         let is_next = height == self.indexed.load(Ordering::Acquire) + 1
             && !self.index_is_damaged.load(Ordering::Acquire);
         let Some(index) = self.index.as_ref().filter(|_| is_next) else { return Ok(()) };
-        let inserted = index.insert(rows::of(block));
+        let inserted = rows::insert(&**index, block);
         self.unless_damaged(inserted.map(|()| self.indexed.store(height, Ordering::Release)))
     }
 

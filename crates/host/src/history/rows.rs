@@ -1,42 +1,37 @@
-//! The layout of a shard's index. It points at blocks, never at single records, so a busy account
-//! costs one row a block however often it pays.
+//! The layout of a shard's index. It points at blocks, never at single records.
 //!
 //! | key | value |
 //! |---|---|
-//! | `a`, account, height | its balance and nonce after that block, which looked at it |
+//! | `s`, a span of blocks, the last account in the row | some of that span's [visits] |
 //! | `r`, source, the number of the last receipt from there in a block | that block's height |
-//! | `w` | the height of the last block that is indexed |
+//! | `t` | the height of the last block that is indexed |
 //!
-//! Numbers in keys are big-endian, so that they sort. Accounts are in tree order, as a block's
-//! changes are, so that its rows go in one after another.
+//! Numbers in keys are big-endian, so that they sort.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt::Display};
 
 use borsh::BorshDeserialize;
 use kedge_ledger::{
     AccountId, Block, Height, OrderId, Record, Sequence, ShardId, Standing, Ticket,
 };
-use kedge_store::{Direction, Index, Result, Row, Rows, StoreError};
+use kedge_store::{Direction, Index, Result, Rows, StoreError};
 
-const WATERMARK: &[u8] = b"w";
+use super::visits::{self, Visit, Visits};
 
-type Key = [u8; 17];
+const WATERMARK: &[u8] = b"t";
 
-pub(super) fn of(block: &Block) -> Rows {
+/// Indexes `block`, which must be the next.
+pub(super) fn insert(index: &dyn Index, block: &Block) -> Result<()> {
     let height = block.header.height();
     let mut rows = Rows::new();
-    for change in &block.changes {
-        let Standing { balance, nonce } = change.after;
-        let value = [balance.0.to_le_bytes(), nonce.0.to_le_bytes()];
-        rows.push(&account_key(change.id, height), value.as_flattened());
-    }
+    visits::add(index, height, &block.changes, &mut rows)?;
     let arrivals = block.records.iter().filter_map(Record::arrival);
     let last: BTreeMap<_, _> = arrivals.map(|ticket| (ticket.source, ticket.sequence)).collect();
     for (source, sequence) in last {
         rows.push(&receipt_key(source, sequence), &height.0.to_le_bytes());
     }
     rows.push(WATERMARK, &height.0.to_le_bytes());
-    rows
+    index.insert(rows)
 }
 
 pub(super) fn indexed(index: &dyn Index) -> Result<u64> {
@@ -57,8 +52,14 @@ impl Lookups<'_> {
         (first, last): (Height, Height),
         limit: usize,
     ) -> Result<Vec<Height>> {
-        let rows = self.scan(account, (first, last), Direction::Ascending, limit)?;
-        Ok(rows.into_iter().map(|(height, _)| height).collect())
+        let (visits, mut heights, mut from) = (self.visits(account), Vec::new(), first);
+        while heights.len() < limit
+            && let Some(visit) = visits.first_from(from, |_| true)?.filter(|it| it.height <= last)
+        {
+            heights.push(visit.height);
+            from = visit.height.next();
+        }
+        Ok(heights)
     }
 
     /// The last block up to `height` that looked at `account`, and how it left it.
@@ -67,23 +68,13 @@ impl Lookups<'_> {
         account: AccountId,
         height: Height,
     ) -> Result<Option<(Height, Standing)>> {
-        Ok(self.scan(account, (Height(0), height), Direction::Descending, 1)?.pop())
+        Ok(self.visits(account).last_through(height)?.map(|visit| (visit.height, visit.after)))
     }
 
-    /// The block in which the nonce was taken. Nonces only rise, so a search by halves finds it.
+    /// The block in which the nonce was taken. Nonces only rise, so it is the first to pass it.
     pub(super) fn block_of_order(&self, order: OrderId) -> Result<Option<Height>> {
-        let (mut low, mut high, mut found) = (1, self.indexed.0, None);
-        let mut probe = high;
-        while low <= high {
-            match self.last_of(order.payer, Height(probe))? {
-                Some((height, after)) if after.nonce > order.nonce => {
-                    (found, high) = (Some(height), height.0.saturating_sub(1));
-                }
-                _ => low = probe + 1,
-            }
-            probe = low.midpoint(high);
-        }
-        Ok(found)
+        let is_past = |visit: &Visit| visit.after.nonce > order.nonce;
+        Ok(self.visits(order.payer).first_from(Height(1), is_past)?.map(|visit| visit.height))
     }
 
     /// The block in which the receipt arrived.
@@ -94,44 +85,22 @@ impl Lookups<'_> {
         row.map(|(_, value)| decode(&value)).transpose()
     }
 
-    fn scan(
-        &self,
-        account: AccountId,
-        (first, last): (Height, Height),
-        direction: Direction,
-        limit: usize,
-    ) -> Result<Vec<(Height, Standing)>> {
-        if first > last {
-            return Ok(Vec::new());
-        }
-        let (low, high) = (account_key(account, first), account_key(account, last));
-        let read = |(key, value): Row| {
-            let height = u64::from_be_bytes(decode(key.get(9..).unwrap_or_default())?);
-            Ok((Height(height), decode(&value)?))
-        };
-        self.index.scan(&low, &high, direction, limit)?.into_iter().map(read).collect()
+    fn visits(&self, account: AccountId) -> Visits<'_> {
+        Visits { index: self.index, indexed: self.indexed, account }
     }
 }
 
-fn account_key(account: AccountId, height: Height) -> Key {
-    key(b'a', account.tree_order(), height.0)
-}
-
-fn receipt_key(source: ShardId, sequence: Sequence) -> Key {
-    key(b'r', source.get(), sequence.0)
-}
-
-fn key(kind: u8, first: u64, second: u64) -> Key {
-    let mut key = [kind; 17];
-    key[1..9].copy_from_slice(&first.to_be_bytes());
-    key[9..].copy_from_slice(&second.to_be_bytes());
+fn receipt_key(source: ShardId, sequence: Sequence) -> [u8; 17] {
+    let mut key = [b'r'; 17];
+    key[1..9].copy_from_slice(&source.get().to_be_bytes());
+    key[9..].copy_from_slice(&sequence.0.to_be_bytes());
     key
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
-    let damaged = |error: std::io::Error| StoreError::Damaged {
-        file: "the index".into(),
-        detail: error.to_string(),
-    };
     borsh::from_slice(bytes).map_err(damaged)
+}
+
+pub(super) fn damaged(detail: impl Display) -> StoreError {
+    StoreError::Damaged { file: "the index".into(), detail: detail.to_string() }
 }
