@@ -1,0 +1,57 @@
+"""One shard of Kedge and its main shard, under an open loop at a fixed rate."""
+
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from processes import disk_bytes, output, server
+
+FINAL_P99_MS = 2000
+
+
+def add_arguments(add):
+    add("--kedge", default="target/release/kedge", help="its binary")
+    add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
+    add("--signed-rate", type=int, default=50_000, help="transfers a second, signed one by one")
+    add("--bulk-rate", type=int, default=350_000, help="transfers a second, signed in batches")
+
+
+def run_signed(options, folder):
+    return run(options, folder, "peak", options.signed_rate, [])
+
+
+def run_bulk(options, folder):
+    return run(options, folder, "bulk", options.bulk_rate, ["--custodial"])
+
+
+def run(options, folder, workload, rate, flags):
+    # As in the peers' runs, even the busiest payer never runs out of money.
+    shape = ["--shards", 1, "--accounts", options.accounts, "--balance", 10**9, *flags]
+    settings = [f"--set={setting}" for setting in options.kedge_set]
+    command = [options.kedge, "dev", "--dir", folder, *shape, *settings]
+    with server(command, signal.SIGTERM, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as dev:
+        if not any(line.startswith("ready") for line in dev.stdout):
+            raise RuntimeError("the ledger did not start")
+        load = ["--workload", workload, "--rate", rate, "--seconds", options.seconds]
+        cluster = ["--cluster", folder / "cluster.toml"]
+        report = json.loads(output(options.kedge, "bench", *cluster, *load, "--check", "--json"))
+        peak_bytes = max(map(most_memory, folder.glob("pids/shard-*")))
+    p99_ms = report["final_ms"]["p99"]
+    is_complete = report["credited"] == report["offered"] and report["check"]["ok"]
+    return {
+        "per_s": report["final_per_s"],
+        "p99_ms": p99_ms,
+        "seconds": options.seconds,
+        "counts": is_complete and p99_ms <= FINAL_P99_MS,
+        "settings": options.kedge_set,
+        "memory_bytes": peak_bytes,
+        "disk_bytes": disk_bytes(folder / "data/shard-0-0"),
+        "raw": report,
+    }
+
+
+def most_memory(pid_file):
+    status = Path("/proc", pid_file.read_text().split()[0], "status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
