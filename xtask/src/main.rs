@@ -17,7 +17,7 @@ const STEPS: &[Step] = &[
     ("typos", || run("typos")),
     ("dependencies", || run("cargo-machete")),
     ("clippy", || run("cargo clippy --workspace --all-targets -- --deny warnings")),
-    ("docs", || run("cargo doc --workspace --no-deps --document-private-items")),
+    ("docs", || run("cargo doc --workspace --no-deps --document-private-items --keep-going")),
     ("test", || run_from_readme("cargo test --workspace")),
     ("web", web),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),

@@ -3,7 +3,7 @@
 //! - A [`Plan`] is a named [`Workload`] or a [`Trace`]: [`Payment`]s, each due at a time.
 //! - A [`Bench`] sends them in an open loop. Each ends as a [`Row`] of the outcomes file, and adds
 //!   to the [`Measurements`], which merge over [`Part`]s and give the [`Report`].
-//! - [`audit`] adds up a ledger at an anchored height, trusting nothing but the genesis.
+//! - [`audit()`] adds up a ledger at an anchored height, trusting nothing but the genesis.
 //! - [`export`] reads its [`Standings`], and [`Expected`] checks them against the outcomes.
 
 mod audit;
