@@ -41,11 +41,15 @@ impl Part {
     /// shards, parts are dealt to the shards, and share their payers.
     pub fn owns(self, payer: AccountId, shard: ShardId, shards: usize) -> bool {
         let (index, count) = (usize::from(self.number - 1), usize::from(self.count));
-        if count <= shards {
-            return shard.index() % count == index;
-        }
-        let sharers = (count - shard.index()).div_ceil(shards);
-        index % shards == shard.index() && payer.index() / shards % sharers == index / shards
+        let sharers = || (count - shard.index()).div_ceil(shards);
+        self.serves(shard, shards)
+            && (count <= shards || payer.index() / shards % sharers() == index / shards)
+    }
+
+    /// Whether any payer of `shard` is this part's.
+    pub fn serves(self, shard: ShardId, shards: usize) -> bool {
+        let dealt = usize::from(self.count).min(shards);
+        shard.index() % dealt == usize::from(self.number - 1) % dealt
     }
 }
 

@@ -57,7 +57,7 @@ impl Plan {
                 [open()?, open()?]
             }
             Self::Workload(recipe) => {
-                let traffic = traffic(client, trial, *recipe).await?;
+                let traffic = traffic(client, trial, *recipe).await?.for_part(part);
                 [Box::new(traffic.clone().map(Ok)), Box::new(traffic.map(Ok))]
             }
         };

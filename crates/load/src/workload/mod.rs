@@ -10,12 +10,12 @@ use std::str::FromStr;
 
 use derive_more::Display;
 use kedge_ledger::{AccountId, Amount, BucketMap, ShardId};
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 
-use crate::Payment;
+use crate::{Part, Payment};
 use population::Population;
 
 /// The share of payments that cross shards, where neither the workload nor the user says otherwise.
@@ -96,6 +96,7 @@ pub struct Traffic {
     max_amount: u64,
     random: ChaCha8Rng,
     clock_us: f64,
+    part: Part,
 }
 
 impl Traffic {
@@ -136,7 +137,14 @@ impl Traffic {
 
         let hot_shard = random.random_range(0..count);
         let hot = (shards[hot_shard].quietest(), hot_shard);
-        Ok(Self { recipe, shards, cross_share, hot, max_amount, random, clock_us: 0.0 })
+        let (clock_us, part) = (0.0, Part::WHOLE);
+        Ok(Self { recipe, shards, cross_share, hot, max_amount, random, clock_us, part })
+    }
+
+    /// Leaves out the payments of the shards that `part` does not serve, and changes no other.
+    #[must_use]
+    pub fn for_part(self, part: Part) -> Self {
+        Self { part, ..self }
     }
 
     /// The one payer of `hot-payer`, and about the most that it could have to pay.
@@ -151,10 +159,13 @@ impl Traffic {
     }
 
     /// Both are drawn again if they are the same, so that busy accounts do not lose on balance.
-    fn draw_pair(&mut self, crosses: bool) -> (AccountId, AccountId) {
-        let (source, destination) = self.draw_shards(crosses);
+    fn draw_pair(
+        &self,
+        (source, destination): (usize, usize),
+        random: &mut Xoshiro256PlusPlus,
+    ) -> (AccountId, AccountId) {
+        let crosses = source != destination;
         let (source, destination) = (&self.shards[source], &self.shards[destination]);
-        let random = &mut self.random;
         loop {
             let (payer, payee) = match self.recipe.workload {
                 Workload::HotPayer => (self.hot.0, destination.evenly(random)),
@@ -192,15 +203,22 @@ impl Iterator for Traffic {
     type Item = Payment;
 
     fn next(&mut self) -> Option<Payment> {
-        self.clock_us += self.random.sample::<f64, _>(Exp1) * 1e6 / self.recipe.rate;
-        if self.clock_us >= self.recipe.seconds * 1e6 {
-            return None;
+        let count = self.shards.len();
+        loop {
+            self.clock_us += self.random.sample::<f64, _>(Exp1) * 1e6 / self.recipe.rate;
+            if self.clock_us >= self.recipe.seconds * 1e6 {
+                return None;
+            }
+            let crosses = self.random.random_bool(self.cross_share);
+            // The dear draws have a seed of their own, so that other parts can skip them.
+            let (shards, seed) = (self.draw_shards(crosses), self.random.random());
+            if ShardId::new(shards.0 as u64).is_ok_and(|it| self.part.serves(it, count)) {
+                let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+                let (payer, payee) = self.draw_pair(shards, random);
+                let amount = Amount(random.random_range(1..=self.max_amount));
+                return Some(Payment { due_us: self.clock_us as u64, payer, payee, amount });
+            }
         }
-        let crosses = self.random.random_bool(self.cross_share);
-        let (payer, payee) = self.draw_pair(crosses);
-        // One draw whatever the range, so that balances change only the amounts of a seed.
-        let amount = Amount(1 + self.random.random::<u64>() % self.max_amount);
-        Some(Payment { due_us: self.clock_us as u64, payer, payee, amount })
     }
 }
 

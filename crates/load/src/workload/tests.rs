@@ -146,3 +146,14 @@ fn traffic_that_cannot_be_made_is_an_error() {
         assert_eq!(new(bad, 100).unwrap_err(), WorkloadError::Range);
     }
 }
+
+#[test]
+fn the_parts_together_draw_what_the_whole_does() {
+    let (map, recipe) = (BucketMap::dealt(4), recipe(Workload::Peak));
+    let whole = Traffic::new(recipe, &map, 1000, Amount(1_000_000)).unwrap();
+    for part in ["2/3", "6/7"].map(|text| text.parse::<Part>().unwrap()) {
+        let is_its = |it: &Payment| part.owns(it.payer, map.shard_of(it.payer), 4);
+        let own: Vec<_> = whole.clone().for_part(part).filter(is_its).collect();
+        assert!(!own.is_empty() && own.into_iter().eq(whole.clone().filter(is_its)));
+    }
+}
