@@ -11,6 +11,8 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a connection that is in use may be quiet before it is pinged, and then given up.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// How often TCP pings an idle one. Some networks forget a path after half a minute.
+const KEEP_WARM: Duration = Duration::from_secs(10);
 
 /// A node's address, or the authority's certificate, cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -132,6 +134,8 @@ fn endpoint(
         .timeout(CONNECT_TIMEOUT);
     Endpoint::from_shared(format!("https://{address}"))?
         .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_keepalive(Some(KEEP_WARM))
+        .tcp_keepalive_interval(Some(KEEP_WARM))
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE)
         .tls_config(tls)

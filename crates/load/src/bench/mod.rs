@@ -100,6 +100,8 @@ impl Bench {
         options: Options,
     ) -> Result<Self, BenchError> {
         let prepared = plan.prepare(client, trial, options.part).await?;
+        // Like any client that has run for a while, it has a connection to whoever may come to lead.
+        client.with_timeout(watch::PATIENCE).status().await;
         Ok(Self { client: client.clone(), trial, plan, options, prepared })
     }
 

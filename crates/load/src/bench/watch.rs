@@ -18,7 +18,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// much later than the sending, so that both ends of the count do not fall on a seal.
 const OFFSET: Duration = Duration::from_millis(200);
 /// How long a look waits for a node that does not answer.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The nodes' counters, followed from look to look.
 pub(super) struct Watch {

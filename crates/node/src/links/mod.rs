@@ -6,8 +6,9 @@
 //!
 //! - **Sending never waits.** A message is dropped if its link's queue is full or its peer cannot
 //!   be reached. The protocol asks again.
-//! - **Links are dialled when first needed,** except that consensus links to colleagues always
-//!   stand, so that a colleague's death is noticed even in silence.
+//! - **Consensus links to colleagues always stand,** so that a colleague's death is noticed even in
+//!   silence. So does a control link to every other node, so that a new leader has nobody to dial.
+//!   The rest are dialled when first needed.
 //! - **`LinkDown` means that the peer's machine said so,** by closing, resetting or refusing a
 //!   connection that we dialled. It is repeated for each refusal, so a dead peer's last messages
 //!   cannot outlast the news. A timeout is never reported.
@@ -57,6 +58,8 @@ pub struct LinkSettings {
     /// How long a peer's machine may stay silent before it is dialled afresh. It must be well above
     /// the longest round trip.
     pub stall_ms: NonZeroU32,
+    /// Whether to keep a link to every node of the ledger, needed or not.
+    pub standby: bool,
 }
 
 impl Default for LinkSettings {
@@ -66,6 +69,7 @@ impl Default for LinkSettings {
             send_queue_bytes: of(16 << 20),
             receive_queue_bytes: of(32 << 20),
             stall_ms: of(1000),
+            standby: true,
         }
     }
 }
@@ -126,24 +130,29 @@ impl Endpoint {
 pub(crate) struct Links {
     endpoint: Arc<Endpoint>,
     runtime: Handle,
+    addresses: watch::Receiver<Directory>,
     outbound: BTreeMap<(NodeId, Traffic), Outbound>,
 }
 
 impl Links {
-    /// Accepts peers on `listener`, and dials the node's colleagues.
+    /// Accepts peers on `listener`, and dials the links that stand.
     pub(crate) fn start(endpoint: Arc<Endpoint>, listener: TcpListener, runtime: Handle) -> Self {
         runtime.spawn(inbound::listen(endpoint.clone(), listener));
-        let node = endpoint.node;
-        let mut links = Self { endpoint, runtime, outbound: BTreeMap::new() };
+        let (node, addresses) = (endpoint.node, endpoint.addresses.clone());
+        let mut links = Self { endpoint, runtime, addresses, outbound: BTreeMap::new() };
         let others = node.seat().into_iter().flat_map(Seat::others);
         for colleague in others.filter_map(|seat| node.colleague(seat)) {
             links.link(colleague, Traffic::Consensus);
         }
+        links.stand_by();
         links
     }
 
     /// Queues `message`, and says whether there was room.
     pub(crate) fn send(&mut self, to: NodeId, message: Message) -> bool {
+        if self.addresses.has_changed().unwrap_or(false) {
+            self.stand_by();
+        }
         self.link(to, message.traffic()).push(message)
     }
 
@@ -159,6 +168,14 @@ impl Links {
         gauges.set("links.send_queue_bytes", sending, settings.send_queue_bytes.get().into());
         let limit = settings.receive_queue_bytes.get().into();
         gauges.set("links.receive_queue_bytes", inbox.fullest_bytes(), limit);
+    }
+
+    fn stand_by(&mut self) {
+        let listed: Vec<_> = self.addresses.borrow_and_update().keys().copied().collect();
+        let Endpoint { node, settings, .. } = *self.endpoint;
+        for peer in listed.into_iter().filter(|&peer| settings.standby && peer != node) {
+            self.link(peer, Traffic::Control);
+        }
     }
 
     fn link(&mut self, peer: NodeId, traffic: Traffic) -> &Outbound {

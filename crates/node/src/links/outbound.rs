@@ -37,6 +37,9 @@ use super::{
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// A colleague that returns is dialled within this. So is any peer for which a message waits.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// A link that only stands by is dialled at some time within this, so that hundreds of them never
+/// are at once.
+const STANDBY_PAUSE: Duration = Duration::from_secs(10);
 /// What a message is counted as beyond its encoding, so that tiny ones are bounded too.
 const QUEUED_BYTES: u64 = size_of::<Queued>() as u64;
 
@@ -163,10 +166,8 @@ struct Link {
 
 impl Link {
     async fn run(mut self) {
-        let is_standing =
-            self.traffic == Traffic::Consensus && self.endpoint.node.seat_of(self.peer).is_some();
         let mut pause = Duration::ZERO;
-        while !self.queue.receiver.is_closed() && (is_standing || self.queue.wait().await) {
+        while self.is_wanted().await {
             let began = Instant::now();
             let Err(error) = self.connect_and_send().await else { return };
             self.report(&error).await;
@@ -180,6 +181,20 @@ impl Link {
                 () = sleep(pause) => {}
                 _ = self.caller.changed() => {}
             }
+        }
+    }
+
+    /// Waits until it is time to dial. Returns `false` if it never will be again.
+    async fn is_wanted(&mut self) -> bool {
+        match self.traffic {
+            Traffic::Consensus if self.endpoint.node.seat_of(self.peer).is_some() => {
+                !self.queue.receiver.is_closed()
+            }
+            Traffic::Control if self.endpoint.settings.standby => {
+                let pause = STANDBY_PAUSE.mul_f32(rand::random());
+                timeout(pause, self.queue.wait()).await.unwrap_or(true)
+            }
+            _ => self.queue.wait().await,
         }
     }
 

@@ -61,7 +61,11 @@ impl Network {
             authority: Authority::generate(genesis.id()).unwrap(),
             genesis,
             // So patient that a slow machine loses no message.
-            settings: LinkSettings { stall_ms: 600_000.try_into().unwrap(), ..Default::default() },
+            settings: LinkSettings {
+                stall_ms: 600_000.try_into().unwrap(),
+                standby: false,
+                ..Default::default()
+            },
             addresses: Default::default(),
             reserved: Vec::new(),
         }
@@ -408,4 +412,21 @@ fn a_handshake_is_of_the_cheap_kind_and_takes_no_second_try() {
     let (_, session) = stream.unwrap().into_inner();
     assert_eq!(session.handshake_kind(), Some(rustls::HandshakeKind::Full));
     assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+}
+
+#[test]
+fn a_node_stands_by_with_a_link_to_every_other_even_one_that_is_listed_later() {
+    let mut network = Network::new();
+    network.settings.standby = true;
+    let first = network.start("shard-1-0");
+    let mut node = network.start("shard-0-0");
+    let later = network.start("shard-1-1");
+    node.send("shard-0-1", control(1));
+
+    for peer in [first, later] {
+        eventually(|| {
+            std::thread::sleep(POLL);
+            *peer.links.endpoint.caller(name("shard-0-0")).borrow()
+        });
+    }
 }
