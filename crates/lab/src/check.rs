@@ -1,4 +1,4 @@
-//! Tests a [history](crate::history) against each promise. It uses nothing of the ledger's code.
+//! Tests a [history] against each promise. It uses nothing of the ledger's code.
 //!
 //! A history ends with the whole ledger, as it was read in the calm. That is not believed either:
 //!

@@ -113,13 +113,19 @@ fn a_seed_fixes_the_traffic_and_another_has_other_busy_accounts() {
 #[test]
 fn declines_stay_rare_over_many_runs_whatever_the_balance() {
     let map = BucketMap::dealt(4);
-    for (workload, balance) in
-        [(Workload::Peak, 1000), (Workload::Peak, 1 << 40), (Workload::HotMerchant, 1_000_000)]
-    {
+    // One seed used again and again adds up each account's luck, which a balance of 1,000 cannot
+    // bear for twenty runs even when every amount is 1.
+    for (workload, balance, seeds) in [
+        (Workload::Peak, 1000, 20),
+        (Workload::Peak, 10_000, 1),
+        (Workload::Peak, 1 << 40, 1),
+        (Workload::HotMerchant, 1_000_000, 1),
+    ] {
         let mut balances = vec![balance; 10_001];
         let mut declined = 0.0;
-        for _ in 0..20 {
-            for it in Traffic::new(recipe(workload), &map, 10_000, Amount(balance)).unwrap() {
+        for run in 0..20 {
+            let recipe = Recipe { seed: 1 + run % seeds, ..recipe(workload) };
+            for it in Traffic::new(recipe, &map, 10_000, Amount(balance)).unwrap() {
                 let funds = balances[it.payer.index()].checked_sub(it.amount.0);
                 let Some(left) = funds else {
                     declined += 1.0;
