@@ -212,3 +212,19 @@ fn a_leader_that_is_asked_to_stop_does_so_though_nobody_takes_over() -> Check {
     assert_eq!(run.count("halts_as_asked"), 1);
     run.finish()
 }
+
+#[test]
+fn a_source_that_hears_of_one_final_credit_keeps_the_receipt_after_it() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let first = ticket(run.pay(0, 1)?);
+    run.await_arrival(first)?;
+    // The source still hears what is final at the destination, but can deliver nothing more.
+    run.world.network.cut(&committee(0).members(), &committee(1).members(), Time::MAX);
+    let second = ticket(run.pay(0, 1)?);
+    run.run_for(seconds(10))?;
+    assert!(!run.has_arrived(second)?);
+
+    run.world.network.heal();
+    run.await_arrival(second)?;
+    run.finish()
+}
