@@ -37,9 +37,15 @@ slowest catch took under a minute of one core. The committee's test runs no ledg
 Only random seeds caught the early pruning, and those change with every commit. So it now has a script too,
 `a_source_that_hears_of_one_final_credit_keeps_the_receipt_after_it`.
 
-`STEPS=chaos` tries a bug among real processes, for 20 seconds. That is a much blunter tool: it missed the
-acknowledgement on two disks, in 39,884 operations and 5 faults. It sees only harm that reaches a client,
-while the simulator looks at the disks.
+`STEPS=chaos` tries a bug among real processes, for 20 seconds, with the faults that its patch names. We
+tried four, once each. It sees only harm that reaches a client, while the simulator looks at the disks.
+
+| planted | at | faults | violations |
+|---|---|---|---|
+| acknowledge on two disks | 269cfff | 5 | **none** |
+| read from a deposed leader | 9a62f38 | 4 | 19, of P2 and P7 |
+| vote straight after a restart | 9a62f38 | 2 | 8: members diverge, and the shard never heals |
+| refuse what was proposed | 9a62f38 | 10 | 72: refused payments are paid |
 
 ## Sharper faults
 

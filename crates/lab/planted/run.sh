@@ -53,7 +53,7 @@ chaos() {
         --patience-seconds 30 --faults "$faults" >"$log" 2>&1 || true
     # A run that finds something keeps a gigabyte of disks.
     rm -rf "$SCRATCH"/kedge-chaos-*
-    sed -n 's/^BROKEN/caught:/p; /violations$/p' "$log" | sort -u | grep . || tail -n 3 "$log"
+    sed -n 's/^BROKEN/caught/p; /violations$/p' "$log" | sort -u | grep . || tail -n 3 "$log"
 }
 
 problem() {
