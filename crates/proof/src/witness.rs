@@ -1,10 +1,10 @@
 //! A witness in the role of the prior state.
 
-use std::sync::LazyLock;
+use std::{ops::Range, sync::LazyLock};
 
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, BucketSummary, Channel, Format, Genesis, Hash, OpenBlock,
-    Tally, Touched, Witness,
+    Account, AccountId, Accounts, Amount, BUCKETS, BucketSummary, Channel, Format, Genesis, Hash,
+    OpenBlock, Tally, Touched, Witness,
 };
 use kedge_merkle::{Leaf, Tree};
 
@@ -14,7 +14,13 @@ use crate::Rejection;
 const COUNTER_END: u64 = 1 << 63;
 
 /// A witness that is known to be part of the state with the prior root.
-pub(crate) struct Prior<'a>(&'a Witness);
+pub(crate) struct Prior<'a> {
+    witness: &'a Witness,
+    /// Each account's slot. They are searched here, where many share a line of the cache.
+    slots: Vec<u32>,
+    /// For each bucket, where its accounts are.
+    ranges: Vec<Range<usize>>,
+}
 
 impl<'a> Prior<'a> {
     /// Checks the witness. Its accounts are then known to ascend, because each multiproof insists
@@ -30,7 +36,10 @@ impl<'a> Prior<'a> {
             return Err(Rejection::BucketCount);
         }
         let mut buckets = Vec::with_capacity(witness.buckets.len());
+        let (mut slots, mut ranges) = (Vec::new(), vec![0..0; BUCKETS]);
         for (group, bucket) in groups().zip(&witness.buckets) {
+            ranges[group[0].0.bucket().index()] = slots.len()..slots.len() + group.len();
+            slots.extend(group.iter().map(|it| it.0.slot()));
             let leaves: Vec<_> =
                 group.iter().map(|&(id, account)| (id.slot(), Account::leaf_of(account))).collect();
             let leaf = bucket_leaf(bucket.proof.root(&leaves)?, bucket.total);
@@ -52,34 +61,34 @@ impl<'a> Prior<'a> {
             && witness.books.height.0 < COUNTER_END
             && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
             && witness.books.channels.iter().all(is_possible);
-        possible.then_some(Self(witness)).ok_or(Rejection::ImpossibleState)
+        possible.then_some(Self { witness, slots, ranges }).ok_or(Rejection::ImpossibleState)
     }
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
     pub(crate) fn buckets_after(&self, block: &OpenBlock) -> Result<Hash, Rejection> {
         let touched = block.touched();
-        if !touched.iter().map(|it| it.id).eq(self.0.accounts.iter().map(|it| it.0)) {
+        if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
             let missing = touched.iter().find(|account| self.find(account.id).is_none());
             return Err(
                 missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
             );
         }
         let groups = touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
-        let mut buckets = Vec::with_capacity(self.0.buckets.len());
-        for (group, bucket) in groups.zip(&self.0.buckets) {
+        let mut buckets = Vec::with_capacity(self.witness.buckets.len());
+        for (group, bucket) in groups.zip(&self.witness.buckets) {
             let leaves: Vec<_> =
                 group.iter().map(|it| (it.id.slot(), Account::leaf_of(it.after))).collect();
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
             let leaf = bucket_leaf(bucket.proof.root_after(&leaves)?, total);
             buckets.push((group[0].id.bucket().position(), leaf));
         }
-        Ok(self.0.proof.root_after(&buckets)?)
+        Ok(self.witness.proof.root_after(&buckets)?)
     }
 
     fn find(&self, id: AccountId) -> Option<Option<Account>> {
-        let accounts = &self.0.accounts;
-        let index = accounts.binary_search_by_key(&id.tree_order(), |it| it.0.tree_order()).ok()?;
-        Some(accounts[index].1)
+        let range = self.ranges[id.bucket().index()].clone();
+        let index = range.start + self.slots[range].binary_search(&id.slot()).ok()?;
+        Some(self.witness.accounts[index].1)
     }
 }
 
