@@ -51,6 +51,7 @@ impl Hash {
 }
 
 /// The two children of a node, as they are hashed.
+#[derive(Clone, Copy)]
 pub(crate) struct Family([u8; 64]);
 
 impl Family {
@@ -67,7 +68,7 @@ impl Family {
     ///
     /// `blake3` leaves `hash_many` out of its documentation, so the tests hold every root against
     /// one that is made with its ordinary functions.
-    pub(crate) fn parents(families: &[Self], mut parent: impl FnMut(Hash)) {
+    pub(crate) fn parents(mut families: impl Iterator<Item = Self>, mut parent: impl FnMut(Hash)) {
         const LANES: usize = 16;
         const KEY: [u32; 8] = [u32::from_le_bytes([NODE.0[0]; 4]); 8];
         // BLAKE3's flags for a keyed hash whose one block both starts and ends the only chunk.
@@ -75,14 +76,21 @@ impl Family {
         const START: u8 = 1;
         const END_AND_ROOT: u8 = 2 | 8;
 
-        for families in families.chunks(LANES) {
-            let (mut inputs, mut hashes) = ([&[0; 64]; LANES], [[0; 32]; LANES]);
-            inputs.iter_mut().zip(families).for_each(|(input, family)| *input = &family.0);
-            let (inputs, out) = (&inputs[..families.len()], hashes.as_flattened_mut());
+        let (mut blocks, mut hashes) = ([[0; 64]; LANES], [[0; 32]; LANES]);
+        loop {
+            let mut count = 0;
+            for family in families.by_ref().take(LANES) {
+                blocks[count] = family.0;
+                count += 1;
+            }
+            if count == 0 {
+                return;
+            }
+            let (inputs, out) = (&blocks.each_ref()[..count], hashes.as_flattened_mut());
             let no = IncrementCounter::No;
             Platform::detect().hash_many(inputs, &KEY, 0, no, KEYED, START, END_AND_ROOT, out);
-            for (family, hash) in families.iter().zip(&hashes) {
-                parent(if family.0 == [0; 64] { Hash::EMPTY } else { Hash(*hash) });
+            for (&block, hash) in inputs.iter().zip(&hashes) {
+                parent(if *block == [0; 64] { Hash::EMPTY } else { Hash(*hash) });
             }
         }
     }

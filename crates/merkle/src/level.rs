@@ -19,6 +19,11 @@ pub(crate) struct Level {
 }
 
 impl Level {
+    /// The level with these nodes from position 0 on.
+    pub(crate) fn dense(near: Vec<Hash>) -> Self {
+        Self { filled: near.len(), near, far: BTreeMap::new() }
+    }
+
     pub(crate) fn get(&self, index: Position) -> Hash {
         let near = self.near.get(index as usize);
         near.or_else(|| self.far.get(&index)).copied().unwrap_or(Hash::EMPTY)

@@ -127,7 +127,7 @@ fn climb(
     }
     nodes.dedup_by_key(|node| node.0 / 2);
     let mut at = 0;
-    Family::parents(families, |parent| {
+    Family::parents(families.iter().copied(), |parent| {
         nodes[at] = (nodes[at].0 / 2, parent);
         at += 1;
     });

@@ -18,9 +18,18 @@ impl Default for Tree {
 /// A list of leaves, at positions 0, 1, 2 and so on.
 impl FromIterator<Leaf> for Tree {
     fn from_iter<I: IntoIterator<Item = Leaf>>(leaves: I) -> Self {
-        let mut tree = Self::default();
-        tree.update((0..).zip(leaves));
-        tree
+        let mut nodes: Vec<_> = leaves.into_iter().map(|leaf| leaf.0).collect();
+        nodes.truncate(nodes.iter().rposition(|&it| it != Hash::EMPTY).map_or(0, |last| last + 1));
+        let mut levels = Vec::new();
+        while nodes.len() > 1 {
+            let family =
+                |pair: &[Hash]| Family::of(0, pair[0], *pair.get(1).unwrap_or(&Hash::EMPTY));
+            let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
+            Family::parents(nodes.chunks(2).map(family), |parent| parents.push(parent));
+            levels.push(Level::dense(std::mem::replace(&mut nodes, parents)));
+        }
+        levels.push(Level::dense(nodes));
+        Self { levels }
     }
 }
 
@@ -49,18 +58,14 @@ impl Tree {
             self.levels[0].set(position, leaf.0);
             dirty.push(position);
         }
-        let mut families = Vec::with_capacity(dirty.len());
         for level in 1..self.levels.len() {
             dirty.iter_mut().for_each(|index| *index /= 2);
             dirty.dedup();
-            let below = &self.levels[level - 1];
-            families.clear();
-            families.extend(
-                dirty.iter().map(|at| Family::of(0, below.get(2 * at), below.get(2 * at + 1))),
-            );
+            let [below, nodes] = &mut self.levels[level - 1..=level] else { unreachable!("two") };
+            let family = |at: &Position| Family::of(0, below.get(2 * at), below.get(2 * at + 1));
             let mut indexes = dirty.iter();
-            Family::parents(&families, |node| {
-                self.levels[level].set(*indexes.next().expect("one for each family"), node);
+            Family::parents(dirty.iter().map(family), |node| {
+                nodes.set(*indexes.next().expect("one for each family"), node);
             });
         }
     }
