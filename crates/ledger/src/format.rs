@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Tag};
-use smallvec::SmallVec;
 
 /// Bytes that are not the one encoding of any value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,17 +55,25 @@ pub trait Format: BorshSerialize + BorshDeserialize {
 
     /// The hash of the encoding, tagged with the name.
     fn hash(&self) -> Hash {
-        const { Tag::new(Self::NAME) }.hash(&write(Short::new(), self))
+        with_encoding(self, |bytes| const { Tag::new(Self::NAME) }.hash(bytes))
     }
 
     /// This value as a leaf of a tree.
     fn leaf(&self) -> Leaf {
-        const { Tag::new(Self::NAME) }.leaf(&write(Short::new(), self))
+        with_encoding(self, |bytes| const { Tag::new(Self::NAME) }.leaf(bytes))
     }
 }
 
 /// Keeps accounts and records, which are hashed by the thousand, off the heap.
-type Short = SmallVec<[u8; 128]>;
+fn with_encoding<T: Format, R>(value: &T, then: impl FnOnce(&[u8]) -> R) -> R {
+    const SHORT_BYTES: usize = 128;
+    let mut short = [0; SHORT_BYTES];
+    let mut room = &mut short[..];
+    match (T::VERSION, value).serialize(&mut room).map(|()| SHORT_BYTES - room.len()) {
+        Ok(length) => then(&short[..length]),
+        Err(_) => then(&value.encode()),
+    }
+}
 
 /// Appends the encoding of `value` to a buffer in memory.
 pub(crate) fn write<W: std::io::Write, T: Format>(mut buffer: W, value: &T) -> W {

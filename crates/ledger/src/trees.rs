@@ -57,14 +57,19 @@ impl Trees {
         let groups = || touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
         let summary = |id: BucketId| (id, self.held[id.index()].as_ref().map(|held| held.1));
         let prior_buckets: Vec<_> = groups().map(|group| summary(group[0].id.bucket())).collect();
-        let witness = Witness {
+        let mut witness = Witness {
             books: prior.clone(),
             accounts: touched.iter().map(|account| (account.id, account.before)).collect(),
-            buckets: groups().map(|group| self.witness_bucket(group)).collect(),
+            buckets: Vec::new(),
             proof: self.buckets.multiproof(prior_buckets.iter().map(|(id, _)| id.position())),
         };
 
-        let buckets: Vec<_> = groups().filter_map(|group| self.update_bucket(group)).collect();
+        // A bucket is changed while its tree is still in the processor's cache.
+        let mut buckets = Vec::new();
+        for group in groups() {
+            witness.buckets.push(self.witness_bucket(group));
+            buckets.extend(self.update_bucket(group));
+        }
         self.buckets.update(buckets.iter().map(|(id, summary)| (id.position(), summary.leaf())));
         let header = block.header(genesis, self.summary.root(), self.buckets.root());
         self.summary = header.state;
