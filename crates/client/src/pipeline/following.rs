@@ -17,16 +17,26 @@ const SWEEP: Duration = Duration::from_millis(50);
 
 pub(super) struct Following {
     shard: ShardId,
+    /// Those that some other member or route will tell of, by id.
     orders: FxHashMap<u64, Followed>,
     next_id: u64,
     final_height: Height,
-    unfinal: BTreeMap<Height, Vec<u64>>,
+    unfinal: BTreeMap<Height, Unfinal>,
     /// No deadline is earlier, by more than [`SWEEP`].
     sweep_at: Option<Instant>,
     /// Receipts to be waited for at their destinations.
     pub(super) watches: Vec<Watch>,
     /// Orders whose answers are to be looked up at other members, with their ids and deadlines.
     pub(super) lookups: Vec<(u64, Order, Instant)>,
+}
+
+/// The orders of one block that is not final.
+#[derive(Default)]
+struct Unfinal {
+    /// Those that wait for nothing else. They can be millions, and are never looked for singly.
+    last_stage: Vec<Followed>,
+    /// Those that also wait for a delivery.
+    ids: Vec<u64>,
 }
 
 struct Followed {
@@ -70,7 +80,7 @@ impl Following {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.orders.is_empty()
+        self.orders.is_empty() && self.unfinal.values().all(|block| block.last_stage.is_empty())
     }
 
     pub(super) fn final_height(&self) -> Height {
@@ -123,7 +133,9 @@ impl Following {
         }
         self.final_height = height;
         while let Some(block) = self.unfinal.first_entry().filter(|it| *it.key() <= height) {
-            for id in block.remove() {
+            let Unfinal { last_stage, ids } = block.remove();
+            last_stage.iter().for_each(|it| it.report(EventKind::Final, at, true, out));
+            for id in ids {
                 if self.orders.get_mut(&id).is_some_and(|it| !it.finalize(at, out)) {
                     self.orders.remove(&id);
                 }
@@ -150,14 +162,18 @@ impl Following {
 
     pub(super) fn tick(&mut self, now: Instant, out: &mut Reports) {
         if self.sweep_at.is_some_and(|sweep_at| sweep_at <= now) {
-            for (_, it) in self.orders.extract_if(|_, it| it.deadline <= now) {
+            let is_late = |it: &mut Followed| it.deadline <= now;
+            let by_id = self.orders.extract_if(|_, it| is_late(it)).map(|(_, it)| it);
+            let blocks = self.unfinal.values_mut();
+            for it in by_id.chain(blocks.flat_map(|it| it.last_stage.extract_if(.., is_late))) {
                 let kind = if it.is_acknowledged { EventKind::Expired } else { EventKind::Unknown };
                 it.report(kind, now, true, out);
             }
-            let earliest = self.orders.values().map(|it| it.deadline).min();
+            let last_stage = self.unfinal.values().flat_map(|block| &block.last_stage);
+            let earliest = self.orders.values().chain(last_stage).map(|it| it.deadline).min();
             self.sweep_at = earliest.map(|deadline| deadline.max(now + SWEEP));
         }
-        if self.orders.is_empty() {
+        if self.is_empty() {
             self.unfinal.clear();
         }
     }
@@ -179,7 +195,12 @@ impl Following {
             self.watches.push(Watch { ticket, route: self.shard, id, deadline: it.deadline });
         }
         if recorded.anchored.is_none() && recorded.place.height > self.final_height {
-            self.unfinal.entry(recorded.place.height).or_default().push(id);
+            self.sweep_by(it.deadline);
+            let block = self.unfinal.entry(recorded.place.height).or_default();
+            if !it.awaits_delivery {
+                return block.last_stage.push(it);
+            }
+            block.ids.push(id);
         } else if !it.finalize(at, out) {
             return;
         }
@@ -187,8 +208,11 @@ impl Following {
     }
 
     fn keep(&mut self, id: u64, followed: Followed) {
-        let deadline = followed.deadline;
-        self.sweep_at = Some(self.sweep_at.map_or(deadline, |sweep_at| sweep_at.min(deadline)));
+        self.sweep_by(followed.deadline);
         self.orders.insert(id, followed);
+    }
+
+    fn sweep_by(&mut self, deadline: Instant) {
+        self.sweep_at = Some(self.sweep_at.map_or(deadline, |sweep_at| sweep_at.min(deadline)));
     }
 }
