@@ -36,6 +36,7 @@ pub struct Committee {
     peers: Peers,
     rejoin: Rejoin,
     election: Election,
+    is_behind: bool,
     /// Present exactly while Raft has this member as its leader.
     leadership: Option<Leadership>,
     reads: Reads,
@@ -62,6 +63,7 @@ impl Committee {
             peers: Peers::default(),
             rejoin: Rejoin::new(seat),
             election: Election::new(seat, boot, timing),
+            is_behind: false,
             leadership: None,
             reads: Reads::default(),
             outbox: Outbox::default(),
@@ -111,6 +113,12 @@ impl Committee {
         if self.leadership.is_some() {
             self.replica.report_unreachable(seat);
         }
+    }
+
+    /// Says whether the application has much left to apply. It could not serve until it had, so
+    /// this member then lets the others campaign first.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
     }
 
     /// Takes word that this write, and every one before it, is synced.
@@ -298,7 +306,8 @@ impl Committee {
     }
 
     fn campaign_at(&self) -> Option<Uptime> {
-        (self.is_ready() && self.leadership.is_none()).then(|| self.election.campaign_at())
+        let delay = self.timing.election_min() * u32::from(self.is_behind);
+        (self.is_ready() && self.leadership.is_none()).then(|| self.election.campaign_at() + delay)
     }
 
     fn send(&mut self, to: Seat, body: Body) {

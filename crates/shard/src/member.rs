@@ -27,6 +27,9 @@ const PULSE_INTERVAL: Duration = millis(100);
 /// How often time-outs are looked at while there is work in hand, and while there is none.
 const BUSY_TICK: Duration = millis(25);
 const IDLE_TICK: Duration = millis(250);
+/// With more than this part of its limit in the backlog, a member would be slow to take over. By
+/// default that is 512 KiB, whose signatures take about as long to check as an election does.
+const BEHIND: u64 = 256;
 
 /// One member of a shard's committee.
 ///
@@ -236,6 +239,7 @@ impl Member {
             return self.context.act(Action::Diverged(height));
         }
         let Self { context, backlog, chain, endorsements, prover, pulls, leader, .. } = self;
+        committee.set_behind(backlog.bytes() > context.settings.limits.backlog_bytes / BEHIND);
         if leader.is_none() && committee.leading() == Some(chain.applied().term) {
             *leader = Some(Leader::new(context, chain));
         }

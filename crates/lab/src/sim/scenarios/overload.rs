@@ -215,6 +215,23 @@ fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn() -> Check
 }
 
 #[test]
+fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader() -> Check {
+    for how in [Stop::Crash, Stop::PowerLoss] {
+        for laggard in 0..4 {
+            let mut story = Story::new(1, |plan| plan.settings.limits.backlog_bytes = 1 << 20)?;
+            let laggard = story.followers()[laggard];
+            story.run.world.machine(laggard).processor_slowness = 100;
+            story.load(seconds(5))?;
+            story.run.world.stop(story.leader(), how)?;
+            story.run.run_for(seconds(1))?;
+            assert!(story.pay(1)?.is_some());
+            story.end()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn slow_provers_sit_out_until_they_have_mended() -> Check {
     let mut story = Story::new(1, |_| ())?;
     let slow = [story.followers()[0], story.followers()[2]];
