@@ -78,4 +78,12 @@ mod tests {
         drop(held);
         assert_eq!(grab(&first).len(), 768);
     }
+
+    #[test]
+    fn however_many_tokens_come_they_get_no_more_than_the_room_has() {
+        let [room, ..] = Room::all([5; ROOMS]);
+        let take = |count| room.take(&Holdings::default(), count).ok();
+        let held = [6, 3, 3, 1, 1, 1].map(take);
+        assert_eq!(held.each_ref().map(Option::is_some), [false, true, false, true, true, false]);
+    }
 }

@@ -19,41 +19,63 @@ fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
     panic!("the leader takes payments without end");
 }
 
-#[test]
-fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Check {
+/// Fills a block while proofs take 6 s, and tells how many were sealed before it.
+fn sealed_until_full(leader_expects_ms: u32) -> Check<Option<Height>> {
     let mut plan = Plan::quiet(1);
-    plan.settings.proof.cpu_ms = 6000;
+    plan.settings.proof.cpu_ms = leader_expects_ms;
     (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (16, 4);
     let mut run = Run::started(plan)?;
+    let (leader, followers) = run.leader_and_followers(committee(0))?;
+    for node in followers {
+        run.call(node, Request::SetProofCost { cpu_ms: 6000, cpu_us_per_transfer: 0 })?;
+    }
 
     assert_eq!(pay_until_refused(&mut run)?.0, Overload::BlockFull);
-    let leader = run.leader(committee(0))?;
+    let sealed = run.world.status(leader).map(|status| status.sealed);
     let feed = run.feed(leader)?;
     assert_eq!(feed.last().map(|last| last.place.index + 1), Some(12));
     assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
-    run.finish()
+    run.finish().map(|()| sealed)
+}
+
+#[test]
+fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Check {
+    assert_eq!(sealed_until_full(200)?, Some(Height(4)), "sealing waits for a free prover");
+    assert_eq!(sealed_until_full(6000)?, Some(Height(1)), "dear blocks are spaced out");
+    Ok(())
 }
 
 /// To the leader, provers whose proofs are dearer than it thinks look just like starved ones.
-#[test]
-fn payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two() -> Check {
+const STARVE: Request = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
+
+/// Starves the first `bad` followers one by one, which must cost no payment, and then `more` at once.
+fn refused_once_starved(bad: usize, more: usize) -> Check {
     let mut plan = Plan::quiet(1);
     (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (200, 1);
     let mut run = Run::started(plan)?;
     let (_, followers) = run.leader_and_followers(committee(0))?;
-    let starve = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
 
-    for &bad in &followers[..2] {
-        run.call(bad, starve.clone())?;
+    for &node in &followers[..bad] {
+        run.call(node, STARVE)?;
         for _ in 0..60 {
             run.pay(0, 1)?;
             run.run_for(millis(100))?;
         }
     }
-    followers[2..].iter().try_for_each(|&rest| run.call(rest, starve.clone()).map(drop))?;
+    followers[bad..][..more].iter().try_for_each(|&node| run.call(node, STARVE).map(drop))?;
     let (cause, paid) = pay_until_refused(&mut run)?;
     assert!(cause == Overload::Unanchored && paid < 60, "{cause} after {paid}");
     run.finish()
+}
+
+#[test]
+fn payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two() -> Check {
+    refused_once_starved(2, 2)
+}
+
+#[test]
+fn payments_are_refused_when_just_two_provers_are_starved_at_once() -> Check {
+    refused_once_starved(0, 2)
 }
 
 #[test]
