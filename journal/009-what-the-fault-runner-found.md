@@ -69,3 +69,47 @@ We planted six bugs, one at a time, in a scratch copy, and ran seed 1 at 1,000 o
 We had guessed that one to three random faults at a time would stumble on the classic schedules. In a
 minute they did not. So two schedules are now played on purpose, as *ambushes*, and a fifth of the
 submissions have a deadline that ends in mid-fault. One of the ambushes then found bug 2.
+
+## On separate machines
+
+[The results](../docs/fault-testing.md#on-separate-machines) are of four runs at f000ca0, each beside
+`peak` at 4,000 a second. None broke a promise, and none was repeated.
+
+| Seed | Seconds | Faults | Operations |
+|--:|--:|---|--:|
+| 1 | 200 | whole committees, and every node, lose power | 924,050 |
+| 4 | 100 | slow disks, lost power and lost disks | 390,153 |
+| 5 | 200 | three sites, lossy links, and two machines replaced | 861,018 |
+| 6 | 185 | single members and majorities lose power | 905,977 |
+
+Three things cost more time than we had thought.
+
+1. **A member that was still replaying its log won an election.** It had restarted a second before the
+   leader lost power. It had the whole log, so it was ready, and its shard then waited 3.2 s for it to
+   check signatures while three others stood by. Now a member with over 512 KiB to apply campaigns one
+   election timeout late. It must not abstain, since its log may be the only one that can win. The
+   simulator has the story; we have not run the fix on separate machines.
+2. **A leader waits for its own disk,** though four followers may have the entry. It hands over when one
+   sync takes a second. Syncs that took just under that kept it in place, and every payment waited for
+   them. This is not mended.
+3. **A committee that lost all power replays up to 16 MiB of log before it takes writes.** That took from
+   0.5 to 2.8 s after the processes had started. A smaller `disk.checkpoint_log_bytes` should shorten it.
+
+### Power loss alone did not catch an early acknowledgement
+
+We built `crates/lab/planted/acknowledge-before-fsync.patch`, in which followers answer before they sync.
+
+| Schedule | Operations | Result |
+|---|--:|---|
+| every disk does 100 operations a second, and every node loses power, five times | 219,495 | **missed** |
+| the followers' disks are that slow; every node loses power, and seats 0 and 1 their disks, twice | 202,041 | **missed** |
+| one follower's disk is that slow. Two others lose power, then it does, then the last two, which also lose their disks | 297,476 | 34 violations, with P3 among them; 125 trial accounts were wrong too |
+
+We had expected the first to do. But the leader has synced all that it acknowledges, and the roll call
+finds its log. In the second, we think that the slow machines were also slow to lose power, and synced
+meanwhile. The third makes one slow disk the only one of the majority to survive. It is within the limit
+of two damaged seats, and the real build passed it, as the start of seed 4. `kedge audit` passed with the
+bug, since a ledger that forgets whole payments still adds up.
+
+So a passing run of random power cuts says little about `fsync`. The simulator, which looks at the disks
+at every acknowledgement, is the better guard.
