@@ -8,7 +8,7 @@ import struct
 import subprocess
 import time
 import tomllib
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import requests
@@ -59,6 +59,12 @@ class Ledger:
         command = [KEDGE, *map(str, words), "--cluster", self.folder / "cluster.toml"]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
+    def kill(self, name):
+        pid = self.nodes[name]["pid"]
+        os.kill(pid, signal.SIGKILL)
+        with suppress(ProcessLookupError):
+            eventually(lambda: os.kill(pid, 0))
+
     @contextmanager
     def paused(self, *names):
         """Freezes these nodes, with their sockets open."""
@@ -103,6 +109,7 @@ class Ledger:
 
     def settle(self, path, body, **options):
         """Sends the same again for as long as the answer says to."""
+
         def attempt():
             answer = self.post(path, body, **options).json()
             return "retry_after_ms" not in answer and answer
@@ -118,11 +125,15 @@ class Account:
         """The body of a request with one transfer for each nonce."""
         same = {"kind": "pay", "payer": self.number, "payee": payee, "amount": str(amount)}
         orders = [{**same, "nonce": nonce, "reference": reference.hex()} for nonce in nonces]
-        items = [struct.pack("<B4Q16s", 0, self.number, it, payee, amount, reference) for it in nonces]
+        items = [
+            struct.pack("<B4Q16s", 0, self.number, it, payee, amount, reference) for it in nonces
+        ]
         return {"orders": orders, **self.ledger.sign(self.key, b"orders", items), **options}
 
     def pay(self, nonce, payee, amount, node="main-0", **options):
-        body = self.orders([nonce], payee, amount, wait_for="credited", timeout_ms=60_000, **options)
+        body = self.orders(
+            [nonce], payee, amount, wait_for="credited", timeout_ms=60_000, **options
+        )
         return self.ledger.settle("/v1/payments", body, node=node)["payments"][0]
 
     def cancel(self, nonce):

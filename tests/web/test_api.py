@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import requests
+
 from ledger import PATIENCE, eventually
 
 

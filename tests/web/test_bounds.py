@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
+
 from ledger import PATIENCE, eventually
 
 FLAGS = ["--shards", "1", "--set", "gateway.forwarded_calls=8", "--set", "gateway.unsent_ms=4000"]

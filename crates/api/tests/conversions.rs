@@ -72,6 +72,7 @@ fn replies() -> Vec<Reply> {
     let anchor = ledger.anchor_one(block.header);
     let (records, next) = (records(), Place { height: Height(9), index: 1 });
     let lines = records.iter().map(|&recorded| Line { recorded, balance: Amount(4) }).collect();
+    let histogram = |sum_us| Histogram { counts: std::array::from_fn(|it| it as u64), sum_us };
     let status = Status {
         node: NodeId::Shard(shard(3), Seat::ALL[4]),
         readiness: Readiness::FillingHistory,
@@ -85,6 +86,7 @@ fn replies() -> Vec<Reply> {
         main_height: MainHeight(7),
         counters: Counters([("proofs_made".into(), 3)].into()),
         gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),
+        waits: Waits { acknowledged: histogram(1), finality: histogram(2) },
     };
     vec![
         Reply::Orders(vec![

@@ -28,16 +28,40 @@ pub(crate) struct Args {
     /// What to log on stderr, such as `warn` or `info,kedge_node=debug`
     #[arg(long, env = "KEDGE_LOG", default_value = "warn,kedge=info")]
     log: Targets,
+    /// How to write it
+    #[arg(long, env = "KEDGE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    /// Lines for people
+    Text,
+    /// One JSON object on each line
+    Json,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     tether::follow_parent()?;
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    let lines = lines.with_ansi(io::stderr().is_terminal());
-    tracing_subscriber::registry().with(lines).with(args.log).init();
+    let lines = match args.log_format {
+        LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
 
+    let result = start(&args);
+    if let (Err(error), LogFormat::Json) = (&result, args.log_format) {
+        // The last line matters most, so it must not be the one that a collector cannot read.
+        tracing::error!("{error:#}");
+        std::process::exit(1);
+    }
+    result
+}
+
+fn start(args: &Args) -> Result<()> {
     let mut config = Config::load(&args.config, &args.set)?;
-    config.data = args.data.unwrap_or(config.data);
+    config.data = args.data.clone().unwrap_or(config.data);
     args.pid_file.as_deref().map(tether::claim).transpose()?;
     Ok(kedge_node::run(config)?)
 }

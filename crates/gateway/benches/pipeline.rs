@@ -92,6 +92,7 @@ impl Rhythm {
             main_height: MainHeight(0),
             counters: Counters::default(),
             gauges: Default::default(),
+            waits: Default::default(),
         }
     }
 }

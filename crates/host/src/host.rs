@@ -207,6 +207,7 @@ impl Host {
             main_height: MainHeight(0),
             counters: self.outlet.counters.clone(),
             gauges: Gauges::default(),
+            waits: Default::default(),
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);

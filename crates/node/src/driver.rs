@@ -23,6 +23,7 @@ use crate::{
     lanes::Lanes,
     links::Links,
     process, read_origin,
+    stopwatch::Stopwatch,
 };
 
 /// The core sleeps no longer than this, whatever the host's deadline.
@@ -153,14 +154,16 @@ struct Boot {
 /// The requests that the host has yet to answer.
 #[derive(Default)]
 struct Asked {
-    responders: FxHashMap<RequestId, Responder>,
+    /// Each with the time at which it came.
+    responders: FxHashMap<RequestId, (Responder, Moment)>,
     count: u64,
+    stopwatch: Stopwatch,
 }
 
 impl Asked {
-    fn enter(&mut self, Call { request, responder }: Call) -> Event {
+    fn enter(&mut self, Call { request, responder }: Call, now: Moment) -> Event {
         self.count += 1;
-        self.responders.insert(RequestId(self.count), responder);
+        self.responders.insert(RequestId(self.count), (responder, now));
         Event::Request(RequestId(self.count), request)
     }
 }
@@ -171,16 +174,17 @@ impl Boot {
         while !driver.door.inbox.is_closed() {
             let mut taken = 0;
             for input in driver.arrivals.batch() {
+                let now = driver.opener.now();
                 let event = match input {
                     Input::Event(event) => event,
-                    Input::Call(call) => self.asked.enter(call),
+                    Input::Call(call) => self.asked.enter(call, now.moment),
                 };
-                self.host.handle(driver.opener.now(), event);
+                self.host.handle(now, event);
                 taken += 1;
             }
             let now = driver.opener.now();
             self.host.advance(now);
-            if let Some(halt) = self.carry_out(driver)? {
+            if let Some(halt) = self.carry_out(driver, now.moment)? {
                 return Ok(Some(halt));
             }
             let deadline = self.host.deadline().min(now.moment + LONGEST_SLEEP);
@@ -189,15 +193,16 @@ impl Boot {
         Ok(None)
     }
 
-    fn carry_out(&mut self, driver: &mut Driver) -> Result<Option<Halt>, NodeError> {
+    fn carry_out(&mut self, driver: &mut Driver, now: Moment) -> Result<Option<Halt>, NodeError> {
         while let Some(effect) = self.host.poll() {
             match effect {
                 Effect::Send { to, message } => {
                     self.messages_dropped += u64::from(!driver.links.send(to, message));
                 }
                 Effect::Job(job) => self.lanes.push(job).map_err(NodeError::System)?,
-                Effect::Answer(id, answer) => self.answer(&driver.links, id, answer),
+                Effect::Answer(id, answer) => self.answer(&driver.links, id, answer, now),
                 Effect::Final(finality) => {
+                    self.asked.stopwatch.finalize(finality.height, now);
                     // A host that replaces a diverged one starts lower, but finality never falls.
                     driver.door.finality.send_modify(|known| *known = finality.max(*known));
                 }
@@ -214,14 +219,26 @@ impl Boot {
         Ok(None)
     }
 
-    fn answer(&mut self, links: &Links, id: RequestId, mut answer: Result<Reply, Failure>) {
-        if let Ok(Reply::Status(status)) = &mut answer {
-            self.count_into(&mut status.counters);
-            links.count_into(&mut status.counters);
-            links.gauge(&mut status.gauges);
+    fn answer(
+        &mut self,
+        links: &Links,
+        id: RequestId,
+        mut answer: Result<Reply, Failure>,
+        now: Moment,
+    ) {
+        let (responder, arrived) =
+            self.asked.responders.remove(&id).expect("the host answers each request once");
+        match &mut answer {
+            Ok(Reply::Orders(answers)) => self.asked.stopwatch.acknowledge(arrived, now, answers),
+            Ok(Reply::Status(status)) => {
+                self.count_into(&mut status.counters);
+                links.count_into(&mut status.counters);
+                links.gauge(&mut status.gauges);
+                self.asked.stopwatch.report(status);
+            }
+            _ => {}
         }
-        let responder = self.asked.responders.remove(&id);
-        responder.expect("the host answers each request once").answer(answer);
+        responder.answer(answer);
     }
 
     /// Adds what only a real process can know.

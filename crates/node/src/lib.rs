@@ -25,6 +25,7 @@ mod pki;
 mod process;
 mod run;
 mod settings;
+mod stopwatch;
 mod switchboard;
 mod thrift;
 

@@ -6,6 +6,8 @@ use derive_more::Display;
 use kedge_ledger::{Height, MainHeight, NodeId, Seat};
 use serde::{Deserialize, Serialize};
 
+use crate::Waits;
+
 /// How a node is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -33,6 +35,9 @@ pub struct Status {
     pub counters: Counters,
     /// How close it is to each of its limits.
     pub gauges: Gauges,
+    /// How long orders have waited here.
+    #[serde(default)]
+    pub waits: Waits,
 }
 
 /// The stages of a start.

@@ -6,8 +6,8 @@ use kedge_ledger::{
     MainHeight, formats,
 };
 use kedge_service::{
-    Answer, Counters, Gauge, Gauges, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page, Readiness,
-    Recorded, Reply, Status,
+    Answer, Counters, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
+    Readiness, Recorded, Reply, Status, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -190,6 +190,8 @@ impl From<Status> for proto::NodeStatus {
             anchored_height: status.main_height.0,
             counters: status.counters.0,
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
+            acknowledged_waits: Some(status.waits.acknowledged.into()),
+            final_waits: Some(status.waits.finality.into()),
         }
     }
 }
@@ -217,6 +219,23 @@ impl TryFrom<proto::NodeStatus> for Status {
             main_height: MainHeight(status.anchored_height),
             counters: Counters(status.counters),
             gauges: Gauges(status.gauges.into_iter().map(gauge).collect()),
+            waits: Waits {
+                acknowledged: status.acknowledged_waits.map(Into::into).unwrap_or_default(),
+                finality: status.final_waits.map(Into::into).unwrap_or_default(),
+            },
         })
+    }
+}
+
+impl From<Histogram> for node_status::Histogram {
+    fn from(Histogram { counts, sum_us }: Histogram) -> Self {
+        Self { counts: counts.into(), sum_us }
+    }
+}
+
+/// One with other buckets is left empty, because the rest of its status is still needed for routing.
+impl From<node_status::Histogram> for Histogram {
+    fn from(node_status::Histogram { counts, sum_us }: node_status::Histogram) -> Self {
+        counts.try_into().map(|counts| Self { counts, sum_us }).unwrap_or_default()
     }
 }

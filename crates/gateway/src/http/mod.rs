@@ -5,6 +5,7 @@
 
 mod calls;
 mod json;
+mod metrics;
 mod problem;
 mod records;
 
@@ -54,10 +55,13 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 )]
 struct Document;
 
-/// Everything that is not gRPC.
+/// Everything that is not gRPC. The routes above the guard need a token.
 pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
     Router::from(calls::routes())
-        .route_layer(from_fn_with_state((gateway, tokens), guard))
+        .route("/metrics", get(metrics::scrape))
+        .route_layer(from_fn_with_state((gateway.clone(), tokens), guard))
+        .route("/livez", get("alive\n"))
+        .route("/readyz", get(async move || metrics::readiness(&gateway)))
         .route("/v1/openapi.json", get(async || Json(document())))
         .layer(map_response(problem::explain))
 }

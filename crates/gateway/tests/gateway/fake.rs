@@ -183,6 +183,7 @@ impl World {
             main_height: finality.main_height,
             counters: Counters::default(),
             gauges: Default::default(),
+            waits: Default::default(),
         }
     }
 

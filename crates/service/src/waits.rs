@@ -1,0 +1,88 @@
+//! How long orders have waited, in buckets that can be added up over nodes and subtracted over time.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The longest wait in each bucket. They are finest where an acknowledgement, and finality, usually fall.
+pub const WAIT_BOUNDS_MS: [u32; 24] = [
+    1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 350, 500, 750, 1000, 1250, 1500, 1750, 2000, 3000,
+    5000, 10_000, 30_000,
+];
+
+/// The waits of the orders that a node took while it led, from when each reached it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// Until they were acknowledged.
+    pub acknowledged: Histogram,
+    /// Until they were final.
+    pub finality: Histogram,
+}
+
+/// Some waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// One for each of [`WAIT_BOUNDS_MS`], and a last for all longer waits.
+    pub counts: [u64; WAIT_BOUNDS_MS.len() + 1],
+    /// Their sum.
+    pub sum_us: u64,
+}
+
+impl Histogram {
+    /// Counts `wait`, `times` over.
+    pub fn record(&mut self, wait: Duration, times: u64) {
+        let wait_us = wait.as_micros() as u64;
+        self.counts[WAIT_BOUNDS_MS.partition_point(|&it| u64::from(it) * 1000 < wait_us)] += times;
+        self.sum_us = self.sum_us.saturating_add(wait_us.saturating_mul(times));
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    /// Adds what one node has counted between two readings, unless it has restarted between them.
+    pub fn add_between(&mut self, earlier: &Self, later: &Self) {
+        let pairs = || earlier.counts.iter().zip(&later.counts);
+        if earlier.sum_us <= later.sum_us && pairs().all(|(earlier, later)| earlier <= later) {
+            for (count, (earlier, later)) in self.counts.iter_mut().zip(pairs()) {
+                *count += later - earlier;
+            }
+            self.sum_us = self.sum_us.saturating_add(later.sum_us - earlier.sum_us);
+        }
+    }
+
+    /// The wait that `share` of them did not exceed, if they are spread evenly within each bucket.
+    /// Waits beyond the last bound count as that bound.
+    pub fn quantile_ms(&self, share: f64) -> Option<f64> {
+        let (mut rank, mut lower) = (share * self.count() as f64, 0.0);
+        for (upper, count) in WAIT_BOUNDS_MS.into_iter().zip(self.counts) {
+            let (upper, count) = (f64::from(upper), count as f64);
+            if count > 0.0 && rank <= count {
+                return Some(lower + (upper - lower) * rank / count);
+            }
+            (rank, lower) = (rank - count, upper);
+        }
+        (self.count() > 0).then_some(lower)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_of_the_waits_between_two_readings_of_one_life() {
+        let mut earlier = Histogram::default();
+        earlier.record(Duration::from_millis(1), 1000);
+        let mut later = earlier;
+        later.record(Duration::from_millis(1250), 80);
+        later.record(Duration::from_secs(3600), 20);
+
+        let mut between = Histogram::default();
+        between.add_between(&later, &earlier);
+        assert_eq!(between.quantile_ms(0.5), None);
+        between.add_between(&earlier, &later);
+        assert_eq!([0.4, 0.99].map(|it| between.quantile_ms(it)), [Some(1125.0), Some(30_000.0)]);
+    }
+}
