@@ -32,8 +32,8 @@ def eventually(attempt):
 class Ledger:
     def __init__(self, folder, process):
         self.folder = folder
-        self.greeting = process.stdout
-        assert self.greeting.readline().startswith("ready")
+        assert process.stdout.readline().startswith("ready")
+        self.console = process.stdout.readline().removeprefix("console: ").strip()
         cluster = tomllib.loads((folder / "cluster.toml").read_text())
         self.token, self.addresses = cluster["token"], cluster["nodes"]
         self.authority = folder / cluster["authority"]
@@ -111,8 +111,9 @@ class Ledger:
         """Sends the same again for as long as the answer says to."""
 
         def attempt():
-            answer = self.post(path, body, **options).json()
-            return "retry_after_ms" not in answer and answer
+            response = self.post(path, body, **options)
+            assert response.ok or "retry_after_ms" in response.json(), response.text
+            return response.ok and response.json()
 
         return eventually(attempt)
 

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from functools import partial
 
 import requests
 
@@ -125,7 +126,7 @@ def test_evidence_checks_offline_and_agrees_with_anchored_balances(ledger, tmp_p
     payer = ledger.open(0, funds=10)
     payer.pay(0, 1, 4)
     for path in f"/v1/payments/{payer.number}/0", f"/v1/accounts/{payer.number}":
-        answer = eventually(lambda: ledger.get(f"{path}/evidence")).json()
+        answer = eventually(partial(ledger.get, f"{path}/evidence")).json()
         (tmp_path / "evidence").write_bytes(bytes.fromhex(answer["evidence"]))
         assert str(payer.number) in ledger.kedge("verify", tmp_path / "evidence")
     query = {"accounts": [payer.number, 999_999], "anchored_height": answer["anchored_height"]}

@@ -86,7 +86,7 @@ def query(ledger, tmp_path_factory):
     shutil.copy(ALERTS, folder)
     shutil.copy(ledger.authority, folder)
     with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = "%s:%d" % probe.getsockname()
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
 
     def ask(expression):
         try:
@@ -110,10 +110,8 @@ def test_waits_count_each_order_once_and_every_role_passes_the_linter(ledger, qu
     batch = payer.orders(range(40), 1, 1, wait_for="final", timeout_ms=60_000)
     for _ in range(2):
         assert ledger.settle("/v1/payments", batch)["payments"][-1]["is_final"]
-    for stage in "acknowledged", "final":
-        eventually(
-            lambda: query(f'sum(kedge_wait_seconds_count{{shard="1",stage="{stage}"}}) == 40')
-        )
+    counts = 'sum by (stage) (kedge_wait_seconds_count{shard="1"})'
+    eventually(lambda: query(f"count({counts} == 40) == 2"))
     total = 'sum(kedge_wait_seconds_sum{stage="%s"})'
     assert query(f"{total % 'final'} > {total % 'acknowledged'} > 0")
 
@@ -160,5 +158,5 @@ def test_a_member_is_alive_but_not_ready_until_it_has_caught_up_and_can_log_json
         eventually(lambda: status("/readyz") == 200)
         first = json.loads(node.stderr.readline())
         assert {"timestamp", "level", "message", "target"} <= first.keys()
-        second = subprocess.run(command, stderr=subprocess.PIPE)
+        second = subprocess.run(command, check=False, stderr=subprocess.PIPE)
         assert (second.returncode, json.loads(second.stderr)["level"]) == (1, "ERROR")

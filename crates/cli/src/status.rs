@@ -131,7 +131,9 @@ impl Overview {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
         }
-        for (name, (node, gauge @ Gauge { used, limit })) in self.tightest() {
+        for (name, node, gauge @ Gauge { used, limit }) in
+            Status::tightest(statuses(self.nodes()), TIGHTEST)
+        {
             lines.push(format!(
                 "{name} is {:.0}% full at {node}: {used} of {limit}",
                 gauge.percent()
@@ -139,31 +141,12 @@ impl Overview {
         }
         lines.join("\n")
     }
-
-    /// The limits that are closest to being reached, each where it is closest.
-    fn tightest(&self) -> Vec<(&str, (NodeId, Gauge))> {
-        let mut fullest = BTreeMap::<&str, (NodeId, Gauge)>::new();
-        for status in statuses(self.nodes()) {
-            for (name, &gauge) in status.gauges.0.iter().filter(|(_, it)| it.percent() >= 1.0) {
-                if fullest.get(&**name).is_none_or(|(_, it)| it.percent() < gauge.percent()) {
-                    fullest.insert(name, (status.node, gauge));
-                }
-            }
-        }
-        let mut tightest = Vec::from_iter(fullest);
-        tightest
-            .sort_by(|(_, (_, one)), (_, (_, other))| other.percent().total_cmp(&one.percent()));
-        tightest.truncate(TIGHTEST);
-        tightest
-    }
 }
 
 impl Committee {
-    /// A member that was cut off may still believe that it leads. A colleague's later term shows it
-    /// to be wrong.
     fn new(members: Vec<Node>) -> Self {
         let term = statuses(&members).map(|it| it.term).max();
-        let leader = statuses(&members).find(|it| it.leading && Some(it.term) == term);
+        let leader = Status::leader_among(members.iter().filter_map(|node| node.status.as_ref()));
         Self { leader: leader.map(|it| it.node), term, members }
     }
 

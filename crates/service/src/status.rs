@@ -40,6 +40,37 @@ pub struct Status {
     pub waits: Waits,
 }
 
+impl Status {
+    /// Which of one committee's `members` leads. One that was cut off may still believe that it does,
+    /// and a colleague's later term shows it to be wrong.
+    pub fn leader_among<'a>(
+        mut members: impl Iterator<Item = &'a Self> + Clone,
+    ) -> Option<&'a Self> {
+        let term = members.clone().map(|it| it.term).max()?;
+        members.find(|it| it.leading && it.term == term)
+    }
+
+    /// Up to `count` limits that are closest to being reached, each where it is closest. Those that
+    /// are under 1% full are left out.
+    pub fn tightest<'a>(
+        statuses: impl Iterator<Item = &'a Self>,
+        count: usize,
+    ) -> Vec<(&'a str, NodeId, Gauge)> {
+        let mut fullest = BTreeMap::<&str, (&str, NodeId, Gauge)>::new();
+        for status in statuses {
+            for (name, &gauge) in status.gauges.0.iter().filter(|(_, it)| it.percent() >= 1.0) {
+                if fullest.get(&**name).is_none_or(|(.., it)| it.percent() < gauge.percent()) {
+                    fullest.insert(name, (name, status.node, gauge));
+                }
+            }
+        }
+        let mut tightest = Vec::from_iter(fullest.into_values());
+        tightest.sort_by(|(.., one), (.., other)| other.percent().total_cmp(&one.percent()));
+        tightest.truncate(count);
+        tightest
+    }
+}
+
 /// The stages of a start.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

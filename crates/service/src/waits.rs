@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// The longest wait in each bucket. They are finest where an acknowledgement, and finality, usually fall.
-pub const WAIT_BOUNDS_MS: [u32; 24] = [
+pub const WAIT_BOUNDS_MS: [u32; 28] = [
     1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 350, 500, 750, 1000, 1250, 1500, 1750, 2000, 3000,
-    5000, 10_000, 30_000,
+    4000, 5000, 7500, 10_000, 15_000, 20_000, 30_000,
 ];
 
 /// The waits of the orders that a node took while it led, from when each reached it.

@@ -7,11 +7,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use kedge_client::{Client, Cluster, Stage};
-use kedge_ledger::{AccountId, Amount, Reference};
+use kedge_client::{Client, Cluster, Grant, Scope, Stage, Token};
+use kedge_ledger::{AccountId, Amount, NodeId, Reference, Seat};
 
 /// The first payment waits this long, in case proofs are dear or the machine is busy.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Its id is the first that `kedge token` never draws.
+const CONSOLE: Grant = Grant { id: 1 << 32, scope: Scope::Read };
 
 /// The ledger runs on whatever becomes of this, even if nobody reads stdout any more.
 pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_payment: bool) {
@@ -19,6 +21,7 @@ pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_
         let (shards, nodes) = (cluster.genesis.origins.len(), cluster.nodes.len());
         let plural = if shards == 1 { "" } else { "s" };
         writeln!(io::stdout(), "ready: {shards} shard{plural}, {nodes} nodes, {}", file.display())?;
+        writeln!(io::stdout(), "console: {}", console_link(&cluster)?)?;
         if with_payment {
             show_payment(&client, &cluster).await.context("the first payment failed")?;
             writeln!(io::stdout(), "{}", suggestions())?;
@@ -28,6 +31,13 @@ pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_
     if let Err(error) = greeting.await {
         let _ = writeln!(io::stderr(), "warning: {error:#}");
     }
+}
+
+/// It is plain HTTP, which no browser warns of on loopback. Its token can only read.
+fn console_link(cluster: &Cluster) -> Result<String> {
+    let operator = cluster.operator.as_ref().context("the operator's key is not known")?;
+    let token = Token::issue(cluster.genesis.id(), operator, CONSOLE);
+    Ok(format!("http://{}/#token={token}", cluster.nodes[&NodeId::Main(Seat::ALL[0])]))
 }
 
 async fn show_payment(client: &Client, cluster: &Cluster) -> Result<()> {

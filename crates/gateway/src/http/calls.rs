@@ -13,9 +13,10 @@ use axum::{
 };
 use futures_util::StreamExt;
 use kedge_api::{
-    Malformed, number,
+    Error, Malformed, number,
     proto::{self, ledger_server::Ledger},
 };
+use kedge_service::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -40,6 +41,7 @@ pub(super) fn routes() -> OpenApiRouter {
         .routes(routes!(describe))
         .routes(routes!(pay))
         .routes(routes!(get_payment))
+        .routes(routes!(get_record))
         .routes(routes!(cancel))
         .routes(routes!(get_payment_evidence))
         .routes(routes!(open_accounts))
@@ -88,10 +90,21 @@ async fn pay(guest: Extension<Guest>, Json(request): Json<PayRequest>) -> Answer
 }
 
 /// What took a nonce, and how far it has come.
+///
+/// It needs the payee's shard too, if that is another.
 #[utoipa::path(get, path = "/v1/payments/{payer}/{nonce}", tag = "payments", params(OrderId),
     responses((status = OK, description = "What is known.", body = Payment), Problem))]
 async fn get_payment(guest: Extension<Guest>, Path(id): Path<OrderId>) -> Answer<Payment> {
     Ok(Json(guest.ledger().get_payment(guest.sends(id)).await?.into_inner().into()))
+}
+
+/// What took a nonce, asking only the payer's shard.
+#[utoipa::path(get, path = "/v1/payments/{payer}/{nonce}/record", tag = "payments", params(OrderId),
+    responses((status = OK, description = "The record.", body = Record), Problem))]
+async fn get_record(guest: Extension<Guest>, Path(id): Path<OrderId>) -> Answer<Record> {
+    let (caller, id, _place) = guest.ledger().admit(guest.sends::<proto::OrderId>(id)).await?;
+    let recorded = caller.client.order(id.try_into()?).await?;
+    Ok(Json(proto::Record::from(recorded.ok_or(Error::from(Refusal::NoSuchRecord))?).into()))
 }
 
 /// Races a payment for its nonce.

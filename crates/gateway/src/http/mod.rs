@@ -4,8 +4,10 @@
 //! rules, scopes or limits. What is added is a bound on the size and the time of each request.
 
 mod calls;
+mod console;
 mod json;
 mod metrics;
+mod overview;
 mod problem;
 mod records;
 
@@ -59,7 +61,9 @@ struct Document;
 pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
     Router::from(calls::routes())
         .route("/metrics", get(metrics::scrape))
+        .route("/console/overview", get(overview::get).with_state(Arc::default()))
         .route_layer(from_fn_with_state((gateway.clone(), tokens), guard))
+        .merge(console::routes())
         .route("/livez", get("alive\n"))
         .route("/readyz", get(async move || metrics::readiness(&gateway)))
         .route("/v1/openapi.json", get(async || Json(document())))
