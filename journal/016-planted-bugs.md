@@ -38,7 +38,8 @@ Only random seeds caught the early pruning, and those change with every commit. 
 `a_source_that_hears_of_one_final_credit_keeps_the_receipt_after_it`.
 
 `STEPS=chaos` tries a bug among real processes, for 20 seconds, with the faults that its patch names. We
-tried four, once each. It sees only harm that reaches a client, while the simulator looks at the disks.
+tried four, once each, and no bug at all, which gave no violation. It sees only harm that reaches a client,
+while the simulator looks at the disks.
 
 | planted | at | faults | violations |
 |---|---|---|---|
