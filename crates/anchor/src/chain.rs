@@ -8,7 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, Candidate, Certified, Genesis, Height, MainHeight, Quorum, ShardId, at_most, formats,
+    Amendment, Anchor, Candidate, Certified, Edition, Genesis, Height, MainHeight, Quorum,
+    RosterEvidence, ShardId, Signed, at_most, formats,
 };
 use kedge_wire::ANCHORS_KEPT;
 
@@ -25,6 +26,8 @@ pub enum Entry {
     Anchor(#[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")] Vec<Candidate>),
     /// The oldest main block that lacked signatures, with three members'.
     Certify(Certified),
+    /// Makes a main block with the next edition of the roster, if this is the amendment for it.
+    Amend(Signed<Amendment>),
 }
 
 formats!(Entry = "main-entry", Chain = "main-checkpoint");
@@ -67,6 +70,15 @@ impl Chain {
         Some(round.height())
     }
 
+    /// The newest roster whose signatures are in the log, if it is of `edition` or later.
+    pub fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
+        let mut rounds = self.rounds.iter().rev();
+        let (round, signatures) = rounds.find_map(|(round, it)| Some((round, it.as_ref()?)))?;
+        let evidence =
+            || RosterEvidence { roster: round.roster.clone(), main: round.certified(signatures) };
+        (round.roster.edition() >= edition).then(evidence)
+    }
+
     pub(crate) fn newest(&self) -> &Round {
         &self.rounds.back().expect("the newest round is always kept").0
     }
@@ -81,7 +93,7 @@ impl Chain {
         let newest = self.newest();
         let (height, mut tips) = (newest.height().next(), newest.tips.clone());
         let is_signed = |candidate: &Candidate| {
-            pool.vouches_for(candidate) || candidate.check(genesis.id(), &genesis.registry).is_ok()
+            pool.vouches_for(candidate) || candidate.check(genesis.id(), &newest.roster).is_ok()
         };
         let anchored: Vec<_> = candidates
             .into_iter()
@@ -92,6 +104,12 @@ impl Chain {
         if !anchored.is_empty() {
             self.rounds.push_back((Arc::new(newest.next(anchored, tips)), None));
         }
+    }
+
+    /// An amendment that is forged, repeated or out of turn has no effect.
+    pub(crate) fn amend(&mut self, genesis: &Genesis, signed: Signed<Amendment>) {
+        let next = self.newest().amended(genesis, signed);
+        self.rounds.extend(next.map(|round| (Arc::new(round), None)));
     }
 
     /// Keeps the signatures if they are good and new, and gives the record for the archive. It fails

@@ -66,6 +66,7 @@ impl Checkpoint {
         first.certified(signatures).check(genesis)?;
         let mut pairs = chain.rounds.iter().zip(chain.rounds.iter().skip(1));
         let is_chain = first.listing().root() == first.block.headers
+            && first.roster.tree().root() == first.block.registry
             && first.tips.0.iter().all(|tip| is_dated(genesis, &chain, tip))
             && pairs
                 .all(|(before, after)| after.1.is_none() && follows(genesis, &before.0, &after.0));
@@ -84,9 +85,13 @@ fn is_dated(genesis: &Genesis, chain: &Chain, tip: &Tip) -> bool {
 
 fn follows(genesis: &Genesis, before: &Round, after: &Round) -> bool {
     let (mut tips, height) = (before.tips.clone(), before.height().next());
-    after.anchored.iter().all(|&header| tips.extend(genesis.supply, header, height).is_ok())
-        && tips == after.tips
-        && before.next(after.anchored.clone(), tips).block.hash() == after.block.hash()
+    let mut extends = |&header| tips.extend(genesis.supply, header, height).is_ok();
+    let made = match after.amendment.clone() {
+        Some(signed) => before.amended(genesis, signed),
+        None => (after.anchored.iter().all(&mut extends))
+            .then(|| before.next(after.anchored.clone(), tips)),
+    };
+    made.as_ref() == Some(after)
 }
 
 #[cfg(test)]

@@ -84,6 +84,6 @@ impl Leader {
     }
 }
 
-fn propose(committee: &mut Committee, entry: &Entry) -> Option<LogIndex> {
+pub(crate) fn propose(committee: &mut Committee, entry: &Entry) -> Option<LogIndex> {
     Some(committee.propose(entry.encode().into()).ok()?.index)
 }

@@ -8,6 +8,8 @@
 //! A main block takes two entries of the log. [`Entry::Anchor`] makes it. Members sign it once that
 //! is committed, the leader hands out anchors as soon as it has three signatures, and
 //! [`Entry::Certify`] then keeps those signatures for good.
+//!
+//! The main shard also keeps the roster. [`Entry::Amend`] changes that, in a main block of its own.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -15,6 +17,7 @@ mod chain;
 mod checkpoint;
 mod leader;
 mod member;
+mod petitions;
 mod pool;
 mod round;
 mod tips;

@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{self as committee, Committee, Moment};
-use kedge_ledger::{Anchor, Format, Genesis, MainHeight, NodeId, Seat, SecretKey};
+use kedge_ledger::{
+    Amendment, Anchor, CandidateError, Format, Genesis, MainHeight, NodeId, Seat, SecretKey, Signed,
+};
 use kedge_service::{Counters, Failure, Gauges, Overload, Refusal, Reply, RequestId};
 use kedge_wire::{Message, ToMain, ToShard};
 
@@ -11,6 +13,7 @@ use crate::{
     ArchivedRound, Chain, Checkpoint, Entry,
     chain::{CutLookup, Diverged},
     leader::{Leader, MAX_UNCERTIFIED},
+    petitions::Petitions,
     pool::Pool,
 };
 
@@ -33,7 +36,7 @@ pub enum Action {
     /// Answer a client with the cut at this height, from the archive.
     Recall(RequestId, MainHeight),
     /// Put this in the archive. Rounds come in order, and stay in memory until released.
-    Archive(ArchivedRound),
+    Archive(Box<ArchivedRound>),
     /// This member's main block at that height is not its committee's. It must stop, and rebuild.
     Diverged(MainHeight),
 }
@@ -49,6 +52,7 @@ pub struct Member {
     leader: Option<Leader>,
     signing: Signing,
     waiting_cuts: Vec<(RequestId, MainHeight, Moment)>,
+    petitions: Petitions,
     last_alarm: Option<(Moment, String)>,
     counters: Counters,
     actions: VecDeque<Action>,
@@ -75,6 +79,7 @@ impl Member {
             leader: None,
             signing: Signing::default(),
             waiting_cuts: Vec::new(),
+            petitions: Petitions::default(),
             last_alarm: None,
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -98,10 +103,11 @@ impl Member {
                 Ok(Some(round)) => {
                     self.counters.count("main_blocks");
                     self.counters.add("headers_anchored", round.anchored.len() as u64);
-                    self.actions.push_back(Action::Archive(round));
+                    self.actions.push_back(Action::Archive(round.into()));
                 }
                 Err(Diverged(height)) => self.actions.push_back(Action::Diverged(height)),
             },
+            Ok(Entry::Amend(signed)) => self.chain.amend(&self.genesis, signed),
             Err(_) => {}
         }
         self.chain.applied = entry.position;
@@ -116,8 +122,11 @@ impl Member {
     pub fn handle_message(&mut self, from: NodeId, message: ToMain) {
         match (from, message) {
             (NodeId::Shard(shard, _), ToMain::Candidate(it)) if it.header.shard() == shard => {
-                if let Err(error) = self.pool.offer(&self.genesis, &self.chain.newest().tips, *it) {
-                    self.raise(format!("{from} sent a bad candidate: {error}"));
+                match self.pool.offer(&self.genesis, self.chain.newest(), *it) {
+                    Ok(()) => {}
+                    // This member may not have applied the amendment yet. It is sent again.
+                    Err(CandidateError::Unregistered) => self.counters.count("candidates_early"),
+                    Err(error) => self.raise(format!("{from} sent a bad candidate: {error}")),
                 }
             }
             (NodeId::Shard(shard, _), ToMain::WantAnchors(after)) => {
@@ -148,6 +157,17 @@ impl Member {
         self.waiting_cuts.push((id, height, self.now + CUT_PATIENCE));
     }
 
+    /// Takes an amendment from the operator, and answers once a main block with it is certified.
+    pub fn amend(&mut self, committee: &mut Committee, id: RequestId, signed: Signed<Amendment>) {
+        let filed = match committee.leader() {
+            _ if !committee.is_ready() => Err(Refusal::CatchingUp),
+            Some(leader) if leader != self.seat => Err(Refusal::NotLeader(leader)),
+            _ if self.leader.is_none() => Err(Refusal::NoMajority),
+            _ => self.petitions.file((&self.genesis, &self.chain, committee), self.now, id, signed),
+        };
+        self.actions.extend(filed.err().map(|refusal| Action::Answer(id, Err(refusal.into()))));
+    }
+
     /// Replaces the state with a colleague's later one.
     pub fn install(&mut self, chain: Chain) {
         self.leader = None;
@@ -172,11 +192,14 @@ impl Member {
         self.sign(committee.leader());
         self.lead(committee);
         self.answer_cuts();
+        self.petitions.answer(self.now, &self.chain, &mut self.actions);
     }
 
     /// When [`advance`](Self::advance) is next needed, if nothing happens before.
     pub fn deadline(&self) -> Moment {
-        let is_busy = self.chain.uncertified().next().is_some() || !self.pool.is_empty();
+        let is_busy = self.chain.uncertified().next().is_some()
+            || !self.pool.is_empty()
+            || !self.petitions.is_empty();
         let tick = self.now + if is_busy { RESEND / 2 } else { IDLE };
         let next_block = self.leader.as_ref().filter(|_| is_busy).map(|leader| leader.next_block);
         next_block.filter(|&at| at > self.now).map_or(tick, |at| at.min(tick))

@@ -8,7 +8,11 @@ use kedge_ledger::{
 };
 use kedge_wire::ANCHORS_KEPT;
 
-use crate::{Misfit, round::MAX_HEADERS, tips::Tips};
+use crate::{
+    Misfit,
+    round::{MAX_HEADERS, Round},
+    tips::Tips,
+};
 
 /// Only candidates whose signatures have been checked.
 #[derive(Default)]
@@ -19,14 +23,14 @@ impl Pool {
     pub(crate) fn offer(
         &mut self,
         genesis: &Genesis,
-        tips: &Tips,
+        Round { tips, roster, .. }: &Round,
         candidate: Candidate,
     ) -> Result<(), CandidateError> {
         let (shard, height) = key(&candidate.header);
         let tip = tips.height(shard).ok_or(CandidateError::Unregistered)?;
         let is_wanted = tip < height && height.0 <= tip.0 + ANCHORS_KEPT;
         if is_wanted && !self.0.contains_key(&(shard, height)) {
-            candidate.check(genesis.id(), &genesis.registry)?;
+            candidate.check(genesis.id(), roster)?;
             self.0.insert((shard, height), candidate);
         }
         Ok(())
@@ -99,9 +103,9 @@ mod tests {
         let credit = ledger.block(&mut ledger.origin(shard(1)), bundles).block.header;
         let (genesis, mut reports) = (&ledger.genesis, Vec::new());
         let mut ready = |pool: &mut Pool, header| {
-            let tips = Tips::origin(genesis);
-            pool.offer(genesis, &tips, candidate(&ledger, header)).unwrap();
-            pool.ready(genesis.supply, &tips, |_, why| reports.push(why)).len()
+            let round = Round::origin(genesis);
+            pool.offer(genesis, &round, candidate(&ledger, header)).unwrap();
+            pool.ready(genesis.supply, &round.tips, |_, why| reports.push(why)).len()
         };
 
         let mut pool = Pool::default();

@@ -1,43 +1,66 @@
 //! A main block, together with the headers that it commits to.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Anchor, Certified, Format, Genesis, Hash, Header, Listing, MAX_SHARDS, MainBlock, MainHeight,
-    Quorum, ShardId, at_most, formats,
+    Amendment, Anchor, Certified, Clause, Format, Genesis, Hash, Header, Listing, MAX_SHARDS,
+    MainBlock, MainHeight, Quorum, Roster, ShardId, Signed, at_most, formats,
 };
 
-use crate::tips::Tips;
+use crate::tips::{Tip, Tips};
 
 /// The most headers that one main block anchors. Main block 0 anchors one of every shard.
 pub(crate) const MAX_HEADERS: usize = MAX_SHARDS;
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Round {
     pub(crate) block: MainBlock,
     #[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")]
     pub(crate) anchored: Vec<Header>,
     pub(crate) tips: Tips,
+    /// The amendment that this round made, and the roster after it.
+    pub(crate) amendment: Option<Signed<Amendment>>,
+    pub(crate) roster: Arc<Roster>,
 }
 
 impl Round {
     /// Main block 0, which anchors every shard's starting state.
     pub(crate) fn origin(genesis: &Genesis) -> Self {
+        let roster = Arc::new(Roster::origin(genesis));
         let block = MainBlock {
             ledger: genesis.id(),
             height: MainHeight(0),
             previous: Hash::EMPTY,
             headers: Listing::new(genesis.headers()).root(),
-            registry: genesis.registry.tree().root(),
+            registry: roster.tree().root(),
         };
-        Self { block, anchored: genesis.headers().collect(), tips: Tips::origin(genesis) }
+        let (anchored, tips) = (genesis.headers().collect(), Tips::origin(genesis));
+        Self { block, anchored, tips, amendment: None, roster }
     }
 
     /// The round after this, in which `anchored` have led to `tips`.
     pub(crate) fn next(&self, anchored: Vec<Header>, tips: Tips) -> Self {
         let (height, previous) = (self.block.height.next(), self.block.hash());
-        let mut next = Self { block: MainBlock { height, previous, ..self.block }, anchored, tips };
+        let (block, roster) = (MainBlock { height, previous, ..self.block }, self.roster.clone());
+        let mut next = Self { block, anchored, tips, amendment: None, roster };
         next.block.headers = next.listing().root();
         next
+    }
+
+    /// The round after this, if `signed` makes the next edition. A new shard's empty state is
+    /// anchored in it, so every cut from here on has that shard, and none before.
+    pub(crate) fn amended(&self, genesis: &Genesis, signed: Signed<Amendment>) -> Option<Self> {
+        let roster = Arc::new(self.roster.amended(genesis, &signed).ok()?);
+        let (mut anchored, mut tips) = (Vec::new(), self.tips.clone());
+        if let Clause::Committee(shard, _) = signed.body.clause {
+            let header = genesis.header(shard);
+            anchored.push(header);
+            tips.0.push(Tip { header, anchored_at: self.height().next() });
+        }
+        let mut next = self.next(anchored, tips);
+        next.block.registry = roster.tree().root();
+        Some(Self { amendment: Some(signed), roster, ..next })
     }
 
     pub(crate) fn height(&self) -> MainHeight {
@@ -67,6 +90,7 @@ impl Round {
             main: self.certified(signatures),
             anchored: self.anchored.clone(),
             anchored_at: self.tips.0.iter().map(|tip| tip.anchored_at).collect(),
+            amendment: self.amendment.clone(),
         }
     }
 }
@@ -83,6 +107,8 @@ pub struct ArchivedRound {
     /// For each shard, the main block that anchored its newest header.
     #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub anchored_at: Vec<MainHeight>,
+    /// The amendment that it made, with the operator's signature.
+    pub amendment: Option<Signed<Amendment>>,
 }
 
 formats!(ArchivedRound = "archived-round");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{Flaw, Nonce, OrderId};
+use kedge_ledger::{AmendmentError, Flaw, Nonce, OrderId};
 use kedge_service::{Failure, Overload, Refusal};
 use prost::Message;
 use tonic::{Code, Status};
@@ -76,9 +76,12 @@ impl Error {
             Self::Refused(Refusal::Overloaded { .. }) => Code::ResourceExhausted,
             Self::Refused(Refusal::NoSuchAccount(_) | Refusal::NoSuchRecord) => Code::NotFound,
             Self::Refused(Refusal::NotYet | Refusal::TooOld) => Code::OutOfRange,
-            Self::Refused(Refusal::NonceGap(_) | Refusal::Elsewhere(_) | Refusal::WrongRole) => {
-                Code::FailedPrecondition
-            }
+            Self::Refused(
+                Refusal::NonceGap(_)
+                | Refusal::Elsewhere(_)
+                | Refusal::Amendment(_)
+                | Refusal::WrongRole,
+            ) => Code::FailedPrecondition,
             Self::Unreachable(_)
             | Self::Refused(
                 Refusal::NotLeader(_)
@@ -174,6 +177,7 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::TooLarge => (Reason::TooLarge, 0),
         Refusal::NoSuchRecord => (Reason::NoSuchRecord, 0),
         Refusal::TooOld => (Reason::TooOld, 0),
+        Refusal::Amendment(error) => (Reason::BadAmendment, error as u64),
         Refusal::WrongRole => (Reason::WrongRole, 0),
     }
 }
@@ -226,6 +230,10 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::TooLarge => Refusal::TooLarge.into(),
         Reason::NoSuchRecord => Refusal::NoSuchRecord.into(),
         Reason::TooOld => Refusal::TooOld.into(),
+        Reason::BadAmendment => {
+            let error = AmendmentError::ALL.into_iter().find(|&it| it as u64 == subject);
+            Refusal::from(error.ok_or_else(|| Malformed("there is no such subject".into()))?).into()
+        }
         Reason::WrongRole => Refusal::WrongRole.into(),
     })
 }

@@ -83,6 +83,7 @@ fn replies() -> Vec<Reply> {
         term: 2,
         sealed: Height(5),
         anchored: Height(4),
+        edition: kedge_ledger::Edition(9),
         main_height: MainHeight(7),
         counters: Counters([("proofs_made".into(), 3)].into()),
         gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use kedge_ledger::{AccountId, Amount, Place, ShardId};
 use kedge_service::{Line, MAX_PAGE};
 use serde::Serialize;
@@ -97,13 +97,13 @@ pub(crate) fn statement(args: StatementArgs) -> Result<()> {
 pub(crate) fn follow(args: FollowArgs) -> Result<()> {
     args.target.run(async |connection| {
         let shard = args.shard;
-        let is_known = connection.cluster.genesis.registry.committee(shard).is_some();
-        ensure!(is_known, "there is no shard {shard}; `kedge status` lists them");
         let mut from = match args.from {
             Some(place) => place,
             None => {
-                let anchored = connection.cut(None).await?.anchors[shard.index()].header.height();
-                Place { height: anchored.next(), index: 0 }
+                let cut = connection.cut(None).await?;
+                let missing = || format!("there is no shard {shard}; `kedge status` lists them");
+                let anchor = cut.anchors.get(shard.index()).with_context(missing)?;
+                Place { height: anchor.header.height().next(), index: 0 }
             }
         };
         let mut left = args.limit.unwrap_or(u64::MAX);

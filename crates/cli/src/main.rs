@@ -7,6 +7,7 @@ mod audit;
 mod backup;
 mod bench;
 mod dev;
+mod enrol;
 mod evidence;
 mod history;
 mod init;
@@ -44,6 +45,8 @@ struct Cli {
 enum Command {
     /// Run a whole ledger on this machine
     Dev(dev::Args),
+    /// Add shards to the ledger that `kedge dev` is running, and even them out
+    DevGrow(dev::grow::Args),
     /// Show who leads, who is down and who is waiting
     Status(status::Args),
     /// Wait until nodes have caught up, so that the next may be restarted
@@ -96,6 +99,12 @@ enum Command {
     Seed(seed::Args),
     /// Prepare a new machine to take the place of a dead one
     Replace(replace::Args),
+    /// Make the keys, certificates and settings of new committees or verifiers
+    Prepare(enrol::PrepareArgs),
+    /// Admit the prepared nodes to the running ledger, once they are started
+    Admit(enrol::Office),
+    /// Tell the running ledger of a node's new address
+    Relocate(enrol::RelocateArgs),
     /// Print a shell's completions, as in `source <(kedge completions bash)`
     Completions { shell: Shell },
 }
@@ -104,6 +113,7 @@ impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Dev(args) => dev::run(args),
+            Self::DevGrow(args) => dev::grow::run(args),
             Self::Status(args) => status::run(args),
             Self::Wait(args) => wait::run(args),
             Self::Pay(args) => pay::run(args),
@@ -130,6 +140,9 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Seed(args) => seed::run(args),
             Self::Replace(args) => replace::run(args),
+            Self::Prepare(args) => enrol::prepare(args),
+            Self::Admit(args) => enrol::admit(args),
+            Self::Relocate(args) => enrol::relocate(args),
             Self::Completions { shell } => completions(shell),
         }
     }

@@ -70,7 +70,8 @@ pub(crate) fn token(args: TokenArgs) -> Result<()> {
 pub(crate) fn vouch(args: VouchArgs) -> Result<()> {
     args.target.run(async |connection| {
         let node = args.node;
-        ensure!(connection.cluster.nodes.contains_key(&node), "this ledger has no node {node}");
+        let nodes = connection.client.status().await;
+        ensure!(nodes.contains_key(&node), "this ledger has no node {node}");
         let member = connection.client.node(node);
         let status = member.status().await.with_context(|| format!("{node} must be running"))?;
         let readiness = status.readiness;
@@ -92,7 +93,7 @@ pub(crate) fn proof_cost(args: ProofCostArgs) -> Result<()> {
         let is_chosen = |node: &NodeId| {
             matches!(*node, NodeId::Shard(shard, _) if args.shard.is_none_or(|it| it == shard))
         };
-        let members: Vec<_> = connection.cluster.nodes.keys().copied().filter(is_chosen).collect();
+        let members: Vec<_> = connection.client.status().await.into_keys().filter(is_chosen).collect();
         ensure!(!members.is_empty(), "there is no such shard; `kedge status` lists them");
         let tell = async |&node: &NodeId| {
             connection.client.node(node).set_proof_cost(args.cpu_ms, args.us_per_transfer).await

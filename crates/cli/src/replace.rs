@@ -5,26 +5,23 @@
 
 use std::{
     net::{TcpStream, ToSocketAddrs},
-    path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use kedge_ledger::NodeId;
 
-use crate::provision::{Address, Ledger};
+use crate::{
+    enrol::Placement,
+    provision::{Address, Ledger},
+};
 
 /// How long the old machine is given to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The ledger's folder, as `kedge init` made it
-    #[arg(long, default_value = "ledger")]
-    dir: PathBuf,
-    /// The node that needs a new machine, such as shard-3-1
-    #[arg(long)]
-    node: NodeId,
+    #[command(flatten)]
+    place: Placement,
     /// The new machine, as HOST or HOST:PORT, if it does not take over the old address
     #[arg(long)]
     address: Option<Address>,
@@ -33,8 +30,8 @@ pub(crate) struct Args {
     old_machine_is_off: bool,
 }
 
-pub(crate) fn run(Args { dir, node, address, old_machine_is_off }: Args) -> Result<()> {
-    let mut ledger = Ledger::open(&dir)?;
+pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<()> {
+    let (mut ledger, node) = (Ledger::open(&place.office.dir)?, place.node);
     let old = ledger.topology.address(node)?.clone();
     ensure!(!answers(&old), "{node} still answers at {old}; stop it for good first");
     ensure!(
@@ -43,24 +40,15 @@ pub(crate) fn run(Args { dir, node, address, old_machine_is_off }: Args) -> Resu
          can lose an acknowledged payment. Make sure that it is off for good, and then add \
          --old-machine-is-off"
     );
-    if let Some((_, slot)) = ledger.topology.nodes_mut().find(|(name, _)| *name == node) {
-        *slot = address.unwrap_or_else(|| old.clone());
+    match address {
+        Some(address) => place.settle(&mut ledger, address)?,
+        None => ledger.write_peers(&[node])?,
     }
-    ledger.topology.assign_ports();
-    ledger.topology.check()?;
     ledger.write_node(node)?;
-    ledger.write_addresses()?;
 
     let (new, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
     println!("{new} {}", folder.display());
     eprintln!("Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there.");
-    if *new != old {
-        eprintln!(
-            "Copy its peers.toml over every other node's, which needs no restart, and give clients \
-             the new address from {}.",
-            ledger.cluster_file().display()
-        );
-    }
     Ok(())
 }
 

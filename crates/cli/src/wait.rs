@@ -35,7 +35,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run_with_timeout(TIMEOUT, async |connection| {
-        let all = &connection.cluster.nodes;
+        let all = connection.client.status().await;
         for node in &args.nodes {
             ensure!(all.contains_key(node), "this ledger has no {node}; `kedge status` lists them");
         }
@@ -43,6 +43,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         until(&connection.client, &nodes, Readiness::Healthy, connection.timeout).await?;
         output::print(args.target.json, &json!({ "ready": nodes }), || "ready")
     })
+}
+
+/// Waits for the nodes of the genesis, and then for those that they know to have been admitted.
+pub(crate) async fn until_all(client: &Client, wanted: Readiness) -> Result<()> {
+    until(client, &Vec::from_iter(client.genesis().registry.nodes()), wanted, Duration::MAX)
+        .await?;
+    let roster = client.with_timeout(TIMEOUT).roster().await?.roster.clone();
+    until(client, &Vec::from_iter(roster.nodes()), wanted, Duration::MAX).await
 }
 
 /// Waits until each of `nodes` has come as far as `wanted`, and keeps up with a leader.

@@ -203,7 +203,11 @@ fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
     folder.refuse(&mut folder.kedge(replace), "add --old-machine-is-off");
 
     fs::remove_dir_all(folder.path("ledger/nodes/shard-1-0")).unwrap();
-    succeed(folder.kedge(replace).arg("--old-machine-is-off"));
+    folder.refuse(
+        folder.kedge(replace).args(["--old-machine-is-off", "--timeout=1"]),
+        "--files-only",
+    );
+    succeed(folder.kedge(replace).args(["--old-machine-is-off", "--files-only"]));
     assert_eq!(folder.cluster().nodes[&"shard-1-0".parse().unwrap()], "new-machine:7101");
     let peers = fs::read_to_string(folder.path("ledger/nodes/main-0/peers.toml")).unwrap();
     assert!(peers.contains(r#"shard-1-0 = "new-machine:7100""#));

@@ -26,12 +26,14 @@ impl Cut {
     /// The cut that `anchors` show, if they show one.
     pub fn check(genesis: &Genesis, anchors: Vec<Anchor>) -> Option<Self> {
         let main = &anchors.first()?.main;
-        let fits = |(shard, anchor): (ShardId, &Anchor)| {
-            (anchor.header.shard(), anchor.newest, &anchor.main) == (shard, true, main)
+        let fits = |(shard, anchor): (usize, &Anchor)| {
+            (anchor.header.shard().index(), anchor.newest, &anchor.main) == (shard, true, main)
                 && anchor.path.root(anchor.listed.leaf()) == Ok(main.block.headers)
         };
-        let is_cut = anchors.len() == genesis.registry.committees.len()
-            && genesis.registry.shards().zip(&anchors).all(fits)
+        // Shards are admitted as time goes on. The listing is in their order, so its end shows how
+        // many there were.
+        let is_cut = anchors.iter().enumerate().all(fits)
+            && anchors.last()?.path.is_last()
             && main.check(genesis).is_ok();
         let height = main.block.height;
         is_cut.then_some(Self { height, anchors })
@@ -161,7 +163,7 @@ impl Client {
             (is_asked_for && evidence.check(self.genesis()).is_ok()).then_some(*evidence)
         };
         let request = Request::Query(Query::RecordEvidence(place));
-        self.access.read(self.committee(shard)?, request, accept).await
+        self.access.read(self.committee(shard).await?, request, accept).await
     }
 
     /// Evidence of what took a nonce, once that is final. An unused nonce gives

@@ -6,13 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use kedge_api::{Error, Malformed, Progress, Stage, Token};
 use kedge_ledger::{
     Account, AccountId, Genesis, Height, Input, MAX_BATCH, NodeId, Opening, Openings, OrderId,
     Orders, Place, SecretKey, ShardId, Signed, Ticket,
 };
-use kedge_service::{Line, Opened, Page, Query, Recorded, Reply, Request, Status};
+use kedge_service::{Line, Opened, Page, Query, Recorded, Reply, Request};
 
 use crate::{
     Cluster, ConnectError, EventKind, Events, Member, Network, Pipeline, Submission, Wallet,
@@ -20,9 +20,6 @@ use crate::{
     network::Committee,
     pipeline::Router,
 };
-
-/// How long [`Client::status`] waits for a node.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A handle on a ledger. Clones are cheap, and share their connections.
 ///
@@ -78,7 +75,8 @@ impl Client {
     /// Makes a client, which connects to each node when it first needs to.
     /// Like [`new`](Self::new), it must be called within a Tokio runtime.
     pub fn connect(cluster: &Cluster) -> Result<Self, ConnectError> {
-        let network = Network::new(cluster.genesis.clone(), &cluster.authority, &cluster.nodes)?;
+        let network = Network::new(cluster.genesis.clone(), &cluster.authority, &BTreeMap::new())?;
+        network.set_addresses(cluster.edition, &cluster.nodes)?;
         Ok(Self::new(network, &cluster.token))
     }
 
@@ -235,14 +233,7 @@ impl Client {
     ) -> Result<Page<Recorded>, Error> {
         let request = Request::Query(Query::Feed { from, limit });
         let accept = |reply| if let Reply::Feed(it) = reply { Some(it) } else { None };
-        self.access.read(self.committee(shard)?, request, accept).await
-    }
-
-    /// What every node says of itself, or why it says nothing. It takes two seconds at most.
-    pub async fn status(&self) -> BTreeMap<NodeId, Result<Status, Error>> {
-        let access = &self.access.within(self.access.timeout.min(STATUS_TIMEOUT));
-        let ask = |node| async move { (node, access.member(node).status().await) };
-        join_all(access.network.nodes().map(ask)).await.into_iter().collect()
+        self.access.read(self.committee(shard).await?, request, accept).await
     }
 
     pub(crate) fn submission(&self, orders: Signed<Orders>, until: Stage) -> Submission {
@@ -259,12 +250,6 @@ impl Client {
 
     pub(crate) fn home(&self, account: AccountId) -> Committee {
         Committee::Shard(self.shard_of(account))
-    }
-
-    pub(crate) fn committee(&self, shard: ShardId) -> Result<Committee, Malformed> {
-        let exists = self.genesis().registry.committee(shard).is_some();
-        let missing = || Malformed(format!("there is no shard {shard}"));
-        exists.then_some(Committee::Shard(shard)).ok_or_else(missing)
     }
 
     /// The positions of `accounts`, for each shard.

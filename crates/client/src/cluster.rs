@@ -4,6 +4,7 @@
 //! genesis = "genesis.bin"        # paths are relative to this file
 //! authority = "authority.pem"    # the certificate of the ledger's own CA
 //! token = "kedge_01..."
+//! edition = 3                    # optional: [nodes] is as of this edition of the roster
 //! operator_key = "operator.key"  # optional: needed to open accounts
 //!
 //! [trial]                        # optional: accounts whose keys follow from one seed
@@ -28,7 +29,7 @@ use std::{
 };
 
 use kedge_api::Token;
-use kedge_ledger::{AccountId, Charter, Format, Genesis, NodeId, SecretKey};
+use kedge_ledger::{AccountId, Charter, Edition, Format, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 
 /// A ledger as a client knows it.
@@ -40,6 +41,8 @@ pub struct Cluster {
     pub authority: String,
     /// The `host:port` at which each node serves clients.
     pub nodes: BTreeMap<NodeId, String>,
+    /// Addresses from later editions of the roster take the place of those.
+    pub edition: Edition,
     /// What is shown to the nodes.
     pub token: Token,
     /// The key that opens accounts, if this is the operator's file.
@@ -79,6 +82,9 @@ pub struct ClusterFile {
     pub authority: PathBuf,
     /// What is shown to the nodes.
     pub token: Token,
+    /// The edition of the roster that `nodes` is as of.
+    #[serde(default)]
+    pub edition: Edition,
     /// The file with the seed of the operator's key.
     pub operator_key: Option<PathBuf>,
     /// The seeded accounts.
@@ -123,6 +129,7 @@ impl Cluster {
             genesis: Arc::new(read_genesis(&beside(&file.genesis))?),
             authority: with_file(&beside(&file.authority), |path| fs::read_to_string(path))?,
             nodes: file.nodes,
+            edition: file.edition,
             token: file.token,
             operator: operator.map(SecretKey::from_seed),
             trial: file.trial.map(trial).transpose()?,

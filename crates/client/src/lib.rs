@@ -25,6 +25,7 @@ mod cluster;
 mod member;
 mod network;
 mod pipeline;
+mod roster;
 mod wallet;
 
 pub use anchored::{Attested, BadEvidence, Cut};

@@ -146,7 +146,8 @@ impl Member {
     }
 
     fn stub(&self) -> Result<NodeClient<Channel>, Error> {
-        let channel = self.access.network.channel(self.node)?;
+        let channel =
+            self.access.network.channel(self.node).inspect_err(|_| self.access.inquire())?;
         Ok(NodeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES))
     }
 
@@ -159,6 +160,7 @@ impl Member {
     async fn in_time<T>(&self, call: impl Future<Output = T>) -> Result<T, Error> {
         timeout(self.access.timeout, call).await.map_err(|_| {
             self.access.network.forget(self.node);
+            self.access.inquire();
             Error::Unreachable(format!("{} did not answer in time", self.node))
         })
     }
@@ -169,6 +171,7 @@ impl Member {
             Some(Error::Unknown) => Error::Unreachable(format!("{} gave no answer", self.node)),
             Some(error) => error,
             None => {
+                self.access.inquire();
                 let cause = causes(status).last().map(ToString::to_string);
                 let cause = cause.as_deref().unwrap_or(status.message());
                 Error::Unreachable(format!("{} cannot be reached: {cause}", self.node))

@@ -1,9 +1,13 @@
 //! The connections to a ledger's nodes, each made when it is first needed.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kedge_api::Error;
-use kedge_ledger::{BucketMap, Genesis, NodeId, Seat, ShardId};
+use kedge_ledger::{BucketMap, Edition, Genesis, NodeId, Roster, Seat, ShardId};
 use parking_lot::Mutex;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
@@ -29,9 +33,37 @@ pub struct Network {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) map: BucketMap,
     authority: String,
-    links: BTreeMap<NodeId, Mutex<Link>>,
+    book: Mutex<Book>,
+    /// When it is next worth asking for a later roster.
+    inquire_at: Mutex<Instant>,
     /// Where each committee is asked first: whoever last answered, or was found to lead.
     favourites: Mutex<BTreeMap<Committee, Seat>>,
+}
+
+/// Where the nodes are: as a file lists them, but for what later amendments say.
+#[derive(Debug)]
+struct Book {
+    roster: Arc<Roster>,
+    listed_edition: Edition,
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl Book {
+    /// A node whose address is the same keeps its connection.
+    fn enter(
+        &mut self,
+        mut addresses: BTreeMap<NodeId, String>,
+        authority: &str,
+    ) -> Result<(), ConnectError> {
+        let amended = self.roster.locations_since(self.listed_edition);
+        addresses.extend(amended.map(|(node, at)| (node, at.clients.to_string())));
+        for (node, address) in addresses {
+            if self.links.get(&node).is_none_or(|link| link.address != address) {
+                self.links.insert(node, Link::new(node, &address, authority)?);
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug)]
@@ -79,38 +111,74 @@ impl Network {
         authority: &str,
         nodes: &BTreeMap<NodeId, String>,
     ) -> Result<Arc<Self>, ConnectError> {
-        let link = |(&node, address): (&NodeId, &String)| {
-            Link::new(node, address, authority).map(|link| (node, Mutex::new(link)))
+        let roster = Arc::new(Roster::origin(&genesis));
+        let network = Self {
+            map: genesis.map(),
+            genesis,
+            authority: authority.to_owned(),
+            book: Mutex::new(Book { roster, listed_edition: Edition(0), links: BTreeMap::new() }),
+            inquire_at: Mutex::new(Instant::now()),
+            favourites: Mutex::default(),
         };
-        let links = nodes.iter().map(link).collect::<Result<_, _>>()?;
-        let (map, authority) = (genesis.map(), authority.to_owned());
-        Ok(Arc::new(Self { genesis, map, authority, links, favourites: Mutex::default() }))
+        network.set_addresses(Edition(0), nodes).map(|()| Arc::new(network))
     }
 
-    /// Reaches `node` at `address` from now on, if it is one of the nodes that this was made with.
-    pub fn move_node(&self, node: NodeId, address: &str) -> Result<(), ConnectError> {
-        if let Some(link) = self.links.get(&node).filter(|link| link.lock().address != address) {
-            *link.lock() = Link::new(node, address, &self.authority)?;
+    /// Reaches `nodes` there from now on, unless an amendment after `edition` says otherwise.
+    pub fn set_addresses(
+        &self,
+        edition: Edition,
+        nodes: &BTreeMap<NodeId, String>,
+    ) -> Result<(), ConnectError> {
+        let mut book = self.book.lock();
+        book.listed_edition = edition;
+        book.enter(nodes.clone(), &self.authority)
+    }
+
+    /// Goes by `roster` from now on, if it is a later one. The caller has checked its evidence.
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        let mut book = self.book.lock();
+        if roster.edition() > book.roster.edition() {
+            book.roster = roster;
+            // A roster's addresses are well formed, and a bad authority fails every call anyway.
+            drop(book.enter(BTreeMap::new(), &self.authority));
         }
-        Ok(())
     }
 
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.links.keys().copied()
+    /// The newest roster that it has been given.
+    pub fn roster(&self) -> Arc<Roster> {
+        self.book.lock().roster.clone()
+    }
+
+    pub(crate) fn addresses(&self) -> BTreeMap<NodeId, String> {
+        self.book.lock().links.iter().map(|(&node, link)| (node, link.address.clone())).collect()
     }
 
     pub(crate) fn channel(&self, node: NodeId) -> Result<Channel, Error> {
-        let unlisted = || Error::Unreachable(format!("the cluster file has no address for {node}"));
-        let Link { endpoint, channel, .. } =
-            &mut *self.links.get(&node).ok_or_else(unlisted)?.lock();
+        let unlisted = || Error::Unreachable(format!("no address is known for {node}"));
+        let mut book = self.book.lock();
+        let Link { endpoint, channel, .. } = book.links.get_mut(&node).ok_or_else(unlisted)?;
         Ok(channel.get_or_insert_with(|| endpoint.connect_lazy()).clone())
     }
 
     /// Makes the next call connect afresh. After a cut, TCP can take minutes to try again.
     pub(crate) fn forget(&self, node: NodeId) {
-        if let Some(link) = self.links.get(&node) {
-            link.lock().channel.take();
+        if let Some(link) = self.book.lock().links.get_mut(&node) {
+            link.channel = None;
         }
+    }
+
+    /// Whether it is time for an inquiry. If so, no other begins for `length`.
+    pub(crate) fn begin_inquiry(&self, length: Duration) -> bool {
+        let (now, mut next) = (Instant::now(), self.inquire_at.lock());
+        let is_time = now >= *next;
+        if is_time {
+            *next = now + length;
+        }
+        is_time
+    }
+
+    pub(crate) fn end_inquiry(&self, rest: Duration) {
+        *self.inquire_at.lock() = Instant::now() + rest;
     }
 
     pub(crate) fn favourite(&self, committee: Committee) -> Seat {

@@ -11,6 +11,7 @@ fn a_cluster_file_is_read_with_the_files_beside_it() {
     let path = |name| folder.path().join(name);
     let grant = Grant { id: 1, scope: Scope::Pay };
     let file = ClusterFile {
+        edition: Default::default(),
         genesis: "genesis.bin".into(),
         authority: "authority.pem".into(),
         token: Token::issue(ledger.genesis.id(), &ledger.keys.operator(), grant),
@@ -57,6 +58,20 @@ fn a_cut_is_every_shards_newest_header_in_one_certified_main_block() {
         assert!(!is_cut(&ledger.genesis, wrong));
     }
     assert!(!is_cut(&Setup::new(2, [1]).build().genesis, &[&new, &idle]));
+}
+
+#[test]
+fn a_cut_has_every_shard_that_had_been_admitted() {
+    let mut ledger = Setup::new(1, [100]).build();
+    for shards in 2..=9 {
+        ledger.admit();
+        let headers: Vec<_> = (0..shards).map(|it| ledger.genesis.header(shard(it))).collect();
+        let mut anchors = ledger.anchor(&headers);
+        assert!(Cut::check(&ledger.genesis, anchors.clone()).is_some());
+        while anchors.pop().is_some() {
+            assert_eq!(Cut::check(&ledger.genesis, anchors.clone()), None);
+        }
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub use story::{STORY, Story};
 /// Every decoder. A test fails if a format is declared anywhere and is missing here.
 pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::Account>(),
+    Decoder::of::<ledger::Amendment>().then(uses::amendment),
     Decoder::of::<ledger::Anchor>(),
     Decoder::of::<ledger::Block>().then(uses::block),
     Decoder::of::<ledger::Books>(),
@@ -44,6 +45,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::PublicKey>(),
     Decoder::of::<ledger::Record>(),
     Decoder::of::<ledger::Registry>(),
+    Decoder::of::<ledger::RosterEvidence>().then(uses::roster),
+    Decoder::of::<ledger::Signed<ledger::Amendment>>(),
     Decoder::of::<ledger::Summary>(),
     Decoder::of::<ledger::Verdict>(),
     Decoder::of::<ledger::Witness>(),

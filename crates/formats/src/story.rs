@@ -3,10 +3,10 @@
 use std::sync::LazyLock;
 
 use kedge_ledger::{
-    Accounts, Amount, Block, BucketSummary, Candidate, Charter, Decline, Delivery, Format, Header,
-    Input, Order, Piece, Receipt, Record, Reference, Sealed, Sequence, State, Ticket, Timestamp,
-    Transfer, VerifierId,
-    testing::{Fixture, Setup, account, shard, transfer},
+    Accounts, Amount, Block, BucketSummary, Candidate, Charter, Clause, Decline, Delivery, Format,
+    Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Sealed, Seat, Sequence, State,
+    Ticket, Timestamp, Transfer, VerifierId,
+    testing::{Fixture, Setup, account, location, shard, transfer},
 };
 use kedge_proof::{Proof, Trace};
 
@@ -49,6 +49,7 @@ impl Story {
         story.block(&mut near, returned);
 
         story.keep_the_rest(&near);
+        story.amend();
         Self { state: near, ..story }
     }
 
@@ -126,6 +127,20 @@ impl Story {
         for delivery in [Delivery::Refunded, Delivery::Forwarded(ticket)] {
             self.keep(&Record::Received(Receipt::Credit(transfer), ticket, delivery));
         }
+    }
+
+    /// The ledger gains a shard and a verifier, and a main member moves.
+    fn amend(&mut self) {
+        let (mut ledger, node) = (self.ledger.clone(), NodeId::Main(Seat::ALL[1]));
+        let (keys, registry) = (ledger.keys, &self.ledger.genesis.registry);
+        let moves = Clause::Relocation(node, location(node, 9000));
+        for clause in [keys.next_committee(registry), keys.next_verifier(registry), moves] {
+            let signed = ledger.amendment(&ledger.roster().roster, clause.clone());
+            self.keep(&signed.body);
+            self.keep(&signed);
+            ledger.amend(clause);
+        }
+        self.keep(&ledger.roster());
     }
 
     fn keep<T: Format>(&mut self, value: &T) {

@@ -1,8 +1,8 @@
 //! What is first done with a value from outside. It may refuse the value, and must not panic.
 
 use kedge_ledger::{
-    Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Sealed,
-    check_pieces,
+    Amendment, Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Roster,
+    RosterEvidence, Sealed, check_pieces,
 };
 use kedge_proof::{Proof, Trace, verify};
 
@@ -47,6 +47,17 @@ where
 pub(crate) fn candidate(bytes: &[u8]) {
     let genesis = &STORY.ledger.genesis;
     _ = decoded::<Candidate>(bytes).check(genesis.id(), &genesis.registry);
+}
+
+/// Signed by the operator, so that it gets past the signature check.
+pub(crate) fn amendment(bytes: &[u8]) {
+    let (ledger, genesis) = (&STORY.ledger, &STORY.ledger.genesis);
+    let signed = ledger.sign(decoded::<Amendment>(bytes), &ledger.keys.operator());
+    _ = Roster::origin(genesis).amended(genesis, &signed);
+}
+
+pub(crate) fn roster(bytes: &[u8]) {
+    _ = decoded::<RosterEvidence>(bytes).check(&STORY.ledger.genesis);
 }
 
 pub(crate) fn charter(bytes: &[u8]) {

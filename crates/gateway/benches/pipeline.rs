@@ -90,6 +90,7 @@ impl Rhythm {
             sealed: Height(0),
             anchored: Height(0),
             main_height: MainHeight(0),
+            edition: Default::default(),
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),
@@ -131,7 +132,15 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
     }
     let grant = Grant { id: 0, scope: Scope::Pay };
     let token = Token::issue(genesis.id(), &ledger.keys.operator(), grant);
-    Cluster { genesis, authority: issuer.pem(), nodes, token, operator: None, trial: None }
+    Cluster {
+        edition: Default::default(),
+        genesis,
+        authority: issuer.pem(),
+        nodes,
+        token,
+        operator: None,
+        trial: None,
+    }
 }
 
 fn forge(ledger: &Fixture, pipeline: &Pipeline, rate: u64) {

@@ -56,7 +56,7 @@ impl Ledger for Service {
         Ok(Response::new(proto::Description {
             ledger_id: genesis.id().0.0.to_vec().into(),
             bucket_shards: genesis.map().0.iter().map(|home| home.shard.get() as u32).collect(),
-            shards: genesis.registry.committees.len() as u32,
+            shards: self.0.network.roster().committees.len() as u32,
             supply: genesis.supply.0,
         }))
     }

@@ -80,6 +80,7 @@ pub enum ServeError {
 /// What all calls share.
 struct Gateway {
     genesis: Arc<Genesis>,
+    network: Arc<Network>,
     backend: Arc<dyn Backend>,
     checker: Checker,
     limits: Limits,
@@ -93,10 +94,11 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
     let Config { genesis, certificate, key, network, settings } = config;
-    let tokens = Tokens::new(genesis.clone(), network);
+    let tokens = Tokens::new(genesis.clone(), network.clone());
     let ready = backend.ready();
     let checker = Checker::start(genesis.clone(), backend.clone())?;
-    let gateway = Arc::new(Gateway { genesis, backend, checker, limits: Limits::new(settings) });
+    let gateway =
+        Arc::new(Gateway { genesis, network, backend, checker, limits: Limits::new(settings) });
 
     let web = http::routes(gateway.clone(), tokens.clone());
     let node = node_server::NodeServer::new(node::Service(gateway.clone()))

@@ -68,7 +68,10 @@ impl Node for Service {
         let (request, limits) = (Request::try_from(question)?, &self.0.limits);
         let room = match request {
             _ if is_large(&request) => return Err(Malformed("use Download for that".into()).into()),
-            Request::Vouch | Request::HandOver | Request::SetProofCost { .. } => {
+            Request::Amend(_)
+            | Request::Vouch
+            | Request::HandOver
+            | Request::SetProofCost { .. } => {
                 caller.may(Scope::Operate)?;
                 &limits.control
             }

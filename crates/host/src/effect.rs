@@ -1,9 +1,9 @@
 //! What goes into a host, and what comes out.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Height, NodeId, Timestamp};
+use kedge_ledger::{Height, NodeId, Roster, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::{Counters, Failure, Finality, Reply, Request, RequestId};
 use kedge_store::StoreError;
@@ -58,6 +58,8 @@ pub enum Effect {
     Answer(RequestId, Result<Reply, Failure>),
     /// More of this shard is final.
     Final(Finality),
+    /// A later roster is known, whose locations the links should use.
+    Roster(Arc<Roster>),
     /// The host has stopped, and will do nothing more.
     Halt(Halt),
 }

@@ -4,14 +4,16 @@ use std::{io, sync::Arc, time::Duration};
 
 use kedge_anchor::Verifier;
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Genesis, Height, MainHeight, NodeId, SecretKey, State};
+use kedge_ledger::{
+    Edition, Genesis, Height, MainHeight, NodeId, PublicKey, RosterEvidence, SecretKey, State,
+};
 use kedge_service::{Gauges, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Disk, Index, StoreError};
 use kedge_wire::Message;
 
 use crate::{
     Done, Effect, Event, Halt, Now, Settings, effect::Outlet, job::Outcome, main_role::MainRole,
-    shard_role::ShardRole, stopping::Stopping, verifying::Verifying,
+    registrar::Registrar, shard_role::ShardRole, stopping::Stopping, verifying::Verifying,
 };
 
 /// How long a rejected proof or candidate stays in a node's status.
@@ -43,7 +45,7 @@ pub type Origin = Arc<dyn Fn() -> io::Result<State> + Send + Sync>;
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// The genesis has no such node in this role, or gives it another key.
+    /// The node cannot have this role, or the roster gives it another key.
     #[error("this key is not that of {0} in this ledger; check the node's folder")]
     Identity(NodeId),
     /// A setting makes no sense.
@@ -73,13 +75,23 @@ pub(crate) trait Role: Send {
     fn wind_down(&mut self, _now: Moment) -> bool {
         false
     }
+    /// Takes a later roster, if this role goes by what the node has heard.
+    fn set_roster(&mut self, _evidence: &RosterEvidence) {}
+    /// The newest roster in its own log, if it keeps one and that is of `edition` or later.
+    fn roster_from(&self, _edition: Edition) -> Option<RosterEvidence> {
+        None
+    }
     /// Fills in the role's part of a status, and gives its last alarm.
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)>;
 }
 
-/// One node.
+/// One node. Until it is admitted, it does nothing but wait for that.
 pub struct Host {
     outlet: Outlet,
+    key: PublicKey,
+    registrar: Registrar,
+    /// The edition that the role has been given.
+    briefed: Edition,
     role: Option<Box<dyn Role>>,
     verifying: Option<Verifying>,
     stopping: Option<Stopping>,
@@ -95,7 +107,7 @@ impl Host {
         boot: BootId,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let mut host = Self::open_verifier(identity.clone(), &settings)?;
+        let mut host = Self::open_verifier(identity.clone(), &settings, storage.disk.clone(), now)?;
         host.role =
             Some(Box::new(ShardRole::open(identity, &settings, storage, &origin, boot, now)?));
         Ok(host)
@@ -109,20 +121,34 @@ impl Host {
         boot: BootId,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let mut host = Self::open_verifier(identity.clone(), &settings)?;
+        let mut host = Self::open_verifier(identity.clone(), &settings, storage.disk.clone(), now)?;
         host.role = Some(Box::new(MainRole::open(identity, &settings, storage, boot, now)?));
         Ok(host)
     }
 
-    /// Starts a node that only verifies, and so has no disk.
-    pub fn open_verifier(identity: Identity, settings: &Settings) -> Result<Self, OpenError> {
-        let Identity { genesis, node, key } = identity;
-        if genesis.registry.key(node) != Some(key.public()) {
+    /// Starts a node that only verifies. Its disk holds nothing but the roster.
+    pub fn open_verifier(
+        Identity { genesis, node, key }: Identity,
+        settings: &Settings,
+        disk: Arc<dyn Disk>,
+        now: Now,
+    ) -> Result<Self, OpenError> {
+        let (mut outlet, public) = (Outlet::new(node, now), key.public());
+        let registrar = Registrar::open(genesis.clone(), disk, &mut outlet);
+        if registrar.roster().key(node).is_some_and(|listed| listed != public) {
             return Err(OpenError::Identity(node));
         }
         let verifying = |id| Verifying::new(Verifier { genesis, id, key }, settings.verifier);
-        let outlet = Outlet::new(node, Now::default());
-        Ok(Self { outlet, role: None, verifying: node.verifier().map(verifying), stopping: None })
+        let verifying = node.verifier().map(verifying);
+        Ok(Self {
+            outlet,
+            key: public,
+            registrar,
+            briefed: Edition(0),
+            role: None,
+            verifying,
+            stopping: None,
+        })
     }
 
     /// Takes note of an event. Most of what follows from it happens in [`advance`](Self::advance).
@@ -131,31 +157,33 @@ impl Host {
             return;
         }
         self.set_time(now);
-        let outlet = &mut self.outlet;
-        match (event, &mut self.role, &mut self.verifying) {
-            (Event::Stop, ..) => {
+        let (is_admitted, outlet) = (self.is_admitted(), &mut self.outlet);
+        match event {
+            Event::Stop => {
                 self.stopping.get_or_insert(Stopping::new(outlet.now.moment));
             }
-            (Event::Request(id, Request::Status), ..) => {
+            Event::Request(id, Request::Status) => {
                 let status = self.status();
                 self.outlet.reply(id, Reply::Status(Box::new(status)));
             }
-            (Event::Message { from, message: Message::Verifier(proof) }, _, Some(verifying)) => {
-                verifying.handle_proof(outlet, from, proof);
+            Event::Request(id, Request::Roster) if !matches!(outlet.node, NodeId::Main(_)) => {
+                let reply = self.registrar.evidence().cloned().map(Reply::Roster);
+                outlet.answer(id, reply.ok_or(Refusal::NotYet));
             }
-            (Event::Done(Done(Outcome::Judged(thread, judged))), _, Some(verifying)) => {
-                verifying.handle_judged(outlet, thread, judged);
+            Event::Message { from, message: Message::Gossip(gossip) } => {
+                self.registrar.handle_gossip(outlet, from, gossip);
+                self.brief();
             }
-            (Event::Message { from, message }, Some(role), _) => {
-                role.handle_message(outlet, from, message);
+            Event::Done(Done(Outcome::RosterKept(is_kept))) => {
+                self.registrar.handle_kept(outlet, is_kept);
             }
-            (Event::LinkDown(node), Some(role), _) => role.handle_link_down(outlet, node),
-            (Event::Request(id, request), Some(role), _) => {
-                role.handle_request(outlet, id, request)
+            Event::Message { from, .. } if !(is_admitted && self.registrar.knows(from)) => {
+                outlet.counters.count("messages_from_strangers");
+                self.registrar.handle_stranger();
             }
-            (Event::Done(Done(outcome)), Some(role), _) => role.handle_outcome(outlet, outcome),
-            (Event::Request(id, _), None, _) => outlet.refuse(id, Refusal::WrongRole),
-            (_, None, _) => {}
+            Event::Request(id, _) if !is_admitted => outlet.refuse(id, Refusal::CatchingUp),
+            Event::LinkDown(_) if !is_admitted => {}
+            event => self.dispatch(event),
         }
     }
 
@@ -163,23 +191,25 @@ impl Host {
     pub fn advance(&mut self, now: Now) {
         self.set_time(now);
         self.wind_down();
-        let (Some(role), outlet) = (&mut self.role, &mut self.outlet) else { return };
-        while !outlet.halted && (role.advance(outlet) || !outlet.loopback.is_empty()) {
-            if let Some(successor) = outlet.successor.take() {
-                *role = successor;
-            }
-            while let Some(message) = outlet.loopback.pop_front() {
-                role.handle_message(outlet, outlet.node, message);
-            }
+        self.brief();
+        if self.is_admitted() {
+            self.advance_role();
         }
+        let next = self.registrar.roster().edition().next();
+        if let Some(evidence) = self.role.as_ref().and_then(|role| role.roster_from(next)) {
+            self.registrar.proclaim(&mut self.outlet, evidence);
+        }
+        self.registrar.advance(&mut self.outlet);
     }
 
     /// When [`advance`](Self::advance) is next needed, if nothing happens before.
     pub fn deadline(&self) -> Moment {
-        let role = self.role.as_ref().filter(|_| !self.outlet.halted);
-        let idle = self.outlet.now.moment + Duration::from_secs(3600);
-        let deadline = role.map_or(idle, |role| role.deadline());
-        self.stopping.map_or(deadline, |stopping| stopping.halt_at().min(deadline))
+        if self.outlet.halted {
+            return self.outlet.now.moment + Duration::from_secs(3600);
+        }
+        let role = self.role.iter().filter(|_| self.is_admitted());
+        let others = role.map(|role| role.deadline()).chain(self.stopping.map(|it| it.halt_at()));
+        others.fold(self.registrar.deadline(), Moment::min)
     }
 
     /// Whether it has been asked to stop.
@@ -205,6 +235,7 @@ impl Host {
             sealed: Height(0),
             anchored: Height(0),
             main_height: MainHeight(0),
+            edition: self.registrar.roster().edition(),
             counters: self.outlet.counters.clone(),
             gauges: Gauges::default(),
             waits: Default::default(),
@@ -218,6 +249,12 @@ impl Host {
             |(at, _): &&(Moment, String)| self.outlet.now.moment.since(*at) < ALARM_LIFE;
         let alarms = own.into_iter().chain(verifier).filter(is_recent);
         status.alarms.extend(alarms.map(|(_, alarm)| alarm.clone()));
+        if !self.is_admitted() {
+            status.readiness = Readiness::Waiting;
+            status.waiting_for = Some("the operator to admit it".into());
+            let is_usurped = self.registrar.knows(status.node);
+            status.alarms.extend(is_usurped.then(|| OpenError::Identity(status.node).to_string()));
+        }
         if self.is_stopping() {
             status.waiting_for = Some("about to stop".into());
         }
@@ -231,6 +268,53 @@ impl Host {
         if now >= stopping.halt_at() {
             self.outlet.halt(Halt::Asked);
         }
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        let outlet = &mut self.outlet;
+        match (event, &mut self.role, &mut self.verifying) {
+            (Event::Message { from, message: Message::Verifier(proof) }, _, Some(verifying)) => {
+                verifying.handle_proof(outlet, from, proof);
+            }
+            (Event::Done(Done(Outcome::Judged(thread, judged))), _, Some(verifying)) => {
+                verifying.handle_judged(outlet, thread, judged);
+            }
+            (Event::Message { from, message }, Some(role), _) => {
+                role.handle_message(outlet, from, message);
+            }
+            (Event::LinkDown(node), Some(role), _) => role.handle_link_down(outlet, node),
+            (Event::Request(id, request), Some(role), _) => {
+                role.handle_request(outlet, id, request)
+            }
+            (Event::Done(Done(outcome)), Some(role), _) => role.handle_outcome(outlet, outcome),
+            (Event::Request(id, _), None, _) => outlet.refuse(id, Refusal::WrongRole),
+            (Event::Stop, ..) | (_, None, _) => {}
+        }
+    }
+
+    fn advance_role(&mut self) {
+        let (Some(role), outlet) = (&mut self.role, &mut self.outlet) else { return };
+        while !outlet.halted && (role.advance(outlet) || !outlet.loopback.is_empty()) {
+            if let Some(successor) = outlet.successor.take() {
+                *role = successor;
+            }
+            while let Some(message) = outlet.loopback.pop_front() {
+                role.handle_message(outlet, outlet.node, message);
+            }
+        }
+    }
+
+    /// Gives the role the newest roster, before it hears from anybody who is new in that.
+    fn brief(&mut self) {
+        let evidence = self.registrar.evidence().filter(|it| it.roster.edition() > self.briefed);
+        if let (Some(evidence), Some(role)) = (evidence, &mut self.role) {
+            self.briefed = evidence.roster.edition();
+            role.set_roster(evidence);
+        }
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.registrar.roster().key(self.outlet.node) == Some(self.key)
     }
 
     fn set_time(&mut self, now: Now) {

@@ -64,5 +64,6 @@ pub(crate) enum Outcome {
     Hashed(Box<Hashed>),
     Proved(Proved),
     Judged(u8, Judged),
+    RosterKept(bool),
     Queried(RequestId, Result<Reply, Refusal>),
 }

@@ -21,6 +21,7 @@ mod history;
 mod host;
 mod job;
 mod main_role;
+mod registrar;
 mod replica;
 mod settings;
 mod shard_role;

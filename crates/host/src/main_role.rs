@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_anchor::{Action, ArchivedRound, Chain, Member, cut_from_archive};
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Format, Height, MainHeight, NodeId};
+use kedge_ledger::{Edition, Format, Height, MainHeight, NodeId, RosterEvidence};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
 
@@ -19,10 +19,16 @@ use crate::{
     },
 };
 
+/// A question that must see every main block.
+enum Read {
+    Cut(Option<MainHeight>),
+    Roster,
+}
+
 pub(crate) struct MainRole {
     replica: Replica,
     member: Member,
-    cuts: Reads<Option<MainHeight>>,
+    reads: Reads<Read>,
     queries: Queries,
     history: Arc<History>,
 }
@@ -46,7 +52,7 @@ impl MainRole {
             history: replica.history(),
             replica,
             member: Member::new(genesis, seat, key, chain),
-            cuts: Reads::default(),
+            reads: Reads::default(),
             queries: Queries::default(),
         })
     }
@@ -54,7 +60,7 @@ impl MainRole {
     fn handle_notice(&mut self, outlet: &mut Outlet, notice: Notice) {
         match notice {
             Notice::Committed(entry) => self.member.handle_committed(&entry),
-            Notice::Read(id, index) => self.cuts.confirm(outlet, id, index),
+            Notice::Read(id, index) => self.reads.confirm(outlet, id, index),
             Notice::Archived(slot) => self.member.handle_archived(MainHeight(slot - 1)),
             Notice::WantCheckpoint => {
                 if let Some(checkpoint) = self.member.checkpoint() {
@@ -72,7 +78,7 @@ impl MainRole {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
-            Action::Archive(round) => self.replica.archive(Record::Main(Box::new(round))),
+            Action::Archive(round) => self.replica.archive(Record::Main(round)),
             Action::Diverged(MainHeight(height)) => {
                 let applied = self.member.chain().applied().index;
                 outlet.successor =
@@ -104,9 +110,13 @@ impl Role for MainRole {
     }
 
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
+        let committee = &mut self.replica.committee;
         match request {
-            Request::Cut(height) => {
-                self.cuts.start(outlet, &mut self.replica.committee, id, height)
+            Request::Cut(height) => self.reads.start(outlet, committee, id, Read::Cut(height)),
+            Request::Roster => self.reads.start(outlet, committee, id, Read::Roster),
+            Request::Amend(signed) => {
+                self.member.set_time(outlet.now.moment);
+                self.member.amend(committee, id, *signed);
             }
             request => self.replica.handle_request(outlet, id, &request),
         }
@@ -125,10 +135,16 @@ impl Role for MainRole {
         while let Some(notice) = self.replica.poll(outlet) {
             self.handle_notice(outlet, notice);
         }
-        while let Some((id, height)) =
-            self.cuts.next_due(outlet, self.member.chain().applied().index)
+        while let Some((id, read)) =
+            self.reads.next_due(outlet, self.member.chain().applied().index)
         {
-            self.member.read_cut(id, height);
+            match read {
+                Read::Cut(height) => self.member.read_cut(id, height),
+                Read::Roster => {
+                    let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));
+                    outlet.answer(id, reply.ok_or(Refusal::NotYet));
+                }
+            }
         }
         self.member.advance(&mut self.replica.committee);
         while let Some(action) = self.member.poll() {
@@ -138,6 +154,10 @@ impl Role for MainRole {
             }
         }
         self.replica.advance(outlet)
+    }
+
+    fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
+        self.member.chain().roster_from(edition)
     }
 
     fn deadline(&self) -> Moment {
@@ -159,7 +179,7 @@ impl Role for MainRole {
         status.main_height = self.member.chain().certified().unwrap_or_default();
         status.counters.merge(self.member.counters());
         self.member.gauge(&mut status.gauges);
-        self.cuts.gauge(&mut status.gauges);
+        self.reads.gauge(&mut status.gauges);
         self.queries.gauge(&mut status.gauges);
         self.member.last_alarm()
     }

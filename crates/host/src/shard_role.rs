@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{AccountId, Height, MAJORITY, NodeId, OrderId, Ticket};
+use kedge_ledger::{AccountId, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket};
 use kedge_proof::Cost;
 use kedge_service::{Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
@@ -53,8 +53,11 @@ impl ShardRole {
         let chain = match loaded {
             Some(Loaded::Shard(chain)) => *chain,
             _ => {
-                let state = origin().map_err(OpenError::Origin)?;
-                if genesis.origins.get(shard.index()) != Some(state.summary()) {
+                let state = match genesis.registry.committee(shard) {
+                    Some(_) => origin().map_err(OpenError::Origin)?,
+                    None => State::empty(shard, genesis.map()),
+                };
+                if genesis.origin(shard) != *state.summary() {
                     return Err(OpenError::WrongOrigin);
                 }
                 Chain::origin(state)
@@ -205,7 +208,7 @@ impl Role for ShardRole {
             }
             Outcome::Proved(proved) => self.member.handle_proved(proved),
             Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
-            Outcome::Judged(..) => unreachable!("a shard's member judges nothing"),
+            Outcome::Judged(..) | Outcome::RosterKept(_) => unreachable!("the host takes those"),
         }
     }
 
@@ -231,6 +234,10 @@ impl Role for ShardRole {
         }
         self.run_queries(outlet);
         self.replica.advance(outlet) || again
+    }
+
+    fn set_roster(&mut self, evidence: &RosterEvidence) {
+        self.member.set_roster(evidence);
     }
 
     fn deadline(&self) -> Moment {

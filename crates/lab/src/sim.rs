@@ -22,6 +22,7 @@ mod clients;
 mod dice;
 mod liars;
 mod nemesis;
+mod operator;
 mod oracle;
 mod plan;
 mod report;

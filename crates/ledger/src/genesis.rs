@@ -1,7 +1,5 @@
 //! What is fixed when a ledger begins. It is all that anyone needs in order to check evidence.
 
-use std::{collections::BTreeSet, iter};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Deref, Display};
 use kedge_merkle::{Hash, Tree};
@@ -9,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, BucketMap, CommitteeKeys, Format, Header, Height, MAX_BUNDLE, MAX_SHARDS, PublicKey,
-    Registry, ShardId, Summary, at_most, formats,
+    Registry, ShardId, State, Summary, at_most, formats,
 };
 
 /// The hash of a ledger's [`Charter`]. Every signature covers it.
@@ -125,10 +123,9 @@ impl Genesis {
         if !registry.verifiers.starts_with(&charter.main.0) {
             return Err(CharterError::Verifiers);
         }
-        let members = registry.committees.iter().flat_map(|keys| &keys.0);
-        let mut keys = members.chain(&registry.verifiers).chain(iter::once(&charter.operator));
-        let mut seen = BTreeSet::new();
-        if keys.any(|key| key.is_weak() || !seen.insert(*key)) {
+        if registry.keys().chain([&charter.operator]).any(PublicKey::is_weak)
+            || registry.repeats_a_key(charter.operator)
+        {
             return Err(CharterError::Keys);
         }
         if !charter.limits.are_workable() {
@@ -147,17 +144,28 @@ impl Genesis {
         BucketMap::dealt(self.origins.len())
     }
 
-    /// The header of height 0 for each of the first shards.
-    pub fn headers(&self) -> impl Iterator<Item = Header> {
+    /// The state that `shard` starts from. One that is admitted later starts with nothing.
+    pub fn origin(&self, shard: ShardId) -> Summary {
+        let empty = || *State::empty(shard, self.map()).summary();
+        self.origins.get(shard.index()).copied().unwrap_or_else(empty)
+    }
+
+    /// The header of height 0 for `shard`.
+    pub fn header(&self, shard: ShardId) -> Header {
         let nothing = Tree::default().root();
-        self.origins.iter().map(move |&state| Header {
+        Header {
             ledger: self.id,
             prior_root: Hash::EMPTY,
-            state,
+            state: self.origin(shard),
             inputs: Hash::EMPTY,
             records: nothing,
             outbox: nothing,
-        })
+        }
+    }
+
+    /// The header of height 0 for each of the first shards.
+    pub fn headers(&self) -> impl Iterator<Item = Header> {
+        self.registry.shards().map(|shard| self.header(shard))
     }
 }
 

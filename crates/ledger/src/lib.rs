@@ -14,6 +14,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod account;
+mod amendment;
 mod block;
 mod books;
 mod evidence;
@@ -29,6 +30,7 @@ mod overlay;
 mod receipt;
 mod record;
 mod registry;
+mod roster;
 mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
@@ -38,6 +40,7 @@ mod trees;
 mod units;
 
 pub use account::*;
+pub use amendment::*;
 pub use block::*;
 pub use books::*;
 pub use evidence::*;
@@ -54,6 +57,7 @@ pub use overlay::Touched;
 pub use receipt::*;
 pub use record::*;
 pub use registry::*;
+pub use roster::*;
 pub use snapshot::*;
 pub use state::*;
 pub use transition::*;

@@ -115,7 +115,7 @@ pub struct MainBlock {
     pub previous: Hash,
     /// The root of its [`Listing`].
     pub headers: Hash,
-    /// The root of the [registry's tree](Registry::tree).
+    /// The root of the [roster's tree](crate::Roster::tree).
     pub registry: Hash,
 }
 

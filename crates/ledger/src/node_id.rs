@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,19 @@ use crate::{PublicKey, Registry, SEATS, Seat, ShardId, VerifierId};
 
 /// One process of a ledger. Its certificate is issued to this name.
 #[derive(
-    Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 #[serde(try_from = "String", into = "String")]
 pub enum NodeId {

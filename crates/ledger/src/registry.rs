@@ -1,7 +1,9 @@
 //! Whose signatures count.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Path, Tree};
+use kedge_merkle::Path;
 
 use crate::{
     Certified, EvidenceError, Format, Genesis, LedgerId, MAJORITY, MAX_SHARDS, PublicKey, SEATS,
@@ -102,7 +104,7 @@ impl Quorum {
     }
 }
 
-/// The committees and verifiers of a ledger. Every main block commits to it, so it can grow.
+/// The committees and verifiers of a ledger. It grows as part of the [`Roster`](crate::Roster).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Registry {
     /// By shard.
@@ -129,10 +131,14 @@ impl Registry {
         self.verifiers.get(verifier.index()).copied()
     }
 
-    /// The tree that main blocks commit to: each committee at its shard's number, then verifiers.
-    pub fn tree(&self) -> Tree {
-        let committees = self.committees.iter().map(CommitteeKeys::leaf);
-        committees.chain(self.verifiers.iter().map(PublicKey::leaf)).collect()
+    /// Whether any two nodes share a key, or one has the operator's.
+    pub(crate) fn repeats_a_key(&self, operator: PublicKey) -> bool {
+        let mut seen = BTreeSet::from([operator]);
+        !self.keys().all(|key| seen.insert(*key))
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.committees.iter().flat_map(|keys| &keys.0).chain(&self.verifiers)
     }
 }
 

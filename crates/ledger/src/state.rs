@@ -64,6 +64,11 @@ impl State {
         Self::build(books, accounts)
     }
 
+    /// The state of a shard that starts with no account.
+    pub fn empty(shard: ShardId, map: BucketMap) -> Self {
+        Self::origin(shard, map, []).expect("nothing is a state")
+    }
+
     /// The state with these books and accounts. Every hash is computed afresh, so comparing its
     /// [`summary`](Self::summary) with an anchored header checks all of it.
     pub fn restore(

@@ -14,16 +14,16 @@
 //! assert_eq!(right.account(account(1)).unwrap().balance, Amount(30));
 //! ```
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_merkle::{Hash, Tag};
 
 use crate::{
-    Account, AccountId, Amount, Anchor, Block, BucketMap, Bundle, Certified, Charter, Checked,
-    CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header, Input, Limits, Listing,
-    MAJORITY, MainBlock, MainHeight, Nonce, Opening, Openings, Order, Orders, Piece, Quorum,
-    Reference, Registry, SEATS, Sealed, Seat, SecretKey, ShardId, Signed, State, Timestamp,
-    Transfer, Verdict, VerifierId, check_inputs,
+    Account, AccountId, Amendment, Amount, Anchor, Block, BucketMap, Bundle, Certified, Charter,
+    Checked, Clause, CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header, Input,
+    Limits, Listing, Location, MAJORITY, MainBlock, MainHeight, NodeId, Nonce, Opening, Openings,
+    Order, Orders, Piece, Quorum, Reference, Registry, Roster, RosterEvidence, SEATS, Sealed, Seat,
+    SecretKey, ShardId, Signed, State, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
 };
 
 /// The account with this number.
@@ -45,6 +45,12 @@ pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
         amount: Amount(amount),
         reference: Reference::default(),
     }
+}
+
+/// A machine that is named after `node`, with this port for peers and the next for clients.
+pub fn location(node: NodeId, port: u16) -> Location {
+    let at = |port| format!("{node}:{port}").try_into().expect("a node's name is a host's");
+    Location { peers: at(port), clients: at(port + 1) }
 }
 
 /// What a [`Fixture`] is made from.
@@ -90,19 +96,20 @@ impl Setup {
             main: CommitteeKeys(Seat::ALL.map(|seat| keys.main(seat).public())),
             supply: Amount(self.balances.iter().map(|(_, balance)| balance.0).sum()),
             limits: self.limits,
-            registry: registry.clone(),
+            registry,
             origins: origins.iter().map(|state| *state.summary()).collect(),
         };
         let genesis = Genesis::new(charter).expect("the setup makes sense");
+        let roster = Roster::origin(&genesis);
         let main = MainBlock {
             ledger: genesis.id(),
             height: MainHeight(0),
             previous: Hash::EMPTY,
             headers: Listing::new(genesis.headers()).root(),
-            registry: registry.tree().root(),
+            registry: roster.tree().root(),
         };
         let newest = genesis.headers().map(|header| (header.shard(), header)).collect();
-        Fixture { genesis, keys, origins, registry, main, newest }
+        Fixture { genesis, keys, origins, roster, main, newest }
     }
 }
 
@@ -151,6 +158,19 @@ impl Keys {
         SecretKey::from_seed(self.secret("verifier", verifier.index()))
     }
 
+    /// Admits the committee that comes after those of `registry`.
+    pub fn next_committee(&self, registry: &Registry) -> Clause {
+        let shard = shard(registry.committees.len() as u64);
+        let locations = Seat::ALL.map(|seat| location(NodeId::Shard(shard, seat), 7100));
+        Clause::Committee(shard, Box::new((self.committee(shard), locations)))
+    }
+
+    /// Admits the verifier that comes after those of `registry`.
+    pub fn next_verifier(&self, registry: &Registry) -> Clause {
+        let id = VerifierId::new(registry.verifiers.len() as u64).expect("there is room");
+        Clause::Verifier(id, self.verifier(id).public(), location(NodeId::Verifier(id), 7100))
+    }
+
     fn secret(&self, role: &str, number: usize) -> [u8; 32] {
         Self::TAG
             .hash(&[&self.seed, &(number as u64).to_le_bytes()[..], role.as_bytes()].concat())
@@ -166,7 +186,7 @@ pub struct Fixture {
     /// What nobody should.
     pub keys: Keys,
     origins: Vec<State>,
-    registry: Registry,
+    roster: Roster,
     main: MainBlock,
     newest: BTreeMap<ShardId, Header>,
 }
@@ -174,7 +194,7 @@ pub struct Fixture {
 impl Fixture {
     /// The state that `shard` starts from, which is empty for one that is added later.
     pub fn origin(&self, shard: ShardId) -> State {
-        let empty = || State::origin(shard, self.genesis.map(), []).expect("nothing is a state");
+        let empty = || State::empty(shard, self.genesis.map());
         self.origins.get(shard.index()).cloned().unwrap_or_else(empty)
     }
 
@@ -238,7 +258,7 @@ impl Fixture {
             height: self.main.height.next(),
             previous: self.main.hash(),
             headers: listing.root(),
-            registry: self.registry.tree().root(),
+            registry: self.roster.tree().root(),
             ..self.main
         };
         let main = self.certify(self.main);
@@ -261,21 +281,34 @@ impl Fixture {
         bundles.into_iter().map(|bundle| bundle.anchored(anchor.clone())).collect()
     }
 
-    /// Adds a shard to the registry, in a new main block.
-    pub fn admit(&mut self) -> ShardId {
-        let shard = shard(self.registry.committees.len() as u64);
-        self.registry.committees.push(self.keys.committee(shard));
+    /// The operator's amendment that would follow `roster`.
+    pub fn amendment(&self, roster: &Roster, clause: Clause) -> Signed<Amendment> {
+        self.sign(Amendment { edition: roster.edition().next(), clause }, &self.keys.operator())
+    }
+
+    /// Makes an amendment, in a new main block.
+    pub fn amend(&mut self, clause: Clause) {
+        let amended = self.roster.amended(&self.genesis, &self.amendment(&self.roster, clause));
+        self.roster = amended.expect("the amendment applies");
         self.anchor(&[]);
+    }
+
+    /// Admits the next shard, in a new main block.
+    pub fn admit(&mut self) -> ShardId {
+        let shard = shard(self.roster.committees.len() as u64);
+        self.newest.insert(shard, self.genesis.header(shard));
+        self.amend(self.keys.next_committee(&self.roster));
         shard
+    }
+
+    /// Shows the roster, by the newest main block.
+    pub fn roster(&self) -> RosterEvidence {
+        RosterEvidence { roster: Arc::new(self.roster.clone()), main: self.certify(self.main) }
     }
 
     /// Shows the keys of `shard`, which must be registered, by the newest main block.
     pub fn enrolment(&self, shard: ShardId) -> Enrolment {
-        Enrolment {
-            keys: self.registry.committees[shard.index()],
-            path: self.registry.tree().path(shard.index() as u32),
-            main: self.certify(self.main),
-        }
+        self.roster().enrolment(shard).expect("the shard is registered")
     }
 
     fn quorum(&self, value: &impl Format, key: impl Fn(Seat) -> SecretKey) -> Quorum {

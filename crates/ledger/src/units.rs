@@ -164,6 +164,10 @@ counter!(
     /// How many times a bucket has moved.
     Epoch
 );
+counter!(
+    /// How many amendments the roster has had.
+    Edition
+);
 
 impl AccountId {
     /// Where money comes from and goes back to.

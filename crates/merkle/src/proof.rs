@@ -50,6 +50,12 @@ impl Path {
         let climb = |node, (level, &sibling)| Hash::parent(self.position >> level, node, sibling);
         Ok(Hash::root(depth, self.siblings.iter().enumerate().fold(leaf.0, climb)))
     }
+
+    /// Whether the tree has no leaf after this one.
+    pub fn is_last(&self) -> bool {
+        let mut levels = self.siblings.iter().zip(0..Position::BITS);
+        levels.all(|(&sibling, level)| (self.position >> level) & 1 == 1 || sibling == Hash::EMPTY)
+    }
 }
 
 /// The hashes that, with some leaves, make up the root. None can be derived from the leaves.

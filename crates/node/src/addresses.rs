@@ -1,9 +1,13 @@
-//! Where the other nodes are. The file may change while the node runs.
+//! Where the other nodes are: as the node's file lists them, but for what later amendments say.
+//!
+//! The file may change while the node runs. That is the last resort, for when the main shard cannot
+//! make an amendment.
 
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 
-use kedge_client::Network;
-use kedge_ledger::NodeId;
+use kedge_client::{ConnectError, Network};
+use kedge_ledger::{Edition, NodeId, Roster};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task, time::sleep};
 
@@ -16,41 +20,69 @@ pub type Directory = BTreeMap<NodeId, String>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Addresses {
+    /// The edition of the roster that they are as of.
+    #[serde(default)]
+    pub edition: Edition,
     /// Where each node accepts its peers.
     pub peers: Directory,
     /// Where each serves clients, such as a gateway that acts for one.
     pub clients: Directory,
 }
 
-/// Passes changes to the file on to the links and the gateway. A file that is missing or half
-/// written leaves the last good addresses in force.
-pub(crate) async fn follow(path: PathBuf, peers: watch::Sender<Directory>, clients: Arc<Network>) {
-    let mut last_text = String::new();
-    loop {
-        sleep(READ_INTERVAL).await;
-        let file = path.clone();
-        let Ok(Ok(text)) = task::spawn_blocking(|| fs::read_to_string(file)).await else {
-            continue;
-        };
-        if text == last_text {
-            continue;
-        }
-        if let Err(error) = apply(&text, &peers, &clients) {
-            tracing::warn!("cannot use {}: {error}", path.display());
-        }
-        last_text = text;
-    }
+/// Keeps the links and the gateway told.
+pub(crate) struct AddressBook {
+    listed: Mutex<Addresses>,
+    pub(crate) peers: watch::Sender<Directory>,
+    clients: Arc<Network>,
 }
 
-fn apply(
-    text: &str,
-    peers: &watch::Sender<Directory>,
-    clients: &Network,
-) -> Result<(), Box<dyn std::error::Error>> {
-    let addresses: Addresses = toml::from_str(text)?;
-    peers.send_modify(|peers| peers.extend(addresses.peers));
-    Ok(addresses
-        .clients
-        .iter()
-        .try_for_each(|(&node, address)| clients.move_node(node, address))?)
+impl AddressBook {
+    pub(crate) fn new(listed: &Addresses, clients: Arc<Network>) -> Result<Self, ConnectError> {
+        let book = Self { listed: listed.clone().into(), peers: Default::default(), clients };
+        book.set_listed(listed.clone()).map(|()| book)
+    }
+
+    pub(crate) fn set_roster(&self, roster: Arc<Roster>) {
+        self.clients.set_roster(roster);
+        self.tell_links();
+    }
+
+    /// Takes in each change to the file. One that is missing or half written changes nothing.
+    pub(crate) async fn follow(self: Arc<Self>, path: PathBuf) {
+        let mut last_text = String::new();
+        loop {
+            sleep(READ_INTERVAL).await;
+            let file = path.clone();
+            let Ok(Ok(text)) = task::spawn_blocking(|| fs::read_to_string(file)).await else {
+                continue;
+            };
+            if text == last_text {
+                continue;
+            }
+            let apply = || -> Result<(), Box<dyn std::error::Error>> {
+                Ok(self.set_listed(toml::from_str(&text)?)?)
+            };
+            if let Err(error) = apply() {
+                tracing::warn!("cannot use {}: {error}", path.display());
+            }
+            last_text = text;
+        }
+    }
+
+    fn set_listed(&self, listed: Addresses) -> Result<(), ConnectError> {
+        self.clients.set_addresses(listed.edition, &listed.clients)?;
+        *self.listed.lock() = listed;
+        self.tell_links();
+        Ok(())
+    }
+
+    fn tell_links(&self) {
+        let listed = self.listed.lock();
+        let roster = self.clients.roster();
+        let amended = roster.locations_since(listed.edition);
+        self.peers.send_modify(|peers| {
+            peers.extend(listed.peers.clone());
+            peers.extend(amended.map(|(node, at)| (node, at.peers.to_string())));
+        });
+    }
 }

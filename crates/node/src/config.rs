@@ -86,7 +86,7 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new("")).to_owned();
         let genesis = Arc::new(read_genesis(&folder.join(file::GENESIS))?);
         let key = SecretKey::from_seed(read_seed(&folder.join(file::KEY))?);
-        if genesis.registry.key(node) != Some(key.public()) {
+        if genesis.registry.key(node).is_some_and(|listed| listed != key.public()) {
             return Err(NodeError::WrongKey { node, path: folder.join(file::KEY) });
         }
         let addresses = parse(&folder.join(file::PEERS), |text| toml::from_str(text))?;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::{
     Config, NodeError,
+    addresses::AddressBook,
     checkers::Checkers,
     file,
     inbox::{Arrivals, Inbox, Input},
@@ -79,7 +80,9 @@ impl Opener {
         let identity = Identity { genesis: genesis.clone(), node: *node, key: key.clone() };
         let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
         Ok(match *node {
-            NodeId::Verifier(_) => Host::open_verifier(identity, &settings)?,
+            NodeId::Verifier(_) => {
+                Host::open_verifier(identity, &settings, self.disk.clone(), self.now())?
+            }
             NodeId::Main(_) => {
                 Host::open_main(identity, settings, self.storage()?, boot, self.now())?
             }
@@ -115,6 +118,7 @@ pub(crate) struct Driver {
     pub(crate) opener: Opener,
     pub(crate) arrivals: Arrivals,
     pub(crate) links: Links,
+    pub(crate) book: Arc<AddressBook>,
     pub(crate) door: Arc<Door>,
 }
 
@@ -206,6 +210,7 @@ impl Boot {
                     // A host that replaces a diverged one starts lower, but finality never falls.
                     driver.door.finality.send_modify(|known| *known = finality.max(*known));
                 }
+                Effect::Roster(roster) => driver.book.set_roster(roster),
                 Effect::Halt(halt) => return Ok(Some(halt)),
             }
         }

@@ -12,13 +12,13 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Handle},
     signal::unix::{Signal, SignalKind, signal},
-    sync::{mpsc, watch},
+    sync::mpsc,
     time::timeout,
 };
 
 use crate::{
     BadSetting, Config, Credentials, PkiError,
-    addresses::follow,
+    addresses::AddressBook,
     driver::{Door, Driver, Opener},
     file,
     inbox::{Arrivals, Inbox, inbox},
@@ -121,23 +121,24 @@ impl Start {
         let Self { config, inbox, arrivals, report } = self;
         let Config { node, genesis, credentials, listen, settings, addresses, .. } = &*config;
         let tls = Tls::new(*node, credentials)?;
-        let network = Network::new(genesis.clone(), &credentials.authority, &addresses.clients)?;
+        let network = Network::new(genesis.clone(), &credentials.authority, &Default::default())?;
+        let book = Arc::new(AddressBook::new(addresses, network.clone())?);
         let (peers, clients) = (Port::claim(listen.peers)?, Port::claim(listen.clients)?);
         let opener = Opener::new(config.clone())?;
         let host = opener.open()?;
 
         let (peers, clients) = (peers.listen()?, clients.listen()?);
-        let (changes, directory) = watch::channel(addresses.peers.clone());
-        tokio::spawn(follow(config.folder.join(file::PEERS), changes, network.clone()));
+        tokio::spawn(book.clone().follow(config.folder.join(file::PEERS)));
         let door = Door::new(inbox.clone());
         let gateway =
             kedge_gateway::serve(clients, gateway(&config, network), door.clone(), pending());
         tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
 
+        let directory = book.peers.subscribe();
         let endpoint = Endpoint::new(*node, genesis.clone(), tls, directory, settings.links, inbox);
         let links = Links::start(endpoint, peers, Handle::current());
         tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
-        Driver { opener, arrivals, links, door }.run(host)
+        Driver { opener, arrivals, links, book, door }.run(host)
     }
 }
 

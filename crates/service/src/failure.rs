@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use derive_more::Display;
-use kedge_ledger::{AccountId, Flaw, OrderId, Seat, ShardId};
+use kedge_ledger::{AccountId, AmendmentError, Flaw, OrderId, Seat, ShardId};
 
 /// Why a request has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +70,9 @@ pub enum Refusal {
     /// Evidence of balances is made for recent blocks only.
     #[error("that height is too long ago for evidence of a balance")]
     TooOld,
+    /// The amendment does not apply to the roster.
+    #[error(transparent)]
+    Amendment(#[from] AmendmentError),
     /// The request is for another kind of node.
     #[error("this kind of node does not answer that")]
     WrongRole,
@@ -86,6 +89,8 @@ impl Refusal {
             | Self::CatchingUp
             | Self::HistoryIncomplete
             | Self::NonceGap(_)
+            // A leader that has been replaced may not have heard of the amendment before.
+            | Self::Amendment(AmendmentError::Early)
             | Self::NotYet => Some(Duration::from_millis(25)),
             Self::Flawed(_)
             | Self::NoSuchAccount(_)
@@ -94,6 +99,7 @@ impl Refusal {
             | Self::TooLarge
             | Self::NoSuchRecord
             | Self::TooOld
+            | Self::Amendment(_)
             | Self::WrongRole => None,
         }
     }

@@ -1,8 +1,10 @@
 //! The answers.
 
+use std::sync::Arc;
+
 use kedge_ledger::{
     Account, Amount, Anchor, Balance, Bundle, Evidence, Height, Inclusion, MainHeight, Order,
-    Place, Record, Snapshot, Standing, Timestamp,
+    Place, Record, RosterEvidence, Snapshot, Standing, Timestamp,
 };
 
 use crate::Status;
@@ -39,6 +41,8 @@ pub enum Reply {
     BalanceInclusion(Option<Box<Inclusion<Balance>>>),
     /// One anchor for each shard, in order, all to the same main block.
     Cut(Vec<Anchor>),
+    /// Who makes up the ledger.
+    Roster(Arc<RosterEvidence>),
     /// How the node is doing.
     Status(Box<Status>),
     /// It was done.

@@ -1,7 +1,8 @@
 //! The questions.
 
 use kedge_ledger::{
-    AccountId, Checked, Height, MainHeight, OrderId, Place, Sequence, ShardId, Ticket,
+    AccountId, Amendment, Checked, Height, MainHeight, OrderId, Place, Sequence, ShardId, Signed,
+    Ticket,
 };
 
 /// The most lines in a page. A larger limit is lowered to this.
@@ -35,6 +36,12 @@ pub enum Request {
     /// Of a main member: every shard's newest header at this anchored height, or at the newest.
     /// Gives [`Reply::Cut`](crate::Reply::Cut).
     Cut(Option<MainHeight>),
+    /// Of any node: who makes up the ledger. Only a main member's answer is sure to be the newest.
+    /// Gives [`Reply::Roster`](crate::Reply::Roster).
+    Roster,
+    /// Of the main shard's leader: make this amendment, unless it has been made.
+    /// Gives [`Reply::Roster`](crate::Reply::Roster), of an edition that includes it.
+    Amend(Box<Signed<Amendment>>),
     /// Of any node: how it is doing. It is answered even by a member that is catching up.
     /// Gives [`Reply::Status`](crate::Reply::Status).
     Status,

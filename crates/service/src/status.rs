@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use derive_more::Display;
-use kedge_ledger::{Height, MainHeight, NodeId, Seat};
+use kedge_ledger::{Edition, Height, MainHeight, NodeId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::Waits;
@@ -31,6 +31,9 @@ pub struct Status {
     pub anchored: Height,
     /// The newest certified main block that it knows of.
     pub main_height: MainHeight,
+    /// The newest edition of the roster that it knows.
+    #[serde(default)]
+    pub edition: Edition,
     /// How often things have happened since it started.
     pub counters: Counters,
     /// How close it is to each of its limits.

@@ -23,7 +23,7 @@ pub enum Action {
     /// Run this, and hand back the result. There is one at a time.
     Seal(Box<SealJob>),
     /// Run this at low priority, and hand back the result.
-    Prove(ProveJob),
+    Prove(Box<ProveJob>),
     /// Put this block in the archive. Blocks come in order, and stay in memory until released.
     Archive(AnchoredBlock),
     /// Here is the checkpoint that was asked for.

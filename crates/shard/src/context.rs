@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Genesis, NodeId, Seat, SecretKey, ShardId};
+use kedge_ledger::{Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Message, ToMain, ToShard};
 
@@ -12,6 +12,10 @@ use crate::{Action, Settings};
 /// Who this member is, what time it is, and the way out.
 pub(crate) struct Context {
     pub(crate) genesis: Arc<Genesis>,
+    /// As far as this node has heard. Members differ in it, so execution must never read it.
+    pub(crate) roster: Arc<Roster>,
+    /// For the proofs of a shard that the genesis does not name.
+    pub(crate) enrolment: Option<Enrolment>,
     pub(crate) shard: ShardId,
     pub(crate) seat: Seat,
     pub(crate) key: SecretKey,

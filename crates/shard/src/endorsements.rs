@@ -65,7 +65,7 @@ impl Endorsements {
 
     /// Three valid signatures over `header`, if there are that many. Invalid ones are dropped.
     pub(crate) fn quorum(&mut self, context: &Context, header: &Header) -> Option<Quorum> {
-        let keys = context.genesis.registry.committee(context.shard)?;
+        let keys = context.roster.committee(context.shard)?;
         let heard = self.heard.get_mut(&header.height())?;
         let hash = header.hash();
         let mut agreeing = heard.map(|it| it.filter(|it| it.0 == hash).map(|it| it.1));

@@ -4,7 +4,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{self as committee, Committee, LogIndex, Moment};
 use kedge_ledger::{
-    Checked, Genesis, Height, NodeId, OrderId, Seat, SecretKey, ShardId, Ticket, Timestamp, Verdict,
+    Checked, Genesis, Height, NodeId, OrderId, Roster, RosterEvidence, Seat, SecretKey, ShardId,
+    Ticket, Timestamp, Verdict,
 };
 use kedge_proof::Cost;
 use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
@@ -57,6 +58,8 @@ impl Member {
         chain: Chain,
     ) -> Self {
         let context = Context {
+            roster: Arc::new(Roster::origin(&genesis)),
+            enrolment: None,
             genesis,
             shard,
             seat,
@@ -218,6 +221,18 @@ impl Member {
         self.context.settings.proof = cost;
     }
 
+    /// Takes a later roster, which has been checked.
+    pub fn set_roster(&mut self, evidence: &RosterEvidence) {
+        let context = &mut self.context;
+        context.roster = evidence.roster.clone();
+        if context.genesis.registry.committee(context.shard).is_none() {
+            context.enrolment = evidence.enrolment(context.shard);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.inbox.add_sources(context, &self.chain);
+        }
+    }
+
     /// Says whether the disk is nearly full.
     pub fn set_disk_low(&mut self, low: bool) {
         self.context.disk_low = low;
@@ -331,7 +346,7 @@ impl Member {
 
     fn handle_verdict(&mut self, height: Height, prover: Seat, verdict: Verdict) {
         let context = &mut self.context;
-        if !verdict.is_genuine(context.genesis.id(), &context.genesis.registry) {
+        if !verdict.is_genuine(context.genesis.id(), &context.roster) {
             return context.counters.count("messages_out_of_role");
         }
         if prover == context.seat {

@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{
-    Block, Candidate, Format, Header, Height, NodeId, Quorum, Verdict, VerifierId, Witness,
+    Block, Candidate, Enrolment, Format, Header, Height, NodeId, Quorum, Verdict, VerifierId,
+    Witness,
 };
 use kedge_proof::{Cost, Cpu, Proof, prove};
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
@@ -34,6 +35,7 @@ pub struct ProveJob {
     block: Arc<Block>,
     witness: Arc<Witness>,
     endorsements: Quorum,
+    enrolment: Option<Enrolment>,
     cost: Cost,
     wanted: Arc<AtomicBool>,
 }
@@ -49,9 +51,9 @@ pub struct Proved {
 impl ProveJob {
     /// Does the work.
     pub fn run(self, cpu: &mut dyn Cpu) -> Proved {
-        let Self { block, witness, endorsements, cost, wanted } = self;
+        let Self { block, witness, endorsements, enrolment, cost, wanted } = self;
         let trace = prove(&block, &witness, cost, &mut WhileWanted { cpu, wanted: &wanted });
-        let proof = |trace| Proof { header: block.header, endorsements, enrolment: None, trace };
+        let proof = |trace| Proof { header: block.header, endorsements, enrolment, trace };
         Proved { height: block.header.height(), proof: trace.map(|it| proof(it).encode().into()) }
     }
 }
@@ -172,7 +174,7 @@ impl Prover {
         let height = it.header.height();
         if !self.candidates.contains_key(&height)
             && chain.provable(height).is_some_and(|(block, _)| block.header == it.header)
-            && it.check(context.genesis.id(), &context.genesis.registry).is_ok()
+            && it.check(context.genesis.id(), &context.roster).is_ok()
         {
             self.candidates.insert(height, it);
             self.turns.remove(&height);
@@ -233,13 +235,14 @@ fn note_time(
 
 fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: Quorum) -> Stage {
     let wanted = Arc::new(AtomicBool::new(true));
-    context.act(Action::Prove(ProveJob {
+    context.act(Action::Prove(Box::new(ProveJob {
         block: block.clone(),
         witness: witness.clone(),
         endorsements: by.clone(),
+        enrolment: context.enrolment.clone(),
         cost: context.settings.proof,
         wanted: wanted.clone(),
-    }));
+    })));
     Stage::Burning { header: block.header, endorsements: by, _wanted: Wanted(wanted) }
 }
 
@@ -247,7 +250,7 @@ fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, experience: &mut 
     for _ in 0..hearing.expire(context.now, experience) {
         context.counters.count("verifiers_slow");
     }
-    let verifiers = context.genesis.registry.verifiers.len();
+    let verifiers = context.roster.verifiers.len();
     while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, experience) {
         context.send(NodeId::of_verifier(verifier), request);
     }

@@ -6,11 +6,12 @@
 //! | [`Checkpoints`] | the whole state at a log position | the read fails; use an older one or a peer's |
 //! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
 //! | [`Index`] | rows derived from the archive | it is wiped, and built again |
+//! | [notes](read_note) | small things that peers know too | it reads as missing |
 //!
 //! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
 //! mean is the caller's business.
 //!
-//! Every call is synchronous, and none reads a clock or draws randomness. The first three stores
+//! Every call is synchronous, and none reads a clock or draws randomness. All but the index
 //! share one [`Disk`], which is a [`FolderDisk`] in a node. With the `simulation` feature, the same
 //! code runs on a `MemoryDisk`, which loses power, fills up and flips bits as a seed dictates.
 //!
@@ -24,6 +25,7 @@ mod error;
 mod frame;
 mod index;
 mod log;
+mod note;
 mod settings;
 #[cfg(test)]
 mod testing;
@@ -38,4 +40,5 @@ pub use error::{Result, StoreError};
 pub use index::MemoryIndex;
 pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
 pub use log::{Damage, Log, Recovery, Spares};
+pub use note::{read_note, write_note};
 pub use settings::Settings;

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use derive_more::{Debug, From};
 use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
-    Anchor, Bundle, Candidate, Channel, Evidence, Hash, Height, MainHeight, Seat, Sequence,
-    Signature, Verdict, at_most, formats,
+    Anchor, Bundle, Candidate, Channel, Edition, Evidence, Hash, Height, MainHeight,
+    RosterEvidence, Seat, Sequence, Signature, Verdict, at_most, formats,
 };
 
 /// The most items in any list of a message.
@@ -37,6 +37,8 @@ pub enum Message {
     Main(ToMain),
     /// For a verifier, from a shard's member.
     Verifier(ToVerifier),
+    /// For any node, from any other.
+    Gossip(Gossip),
 }
 
 /// Each kind of traffic has its own connection, so that a large message delays only its like.
@@ -66,7 +68,7 @@ impl Message {
     pub fn traffic(&self) -> Traffic {
         match self {
             Self::Committee(_) => Traffic::Consensus,
-            Self::Shard(_) | Self::Main(_) => Traffic::Control,
+            Self::Shard(_) | Self::Main(_) | Self::Gossip(_) => Traffic::Control,
             Self::CatchUp(_) | Self::Verifier(_) => Traffic::Bulk,
         }
     }
@@ -173,6 +175,15 @@ pub struct ToVerifier {
     /// Its encoded proof. It stays bytes until a verifying thread takes it.
     #[debug("{} bytes", proof.len())]
     pub proof: Bytes,
+}
+
+/// How nodes learn of amendments.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Gossip {
+    /// The sender knows this edition of the roster, and would like any later one.
+    Edition(Edition),
+    /// A later one.
+    Roster(Arc<RosterEvidence>),
 }
 
 /// How a member gets from its colleagues what their logs no longer hold.

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Amount, Anchor, Balance, Evidence, Format, Height, Inclusion, MAX_BATCH, MAX_SHARDS,
-    MainHeight, formats,
+    Amount, Anchor, Balance, Edition, Evidence, Format, Height, Inclusion, MAX_BATCH, MAX_SHARDS,
+    MainHeight, RosterEvidence, formats,
 };
 use kedge_service::{
     Answer, Counters, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
@@ -44,6 +44,7 @@ impl TryFrom<Reply> for proto::Reply {
                 let anchors = anchors.iter().map(|anchor| anchor.encode().into()).collect();
                 Kind::Cut(Anchors { anchors })
             }
+            Reply::Roster(evidence) => Kind::Roster(evidence.encode().into()),
             Reply::Status(status) => Kind::Status((*status).into()),
             Reply::Done => Kind::Done(proto::Nothing {}),
         };
@@ -75,6 +76,7 @@ impl TryFrom<proto::Reply> for Reply {
             Kind::Cut(Anchors { anchors }) => {
                 Self::Cut(list(anchors, ("anchors", MAX_SHARDS), |it| Ok(Anchor::decode(&it)?))?)
             }
+            Kind::Roster(bytes) => Self::Roster(RosterEvidence::decode(&bytes)?.into()),
             Kind::Status(status) => Self::Status(Box::new(status.try_into()?)),
             Kind::Done(_) => Self::Done,
         })
@@ -188,6 +190,7 @@ impl From<Status> for proto::NodeStatus {
             sealed_height: status.sealed.0,
             final_height: status.anchored.0,
             anchored_height: status.main_height.0,
+            edition: status.edition.0,
             counters: status.counters.0,
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
             acknowledged_waits: Some(status.waits.acknowledged.into()),
@@ -217,6 +220,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             sealed: Height(status.sealed_height),
             anchored: Height(status.final_height),
             main_height: MainHeight(status.anchored_height),
+            edition: Edition(status.edition),
             counters: Counters(status.counters),
             gauges: Gauges(status.gauges.into_iter().map(gauge).collect()),
             waits: Waits {

@@ -1,6 +1,6 @@
 //! Every request but a submission, which has a message of its own.
 
-use kedge_ledger::{Height, MAX_SHARDS, MainHeight, Place, Sequence};
+use kedge_ledger::{Format, Height, MAX_SHARDS, MainHeight, Place, Sequence, Signed};
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Query, Request};
 
 use super::{Malformed, list, missing, number};
@@ -21,6 +21,8 @@ impl TryFrom<&Request> for proto::Question {
             Request::Delivery(ticket) => Kind::Delivery(ticket.into()),
             Request::Query(ref query) => query.into(),
             Request::Cut(at) => Kind::Cut(Cut { anchored_height: at.map(|height| height.0) }),
+            Request::Roster => Kind::Roster(Nothing {}),
+            Request::Amend(ref signed) => Kind::Amend(signed.encode().into()),
             Request::Status => Kind::Status(Nothing {}),
             Request::Vouch => Kind::Vouch(Nothing {}),
             Request::HandOver => Kind::HandOver(Nothing {}),
@@ -94,6 +96,8 @@ impl TryFrom<proto::Question> for Request {
                 Self::Query(Query::BalanceInclusion { height, account })
             }
             Kind::Cut(cut) => Self::Cut(cut.anchored_height.map(MainHeight)),
+            Kind::Roster(_) => Self::Roster,
+            Kind::Amend(bytes) => Self::Amend(Signed::decode(&bytes)?.into()),
             Kind::Status(_) => Self::Status,
             Kind::Vouch(_) => Self::Vouch,
             Kind::HandOver(_) => Self::HandOver,

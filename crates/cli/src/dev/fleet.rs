@@ -32,21 +32,30 @@ pub(super) struct Fleet {
 
 impl Fleet {
     /// Starts nothing yet, but stops any nodes that an earlier `kedge dev` could not.
-    pub(super) fn new(folder: &Path, nodes: impl Iterator<Item = NodeId>) -> Self {
-        let mut fleet =
-            Self { folder: folder.into(), nodes: nodes.collect(), children: Vec::new() };
+    pub(super) fn new(folder: &Path, ledger: &Ledger) -> Self {
+        let nodes = ledger.topology.nodes().map(|(node, _)| node).collect();
+        let mut fleet = Self { folder: folder.into(), nodes, children: Vec::new() };
         fleet.stop();
+        fleet.nodes.clear();
         fleet
     }
 
-    /// Starts every node, and lists them in `nodes.json`.
+    /// Starts every node that it has never started, and adds them to `nodes.json`.
     pub(super) fn start(&mut self, ledger: &Ledger) -> Result<()> {
         ["logs", "pids"]
             .into_iter()
             .try_for_each(|name| fs::create_dir_all(self.folder.join(name)))?;
         let program = env::current_exe()?;
-        let mut listing = Vec::new();
-        for &node in &self.nodes {
+        let (path, mut listing) = (self.folder.join("nodes.json"), Vec::new());
+        if !self.nodes.is_empty() {
+            // A script that has restarted a node may have noted its pid there.
+            listing = serde_json::from_slice(&fs::read(&path)?)?;
+        }
+        for (node, _) in ledger.topology.nodes() {
+            if self.nodes.contains(&node) {
+                continue;
+            }
+            self.nodes.push(node);
             let data = self.folder.join(super::DATA).join(node.to_string());
             let argv = [
                 program.clone(),
@@ -70,7 +79,7 @@ impl Fleet {
                 json!({"name": node, "shard": shard, "pid": pid, "data_dir": data, "argv": argv}),
             );
         }
-        write_file(&self.folder.join("nodes.json"), serde_json::to_vec_pretty(&listing)?, PUBLIC)
+        write_file(&path, serde_json::to_vec_pretty(&listing)?, PUBLIC)
     }
 
     /// The nodes that have ended since the last call.

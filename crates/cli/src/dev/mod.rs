@@ -4,6 +4,7 @@
 //! `nodes.json` added. The nodes are ordinary ones: nothing is short-circuited.
 
 mod fleet;
+pub(crate) mod grow;
 mod ports;
 pub(crate) mod tether;
 mod welcome;
@@ -14,12 +15,11 @@ use std::{
     fmt::Display,
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{Amount, Limits, MAX_SHARDS};
+use kedge_ledger::{Amount, Edition, Limits, MAX_SHARDS, SEATS};
 use kedge_node::{Assignment, StopSignals};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
@@ -83,7 +83,7 @@ struct Shape {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let folder = std::path::absolute(args.dir.as_deref().unwrap_or(Path::new(DEFAULT_FOLDER)))?;
-    let (ledger, _ports, mut fleet) = if Ledger::is_complete(&folder) {
+    let (ledger, mut ports, mut fleet) = if Ledger::is_complete(&folder) {
         resume(&args, &folder)?
     } else {
         create(&args, &folder)?
@@ -99,7 +99,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let mut signals = StopSignals::listen()?;
         tokio::select! {
             () = signals.received() => Ok(()),
-            Err(error) = supervise(&ledger, &mut fleet, with_payment) => Err(error),
+            Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment) => Err(error),
         }
     })
 }
@@ -107,7 +107,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     let mut topology = args.shape.topology();
     args.apply_settings(&mut topology);
-    let ports = ports::claim(&mut topology)?;
+    let ports = claim_all(&mut topology)?;
     topology.check()?;
     take_folder(folder)?;
     ensure!(
@@ -119,14 +119,14 @@ fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
 
     eprintln!("Making a ledger in {}", folder.display());
     let ledger = Ledger::create(folder, topology, true)?;
-    let fleet = Fleet::new(folder, ledger.genesis.registry.nodes());
+    let fleet = Fleet::new(folder, &ledger);
     Ok((ledger, ports, fleet))
 }
 
 fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     let mut ledger = Ledger::open(folder)?;
     let before = ledger.topology.clone();
-    args.shape.check(&before).with_context(|| {
+    args.shape.check(&ledger).with_context(|| {
         format!("cannot resume {}; drop that flag, or choose another --dir", folder.display())
     })?;
     args.apply_settings(&mut ledger.topology);
@@ -134,13 +134,17 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     take_folder(folder)?;
 
     eprintln!("Resuming the ledger in {}", folder.display());
-    let fleet = Fleet::new(folder, ledger.genesis.registry.nodes());
-    let ports = ports::reclaim(&before).map_or_else(|| ports::claim(&mut ledger.topology), Ok)?;
+    let fleet = Fleet::new(folder, &ledger);
+    let ports = ports::reclaim(&before).map_or_else(|| claim_all(&mut ledger.topology), Ok)?;
     if ledger.topology != before {
-        ledger.genesis.registry.nodes().try_for_each(|node| ledger.write_settings(node))?;
+        ledger.topology.nodes().try_for_each(|(node, _)| ledger.write_settings(node))?;
         ledger.write_addresses()?;
     }
     Ok((ledger, ports, fleet))
+}
+
+fn claim_all(topology: &mut Topology) -> Result<Claim> {
+    ports::claim(topology.nodes_mut().map(|(_, address)| address))
 }
 
 fn take_folder(folder: &Path) -> Result<()> {
@@ -151,10 +155,18 @@ fn take_folder(folder: &Path) -> Result<()> {
     tether::claim(&pid_file).context("is `kedge dev` running there already?")
 }
 
-/// Starts the nodes. Once they are ready, one that dies is reported and left dead.
-async fn supervise(ledger: &Ledger, fleet: &mut Fleet, with_payment: bool) -> Result<Infallible> {
-    let mut deaths = signal(SignalKind::child())?;
-    fleet.start(ledger)?;
+/// Starts the nodes. Once they are ready, one that dies is reported and left dead. At SIGUSR1, any
+/// that have been prepared since are started too.
+async fn supervise(
+    folder: &Path,
+    ports: &mut Claim,
+    fleet: &mut Fleet,
+    with_payment: bool,
+) -> Result<Infallible> {
+    let (mut deaths, mut growth) =
+        (signal(SignalKind::child())?, signal(SignalKind::user_defined1())?);
+    let ledger = Ledger::open(folder)?;
+    fleet.start(&ledger)?;
     let cluster = Cluster::load(&ledger.cluster_file())?;
     let client = Client::connect(&cluster)?;
     let first_death = async {
@@ -166,9 +178,8 @@ async fn supervise(ledger: &Ledger, fleet: &mut Fleet, with_payment: bool) -> Re
         }
     };
     // Once all have caught up, a script can kill any two members of each committee.
-    let nodes: Vec<_> = cluster.nodes.keys().copied().collect();
     tokio::select! {
-        ready = wait::until(&client, &nodes, Readiness::FillingHistory, Duration::MAX) => ready?,
+        ready = wait::until_all(&client, Readiness::FillingHistory) => ready?,
         (node, status) = first_death => {
             let log = fs::read_to_string(fleet.log_file(node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
@@ -178,7 +189,16 @@ async fn supervise(ledger: &Ledger, fleet: &mut Fleet, with_payment: bool) -> Re
     }
     tokio::spawn(welcome::greet(client, cluster, ledger.cluster_file(), with_payment));
     loop {
-        deaths.recv().await;
+        tokio::select! {
+            _ = deaths.recv() => {}
+            _ = growth.recv() => {
+                let started = Ledger::open(folder).and_then(|ledger| {
+                    ports.extend(&ledger.topology);
+                    fleet.start(&ledger)
+                });
+                started.unwrap_or_else(|error| eprintln!("cannot start the new nodes: {error:#}"));
+            }
+        }
         for (node, status) in fleet.reap() {
             eprintln!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
         }
@@ -206,6 +226,7 @@ impl Shape {
         // Dialling over loopback takes no time, and 64 shards would need 100,000 connections.
         Assignment::new("links.standby", false).apply(&mut settings);
         Topology {
+            edition: Edition(0),
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
             verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],
@@ -221,15 +242,18 @@ impl Shape {
     }
 
     /// Checks that each flag that was given agrees with the ledger.
-    fn check(&self, topology: &Topology) -> Result<()> {
+    fn check(&self, Ledger { topology, genesis, .. }: &Ledger) -> Result<()> {
         fn agree<T: PartialEq + Display>(flag: &str, given: Option<T>, made: T) -> Result<()> {
             ensure!(given.is_none_or(|given| given == made), "it was made with --{flag} {made}");
             Ok(())
         }
-        agree("shards", self.shards.map(usize::from), topology.shards.len())?;
+        // A ledger that has grown answers to both its first size and its present one.
+        let unless = |given: Option<u16>, now| given.map(usize::from).filter(|&it| it != now);
+        agree("shards", unless(self.shards, topology.shards.len()), genesis.origins.len())?;
         agree("accounts", self.accounts, topology.trial.accounts)?;
         agree("balance", self.balance, topology.trial.balance)?;
-        agree("verifiers", self.verifiers.map(usize::from), topology.verifiers.len())?;
+        let verifiers = genesis.registry.verifiers.len() - SEATS;
+        agree("verifiers", unless(self.verifiers, topology.verifiers.len()), verifiers)?;
         ensure!(!self.custodial || topology.trial.custodial, "it was made without --custodial");
         Ok(())
     }

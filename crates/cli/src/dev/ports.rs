@@ -20,19 +20,24 @@ const BLOCK_PORTS: u16 = 64;
 
 /// Some blocks of ports, for as long as this is kept.
 pub(super) struct Claim {
-    _markers: Vec<TcpListener>,
+    markers: Vec<TcpListener>,
+}
+
+impl Claim {
+    /// Adds the blocks of any nodes that `topology` has gained, as far as they are free.
+    pub(super) fn extend(&mut self, topology: &Topology) {
+        self.markers.extend(blocks(topology).into_iter().filter_map(listen));
+    }
 }
 
 /// Claims the ports that `topology` has, unless one of them is taken.
 pub(super) fn reclaim(topology: &Topology) -> Option<Claim> {
-    let ports = || topology.nodes().flat_map(|(_, address)| address.ports());
-    let blocks: BTreeSet<_> = ports().map(|port| port - port % BLOCK_PORTS).collect();
-    let markers = blocks.into_iter().map(listen).collect::<Option<_>>()?;
-    ports().all(is_free).then_some(Claim { _markers: markers })
+    let markers = blocks(topology).into_iter().map(listen).collect::<Option<_>>()?;
+    ports(topology).all(is_free).then_some(Claim { markers })
 }
 
-/// Moves every node of `topology` to newly claimed ports.
-pub(super) fn claim(topology: &mut Topology) -> Result<Claim> {
+/// Moves each of `addresses` to newly claimed ports.
+pub(super) fn claim<'a>(addresses: impl Iterator<Item = &'a mut Address>) -> Result<Claim> {
     let mut blocks: Vec<_> = PORTS.step_by(BLOCK_PORTS.into()).collect();
     blocks.shuffle(&mut rand::rng());
     let mut markers = Vec::new();
@@ -41,11 +46,19 @@ pub(super) fn claim(topology: &mut Topology) -> Result<Claim> {
         .flat_map(|block| (block + 2..block + BLOCK_PORTS).step_by(2))
         .map(Address::loopback)
         .filter(|address| address.ports().into_iter().all(is_free));
-    for (_, address) in topology.nodes_mut() {
+    for address in addresses {
         let Some(found) = free.next() else { bail!("too few of the ports in {PORTS:?} are free") };
         *address = found;
     }
-    Ok(Claim { _markers: markers })
+    Ok(Claim { markers })
+}
+
+fn ports(topology: &Topology) -> impl Iterator<Item = u16> {
+    topology.nodes().flat_map(|(_, address)| address.ports())
+}
+
+fn blocks(topology: &Topology) -> BTreeSet<u16> {
+    ports(topology).map(|port| port - port % BLOCK_PORTS).collect()
 }
 
 fn listen(port: u16) -> Option<TcpListener> {

@@ -7,6 +7,7 @@
 //! ```
 
 mod accounts;
+mod growth;
 mod topology;
 
 use std::{
@@ -21,8 +22,8 @@ use kedge_client::{
     ClusterFile, Grant, Scope, Token, TrialFile, read_genesis, read_seed, write_seed,
 };
 use kedge_ledger::{
-    Amount, BucketMap, Charter, CommitteeKeys, Format, Genesis, NodeId, Registry, SEATS, Seat,
-    SecretKey, ShardId, Summary, VerifierId,
+    Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, Registry, SEATS,
+    Seat, SecretKey, ShardId, Summary, VerifierId,
 };
 use kedge_node::{Addresses, Authority, Holding, NodeFile, file};
 use rayon::prelude::*;
@@ -147,17 +148,21 @@ impl Ledger {
 
     /// Writes the topology, and the addresses in it for clients and for every node.
     pub(crate) fn write_addresses(&self) -> Result<()> {
-        let addresses = Addresses {
-            peers: self.topology.nodes().map(|(node, it)| (node, it.peers())).collect(),
-            clients: self.topology.nodes().map(|(node, it)| (node, it.clients())).collect(),
-        };
-        let text = toml::to_string(&addresses)?;
-        let folders: Vec<_> = addresses.peers.keys().map(|&node| self.node_folder(node)).collect();
-        folders.into_par_iter().try_for_each(|folder| {
-            create_private_folder(&folder)?;
-            write_file(&folder.join(file::PEERS), &text, PUBLIC)
-        })?;
+        self.write_peers(&Vec::from_iter(self.topology.nodes().map(|(node, _)| node)))?;
+        self.write_operator_files()
+    }
 
+    /// Writes the addresses that `nodes` start from.
+    pub(crate) fn write_peers(&self, nodes: &[NodeId]) -> Result<()> {
+        let text = toml::to_string(&self.addresses())?;
+        nodes.par_iter().try_for_each(|&node| {
+            create_private_folder(&self.node_folder(node))?;
+            write_file(&self.node_folder(node).join(file::PEERS), &text, PUBLIC)
+        })
+    }
+
+    /// Writes the cluster file, and then the topology.
+    pub(crate) fn write_operator_files(&self) -> Result<()> {
         let operator = SecretKey::from_seed(read_seed(&self.folder.join(OPERATOR_KEY))?);
         let TrialAccounts { accounts, custodial, .. } = self.topology.trial;
         let cluster = ClusterFile {
@@ -174,7 +179,8 @@ impl Ledger {
                 accounts,
                 custodial,
             }),
-            nodes: addresses.clients,
+            edition: self.topology.edition,
+            nodes: self.addresses().clients,
         };
         write_file(&self.cluster_file(), toml::to_string(&cluster)?, SECRET)?;
         write_file(&self.folder.join(TOPOLOGY), toml::to_string(&self.topology)?, PUBLIC)
@@ -184,7 +190,9 @@ impl Ledger {
     pub(crate) fn seed(&self, shard: ShardId) -> Result<PathBuf> {
         let origin = self.genesis.origins.get(shard.index());
         let origin = origin.with_context(|| format!("this ledger began with no shard {shard}"))?;
-        let seeder = Seeder::new(&self.topology, read_seed(&self.folder.join(ACCOUNTS_SEED))?, 1)?;
+        let mut at_genesis = self.topology.clone();
+        at_genesis.shards.truncate(self.genesis.origins.len());
+        let seeder = Seeder::new(&at_genesis, read_seed(&self.folder.join(ACCOUNTS_SEED))?, 1)?;
         let draft = draft_in(&self.folder.join(OPERATOR), PUBLIC)?;
         let summary = seeder.origin(shard, Some(draft.path()))?;
         ensure!(summary == *origin, "the seed and the topology do not give this ledger's accounts");
@@ -196,6 +204,14 @@ impl Ledger {
             .filter(|&it| self.node_folder(it).exists())
             .try_for_each(|it| self.link_accounts(it))?;
         Ok(path)
+    }
+
+    fn addresses(&self) -> Addresses {
+        Addresses {
+            edition: self.topology.edition,
+            peers: self.topology.nodes().map(|(node, it)| (node, it.peers())).collect(),
+            clients: self.topology.nodes().map(|(node, it)| (node, it.clients())).collect(),
+        }
     }
 
     fn begin(
@@ -212,6 +228,8 @@ impl Ledger {
         );
         topology.check()?;
         create_private_folder(&folder.join(OPERATOR))?;
+        // The topology may be the operator's copy from another ledger.
+        let topology = Topology { edition: Edition(0), ..topology };
         let make = || {
             accounts_seed.iter().try_for_each(|it| write_seed(&folder.join(ACCOUNTS_SEED), it))?;
             let origins = origins(&topology)?;

@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::{
-    AccountId, Amount, Limits, MAX_SHARDS, NodeId, SEATS, Seat, ShardId, VerifierId,
+    AccountId, Amount, Edition, Limits, Location, MAX_SHARDS, NodeId, SEATS, Seat, ShardId,
+    VerifierId,
 };
 use kedge_node::{Listen, Settings};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub(crate) const DEFAULT_TREASURY: Amount = Amount(1_000_000_000_000);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Topology {
+    /// The edition of the roster that the addresses are as of. The operator's copy keeps it.
+    #[serde(default)]
+    pub(crate) edition: Edition,
     pub(crate) main: [Address; SEATS],
     pub(crate) shards: Vec<[Address; SEATS]>,
     /// Those besides the main shard's members.
@@ -107,6 +111,17 @@ impl Topology {
         Ok(found.with_context(|| format!("this ledger has no {node}"))?.1)
     }
 
+    pub(crate) fn address_mut(&mut self, node: NodeId) -> Result<&mut Address> {
+        let found = self.nodes_mut().find(|(name, _)| *name == node);
+        Ok(found.with_context(|| format!("this ledger has no {node}"))?.1)
+    }
+
+    pub(crate) fn relocate(&mut self, node: NodeId, address: Address) -> Result<()> {
+        *self.address_mut(node)? = address;
+        self.assign_ports();
+        self.check()
+    }
+
     /// Gives each node that has no port the first free pair on its machine.
     pub(crate) fn assign_ports(&mut self) {
         let mut taken = BTreeMap::<String, BTreeSet<u16>>::new();
@@ -156,6 +171,10 @@ impl Address {
 
     pub(crate) fn clients(&self) -> String {
         format!("{}:{}", self.host, self.ports()[1])
+    }
+
+    pub(crate) fn location(&self) -> Result<Location> {
+        Ok(Location { peers: self.peers().try_into()?, clients: self.clients().try_into()? })
     }
 
     /// A machine may not own the address that others know it by, so it listens on all that it has.

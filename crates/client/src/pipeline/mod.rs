@@ -26,7 +26,7 @@ use std::{
 };
 
 use kedge_api::{Error, Stage};
-use kedge_ledger::{Flaw, MAX_BATCH, Order, OrderId, Orders, ShardId, Signed};
+use kedge_ledger::{Flaw, MAX_BATCH, MAX_SHARDS, Order, OrderId, Orders, ShardId, Signed};
 use kedge_service::{Recorded, Refusal};
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -176,7 +176,7 @@ pub(crate) struct Router {
 
 impl Router {
     pub(crate) fn new(access: Access) -> Arc<Self> {
-        let routes = access.network.genesis.registry.shards().map(|_| OnceLock::new()).collect();
+        let routes = ShardId::first(MAX_SHARDS).map(|_| OnceLock::new()).collect();
         Arc::new(Self { access, runtime: Handle::current(), routes, refusals: AtomicU64::new(0) })
     }
 
@@ -192,9 +192,7 @@ impl Router {
     }
 
     fn send(self: &Arc<Self>, shard: ShardId, message: Message) {
-        // A ticket for a shard that does not exist is left to its deadline.
-        let Some(route) = self.routes.get(shard.index()) else { return };
-        let route = route.get_or_init(|| {
+        let route = self.routes[shard.index()].get_or_init(|| {
             let (sender, inbox) = mpsc::unbounded_channel();
             let route = Route::new(shard, self.access.clone(), Arc::downgrade(self));
             self.runtime.spawn(route.run(inbox));

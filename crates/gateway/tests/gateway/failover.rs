@@ -161,7 +161,7 @@ async fn a_node_that_has_moved_is_reached_at_its_new_address() {
     let member = Client::new(network.clone(), token).with_timeout(LONG).node(node);
     assert!(member.status().await.is_err());
 
-    network.move_node(node, address).unwrap();
+    network.set_addresses(Default::default(), &[(node, address.clone())].into()).unwrap();
     assert_eq!(member.status().await.unwrap().node, node);
 }
 

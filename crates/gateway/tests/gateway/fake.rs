@@ -181,6 +181,7 @@ impl World {
             sealed: shard.state.summary().height,
             anchored: finality.height,
             main_height: finality.main_height,
+            edition: Default::default(),
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),

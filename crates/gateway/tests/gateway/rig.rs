@@ -63,6 +63,7 @@ impl Rig {
         let listeners: Vec<_> = genesis.registry.nodes().skip(SEATS - 1).map(listen).collect();
         let address = |(node, it): &(_, TcpListener)| (*node, it.local_addr().unwrap().to_string());
         let cluster = Cluster {
+            edition: Default::default(),
             genesis: genesis.clone(),
             authority: issuer.pem(),
             nodes: listeners.iter().map(address).collect(),
@@ -119,7 +120,9 @@ impl Rig {
     }
 
     pub(crate) fn client_with(&self, token: Token) -> Client {
-        Client::connect(&Cluster { token, ..self.cluster.clone() }).unwrap().with_timeout(LONG)
+        Client::connect(&Cluster { edition: Default::default(), token, ..self.cluster.clone() })
+            .unwrap()
+            .with_timeout(LONG)
     }
 
     pub(crate) fn wallet(&self, client: &Client, number: u64) -> Wallet {

@@ -68,9 +68,13 @@ impl Kind {
                 })
             }
             // Its headers are checked against the main block whenever a cut is made from them.
-            None => ArchivedRound::decode(bytes).is_ok_and(|ArchivedRound { main, .. }| {
-                slot_of(main.block.height) == slot && main.check(&self.genesis).is_ok()
-            }),
+            None => ArchivedRound::decode(bytes).is_ok_and(
+                |ArchivedRound { main, amendment, .. }| {
+                    slot_of(main.block.height) == slot
+                        && main.check(&self.genesis).is_ok()
+                        && amendment.is_none_or(|it| it.check_operator(&self.genesis).is_ok())
+                },
+            ),
         }
     }
 }

@@ -204,7 +204,14 @@ impl Layout {
             (file::CERTIFICATE, credentials.certificate),
             (file::AUTHORITY, credentials.authority),
             (file::SETTINGS, toml::to_string(&settings)?),
-            (file::PEERS, toml::to_string(&Addresses { peers, clients: self.clients() })?),
+            (
+                file::PEERS,
+                toml::to_string(&Addresses {
+                    edition: Default::default(),
+                    peers,
+                    clients: self.clients(),
+                })?,
+            ),
         ];
         Ok(texts.into_iter().try_for_each(|(name, text)| fs::write(folder.join(name), text))?)
     }

@@ -26,7 +26,9 @@ impl Run {
                     from: Place::default(),
                     limit: u32::MAX,
                 };
-                self.insist(member, Request::Query(statement))?;
+                if self.clients.wallets.home(kedge_ledger::testing::account(shard.get())) == shard {
+                    self.insist(member, Request::Query(statement))?;
+                }
             }
             feeds.push(feed);
         }

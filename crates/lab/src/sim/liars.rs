@@ -14,7 +14,7 @@ use kedge_ledger::{
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
-use kedge_wire::{CatchUp, Message, Receipts, ToMain, ToShard, ToVerifier};
+use kedge_wire::{CatchUp, Gossip, Message, Receipts, ToMain, ToShard, ToVerifier};
 
 use super::{clients::MARK, dice::Dice};
 
@@ -36,6 +36,7 @@ pub(super) enum Lie {
     Checkpoint,
     Archive,
     Verdict,
+    Roster,
 }
 
 pub(super) struct Liars {
@@ -114,6 +115,14 @@ impl Liars {
                 let accepted = !verdict.finding.accepted || self.dice.percent(50);
                 *verdict = self.verdict(verdict.finding.header, accepted);
                 "forged_finding"
+            }
+            Message::Gossip(Gossip::Roster(evidence)) if lies(Lie::Roster) => {
+                let mut bytes = evidence.encode();
+                self.flip_bit(&mut bytes);
+                if let Ok(forged) = Format::decode(&bytes) {
+                    *evidence = Arc::new(forged);
+                }
+                "forged_roster"
             }
             _ => return vec![(to, message)],
         };

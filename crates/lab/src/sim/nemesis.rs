@@ -402,7 +402,14 @@ impl Nemesis {
             }
             _ => (
                 members,
-                vec![Lie::Signature, Lie::Bundle, Lie::Anchor, Lie::Checkpoint, Lie::Archive],
+                vec![
+                    Lie::Signature,
+                    Lie::Bundle,
+                    Lie::Anchor,
+                    Lie::Checkpoint,
+                    Lie::Archive,
+                    Lie::Roster,
+                ],
             ),
         };
         for &liar in liars.iter().take(self.dice.pick(&[1, 2, 5])) {

@@ -36,6 +36,15 @@ pub(super) struct Plan {
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
     pub(super) divergence: bool,
+    /// The amendments that the operator makes, from some time in the storm on.
+    pub(super) growth: Vec<Growth>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Growth {
+    Shard,
+    Verifier,
+    Relocation,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +88,7 @@ impl Plan {
             siege: false,
             attrition: false,
             divergence: false,
+            growth: Vec::new(),
         }
     }
 
@@ -115,8 +125,14 @@ impl Plan {
             siege: shards > 1 && dice.percent(15),
             divergence: dice.percent(8),
             attrition: dice.percent(15),
+            growth: growth(dice),
         }
     }
+}
+
+fn growth(dice: &mut Dice) -> Vec<Growth> {
+    let kinds = [Growth::Shard, Growth::Shard, Growth::Verifier, Growth::Relocation];
+    (0..dice.pick(&[0, 0, 0, 0, 1, 2, 3])).map(|_| dice.pick(&kinds)).collect()
 }
 
 fn block_limits(dice: &mut Dice) -> Limits {

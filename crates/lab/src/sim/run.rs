@@ -18,6 +18,7 @@ use super::{
     clients::Clients,
     dice::Dice,
     nemesis::Nemesis,
+    operator::Operator,
     oracle::{Check, broken, require},
     plan::Plan,
     report::Outcome,
@@ -34,6 +35,7 @@ const REFUSAL_TIME: Duration = seconds(2);
 pub(super) struct Run {
     pub(super) world: World,
     pub(super) clients: Clients,
+    pub(super) operator: Operator,
     pub(super) dice: Dice,
     nemesis: Nemesis,
     plan: Plan,
@@ -47,7 +49,9 @@ impl Run {
             eprintln!("{plan:?}");
         }
         let clients = Clients::new(&plan, &world, dice.split());
-        Self { world, clients, nemesis: Nemesis::new(&plan, dice.split()), dice, plan }
+        let nemesis = Nemesis::new(&plan, dice.split());
+        let operator = Operator::new(&plan, Dice::new(plan.setup.seed.rotate_right(1)));
+        Self { world, clients, operator, nemesis, dice, plan }
     }
 
     pub(super) fn play(mut self) -> Outcome {
@@ -82,23 +86,28 @@ impl Run {
         end: Time,
         mut wanted: impl FnMut(&Notice) -> bool,
     ) -> Check<Option<Notice>> {
-        let Self { world, clients, nemesis, .. } = self;
+        let Self { world, clients, operator, nemesis, .. } = self;
         loop {
             while let Some(notice) = world.notices.pop_front() {
                 match &notice {
-                    Notice::Response(id, response) => clients.handle(world, *id, response)?,
+                    Notice::Response(id, response) => {
+                        operator.handle(world, *id, response)?;
+                        clients.handle(world, *id, response)?;
+                    }
                     &Notice::Cue(cue, node) => nemesis.handle_cue(world, cue, node)?,
                 }
                 if wanted(&notice) {
                     return Ok(Some(notice));
                 }
             }
-            world.now = end.min(world.next_at()).min(clients.next_at()).min(nemesis.next_at());
+            let next = [world.next_at(), clients.next_at(), nemesis.next_at(), operator.next_at()];
+            world.now = next.into_iter().fold(end, Time::min);
             if world.now == end {
                 return world.oracle.check_patience(end).map(|()| None);
             }
             world.step()?;
             clients.step(world);
+            operator.step(world);
             nemesis.step(world)?;
         }
     }
@@ -129,7 +138,15 @@ impl Run {
 
     /// Something that is left to do, or some member that is not healthy.
     pub(super) fn unfinished(&mut self) -> Option<String> {
+        if let Some(growth) = self.operator.unfinished() {
+            return Some(format!("the operator still waits for {growth:?}"));
+        }
         let world = &mut self.world;
+        let edition = world.roster.edition();
+        let is_behind = |&node: &NodeId| world.status(node).is_some_and(|it| it.edition < edition);
+        if let Some(node) = world.nodes().into_iter().find(is_behind) {
+            return Some(format!("{node} has not heard of edition {edition}"));
+        }
         match world.nodes().into_iter().find(|&node| !world.is_healthy(node)) {
             Some(node) => Some(format!("{node} is not healthy: {:?}", world.status(node))),
             None if self.clients.is_loading(world.now) => Some("the load goes on".into()),
@@ -227,7 +244,8 @@ impl Run {
     /// member that came to lead could pass its false entry on.
     fn diverge(&mut self) -> Check {
         self.run_for(seconds(4))?;
-        let shard = Committee::Shard(self.dice.pick(&self.world.shards()));
+        let shards = &self.world.shards()[..self.plan.setup.shards];
+        let shard = Committee::Shard(self.dice.pick(shards));
         let committee = self.dice.pick(&[shard, Committee::Main]);
         let leader = self.world.leader(committee);
         let mut followers = self.dice.shuffled(committee.members());

@@ -19,7 +19,7 @@ fn paid() -> (Fixture, State, Block, Anchor) {
 }
 
 /// `holds` is true of `value`, and of nothing that is a flipped bit away from it.
-fn assert_every_byte_matters<T>(value: &T, holds: impl Fn(&T) -> bool)
+pub(crate) fn assert_every_byte_matters<T>(value: &T, holds: impl Fn(&T) -> bool)
 where
     T: BorshSerialize + BorshDeserialize,
 {

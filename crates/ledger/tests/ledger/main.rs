@@ -3,5 +3,6 @@
 
 mod evidence;
 mod genesis;
+mod roster;
 mod signatures;
 mod state;

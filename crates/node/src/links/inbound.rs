@@ -92,7 +92,8 @@ async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, Lin
     tune(&stream)?;
     let mut stream = endpoint.tls.acceptor.accept(stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
-    let is_peer = |&it: &NodeId| it != endpoint.node && endpoint.genesis.registry.key(it).is_some();
+    // It may be of a later roster than ours. Until that has come, the host ignores all else it says.
+    let is_peer = |&it: &NodeId| it != endpoint.node;
     let peer = certificate.and_then(pki::holder).filter(is_peer).ok_or(LinkError::Stranger)?;
 
     let hello = Hello::of(&endpoint, Traffic::Consensus).exchange(&mut stream).await?;

@@ -267,13 +267,11 @@ fn a_certificate_from_another_authority_is_turned_away() {
 }
 
 #[test]
-fn a_certificate_for_no_other_node_of_the_registry_is_turned_away() {
-    for stranger in ["shard-2-0", "verifier-5", "shard-0-0"] {
-        survives(|network| {
-            let (caller, _) = network.endpoint(stranger, &network.authority);
-            (caller.clone(), greeting(&caller, &[]))
-        });
-    }
+fn a_certificate_for_the_node_itself_is_turned_away() {
+    survives(|network| {
+        let (caller, _) = network.endpoint("shard-0-0", &network.authority);
+        (caller.clone(), greeting(&caller, &[]))
+    });
 }
 
 #[test]

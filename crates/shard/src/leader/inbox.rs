@@ -57,6 +57,13 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub(crate) fn new(context: &Context, chain: &Chain) -> Self {
+        let mut inbox = Self { sources: Vec::new(), turn: 0 };
+        inbox.add_sources(context, chain);
+        inbox
+    }
+
+    /// Starts pulling from the shards that have been admitted since it last looked.
+    pub(crate) fn add_sources(&mut self, context: &Context, chain: &Chain) {
         let source = |shard| Source {
             shard,
             fetched: VecDeque::new(),
@@ -69,8 +76,8 @@ impl Inbox {
             settled: Sequence(0),
             settle_at: context.now + SETTLE_INTERVAL,
         };
-        let others = context.genesis.registry.shards().filter(|&shard| shard != context.shard);
-        Self { sources: others.map(source).collect(), turn: 0 }
+        let others = context.roster.shards().filter(|&shard| shard != context.shard);
+        self.sources.extend(others.skip(self.sources.len()).map(source));
     }
 
     pub(crate) fn handle_receipts(

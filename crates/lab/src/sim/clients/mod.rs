@@ -6,7 +6,7 @@ mod wallets;
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Checked, Height, Input, NodeId, Seat, ShardId, Ticket};
+use kedge_ledger::{Checked, Height, Input, MAX_SHARDS, NodeId, Seat, ShardId, Ticket};
 use kedge_service::{Answer, Failure, Recorded, Refusal, Reply, Request, RequestId};
 
 pub(super) use self::wallets::{MARK, Wallets};
@@ -61,8 +61,8 @@ impl Clients {
             max_unfinished: MAX_UNFINISHED.min(4 * plan.setup.limits.block_operations),
             agenda: Agenda::default(),
             attempts: BTreeMap::new(),
-            leaders: vec![Seat::ALL[0]; plan.setup.shards],
-            acknowledged: vec![Height(0); plan.setup.shards],
+            leaders: vec![Seat::ALL[0]; MAX_SHARDS],
+            acknowledged: vec![Height(0); MAX_SHARDS],
             submitted: Vec::new(),
             records: Vec::new(),
             dice,

@@ -46,6 +46,12 @@ impl Anchors {
         }
     }
 
+    /// `shard` may be admitted. Its empty state needs no endorsement, and is final from the start.
+    pub(super) fn expect(&mut self, shard: ShardId) {
+        self.reported.push(Height(0));
+        self.headers.insert((shard, Height(0)), (self.genesis.header(shard), MainHeight(0)));
+    }
+
     /// The last block of `shard` for which an anchor exists.
     pub(super) fn height(&self, shard: ShardId) -> Height {
         let mut own = self.headers.range((shard, Height(0))..=(shard, Height(u64::MAX)));
@@ -96,8 +102,6 @@ impl Anchors {
     }
 
     pub(super) fn shown_cut(&mut self, question: &Question, cut: &[Anchor], logs: &Logs) -> Check {
-        let shards = cut.iter().map(|anchor| anchor.header.shard());
-        require!(shards.eq(self.genesis.registry.shards()), "P8", "a cut leaves out a shard");
         let height = cut[0].main_height();
         let is_asked_for = match question.request {
             Request::Cut(Some(asked)) => height == asked,

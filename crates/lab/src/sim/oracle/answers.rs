@@ -83,6 +83,7 @@ impl Judge<'_> {
             }
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
+            | (Request::Roster, Reply::Roster(_))
             | (Request::Vouch | Request::HandOver | Request::SetProofCost { .. }, Reply::Done) => {
                 Some(0)
             }

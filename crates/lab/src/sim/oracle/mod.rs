@@ -7,6 +7,7 @@
 //! - `anchors`: a header is anchored only once three members have endorsed it, two verifiers have
 //!   accepted it and three main members have synced it (P9). Nothing is called final before that
 //!   (P2), and no height ever gets a second header or main block (P3).
+//! - `rosters`: every node goes by one history of amendments, all of them the operator's.
 //!
 //! The rest are made at the end, when every shard's whole feed is known:
 //!
@@ -18,22 +19,25 @@ mod anchors;
 mod answers;
 mod logs;
 mod model;
+mod rosters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use kedge_committee::Entry;
 use kedge_ledger::{
-    Account, AccountId, Height, Input, MainHeight, NodeId, Order, ShardId, testing::Fixture,
+    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Order,
+    Roster, ShardId, testing::Fixture,
 };
 use kedge_service::{
     Answer, Counters, Failure, Finality, Recorded, Refusal, Reply, Request, RequestId,
 };
 use kedge_wire::Message;
 
-use self::{anchors::Anchors, logs::Logs, model::Model};
+use self::{anchors::Anchors, logs::Logs, model::Model, rosters::Rosters};
 use super::{
     agenda::{Time, seconds},
     world::Response,
@@ -80,12 +84,14 @@ struct Question {
     after: usize,
     final_height: Height,
     main_height: MainHeight,
+    edition: Edition,
 }
 
 pub(super) struct Oracle {
     origins: Vec<BTreeMap<AccountId, Account>>,
     logs: Logs,
     anchors: Anchors,
+    rosters: Rosters,
     waiting: BTreeMap<RequestId, Question>,
     asked: u64,
     /// In order of answer.
@@ -101,6 +107,7 @@ impl Oracle {
             origins: fixture.genesis.registry.shards().map(origin).collect(),
             logs: Logs::default(),
             anchors: Anchors::new(fixture.genesis.clone()),
+            rosters: Rosters::default(),
             waiting: BTreeMap::new(),
             asked: 0,
             exchanges: Vec::new(),
@@ -118,6 +125,21 @@ impl Oracle {
         self.anchors.reported_main
     }
 
+    /// The operator has signed `amendment`, so it may be made.
+    pub(super) fn signed(&mut self, amendment: Amendment) {
+        if let Clause::Committee(shard, _) = amendment.clause
+            && shard.index() == self.origins.len()
+        {
+            self.origins.push(BTreeMap::new());
+            self.anchors.expect(shard);
+        }
+        self.rosters.signed(amendment);
+    }
+
+    pub(super) fn goes_by(&mut self, node: NodeId, roster: &Arc<Roster>) -> Check {
+        self.rosters.shown(node, roster)
+    }
+
     pub(super) fn asked(&mut self, at: Time, node: NodeId, request: &Request) -> RequestId {
         self.asked += 1;
         let id = RequestId(self.asked);
@@ -129,6 +151,7 @@ impl Oracle {
             after: self.exchanges.len(),
             final_height: shard_of(node).map_or(Height(0), |shard| self.final_height(shard)),
             main_height: self.main_height(),
+            edition: self.rosters.reported,
         };
         self.waiting.insert(id, question);
         id
@@ -173,6 +196,7 @@ impl Oracle {
         }
         let Some(answer) = response else { return Ok(()) };
         count(answer, paths);
+        self.rosters.answered(&self.anchors.genesis, &question, answer)?;
         if let Ok(reply) = answer {
             self.check_reply(&question, reply)?;
         }
@@ -213,8 +237,10 @@ impl Oracle {
 
     /// Judges the whole history, given every shard's feed once all payments are complete.
     pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters) -> Check {
-        let model = Model::replay(&self.origins, feeds, &self.unrefused, paths)?;
+        let model =
+            Model::replay((&self.anchors.genesis, &self.origins), feeds, &self.unrefused, paths)?;
         model.check_channels(&self.logs)?;
+        self.rosters.judge(&self.anchors.genesis)?;
         self.anchors.check_against(&model)?;
         answers::check(&self.exchanges, &model, &self.anchors)
     }

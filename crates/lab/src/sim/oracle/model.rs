@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    Account, AccountId, Amount, BUCKETS, Decline, Delivery, Height, Order, OrderId, Place, Receipt,
-    Record, Sequence, ShardId, Ticket, Transfer,
+    Account, AccountId, Amount, BUCKETS, Decline, Delivery, Genesis, Height, Order, OrderId, Place,
+    Receipt, Record, Sequence, ShardId, Ticket, Transfer,
 };
 use kedge_service::{Counters, Recorded};
 
@@ -35,7 +35,7 @@ pub(super) struct Shard {
 
 impl Model {
     pub(super) fn replay(
-        origins: &[BTreeMap<AccountId, Account>],
+        (genesis, origins): (&Genesis, &[BTreeMap<AccountId, Account>]),
         feeds: Vec<Vec<Recorded>>,
         unrefused: &BTreeSet<Vec<u8>>,
         paths: &mut Counters,
@@ -44,7 +44,7 @@ impl Model {
         for ((id, origin), feed) in ShardId::first(origins.len()).zip(origins).zip(feeds) {
             let mut shard = Shard {
                 id,
-                shards: origins.len() as u64,
+                shards: genesis.origins.len() as u64,
                 feed: Vec::new(),
                 timelines: origin.iter().map(|(&id, &account)| (id, vec![(0, account)])).collect(),
                 orders: BTreeMap::new(),
@@ -86,9 +86,11 @@ impl Model {
             let accounts = shard.accounts_at(shard.end_of(height));
             money += accounts.values().map(|account| u128::from(account.balance)).sum::<u128>();
         }
+        // A shard that was admitted later had done nothing yet.
+        let height = |shard: ShardId| cut.get(shard.index()).copied().unwrap_or_default();
         for (source, destination, sent, received) in self.channels() {
-            let sent_count = sent.partition_point(|it| it.1 <= cut[source.index()]);
-            let received_count = received.partition_point(|it| it.1 <= cut[destination.index()]);
+            let sent_count = sent.partition_point(|it| it.1 <= height(source));
+            let received_count = received.partition_point(|it| it.1 <= height(destination));
             let in_flight = sent.get(received_count..sent_count)?;
             money += in_flight.iter().map(|it| u128::from(it.0.transfer().amount)).sum::<u128>();
         }

@@ -6,6 +6,7 @@
 mod backpressure;
 mod disks;
 mod failover;
+mod growth;
 mod lies;
 mod overload;
 mod seeds;

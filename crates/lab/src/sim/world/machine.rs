@@ -7,7 +7,7 @@ use std::{
 
 use kedge_committee::Moment;
 use kedge_host::{Done, Event, Host, Job, Lane, Now};
-use kedge_ledger::Timestamp;
+use kedge_ledger::{Edition, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::Readiness;
 use kedge_store::{MemoryDisk, MemoryIndex};
@@ -32,6 +32,10 @@ pub(crate) struct Machine {
     pub(crate) disk_delay: Duration,
     /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
+    /// The edition that gave it its address. Nothing arrives from a node that knows none so late.
+    pub(crate) relocated_in: Edition,
+    /// The edition that its own file of addresses is as of.
+    pub(super) listed: Edition,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
     pub(super) tap: Tap,
@@ -59,6 +63,7 @@ pub(super) struct Process {
     pub(super) spins: u32,
     /// As of its last step, until it first became ready.
     pub(super) readiness: Readiness,
+    pub(super) edition: Edition,
     pub(super) has_fetched: bool,
     pub(super) is_installing: bool,
     /// The jobs that have not run yet, of each lane that is busy.
@@ -87,6 +92,8 @@ impl Machine {
             is_disk_failing: false,
             disk_delay: Duration::ZERO,
             processor_slowness: 1,
+            relocated_in: Edition(0),
+            listed: Edition(0),
             has_power: false,
             process: None,
             tap: Tap::default(),
@@ -146,6 +153,7 @@ impl Process {
             paused_until: Time::ZERO,
             spins: 0,
             readiness: Readiness::Waiting,
+            edition: Edition(0),
             has_fetched: false,
             is_installing: false,
             lanes: BTreeMap::new(),

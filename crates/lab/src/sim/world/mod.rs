@@ -18,7 +18,9 @@ use std::{
 
 use kedge_committee::MessageKind;
 use kedge_host::{Done, Effect, Event, Lane, Settings};
-use kedge_ledger::{Format, Genesis, NodeId, Seat, ShardId, testing::Fixture};
+use kedge_ledger::{
+    Format, Genesis, NodeId, Roster, RosterEvidence, Seat, ShardId, testing::Fixture,
+};
 use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Status};
 use kedge_wire::{CatchUp, Message, ToMain, ToShard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -101,6 +103,9 @@ enum Due {
 pub(super) struct World {
     pub(super) now: Time,
     pub(super) fixture: Fixture,
+    /// The newest edition that has been confirmed to the operator.
+    pub(super) roster: Arc<Roster>,
+    pub(super) roster_evidence: Option<Arc<RosterEvidence>>,
     pub(super) machines: BTreeMap<NodeId, Machine>,
     pub(super) network: Network,
     pub(super) liars: Liars,
@@ -111,6 +116,7 @@ pub(super) struct World {
     pub(super) digest: u64,
     genesis: Arc<Genesis>,
     settings: Settings,
+    disk_time: Duration,
     agenda: Agenda<Due>,
     dice: Dice,
     is_traced: bool,
@@ -128,6 +134,8 @@ impl World {
         }
         Self {
             now: Time::ZERO,
+            roster: Arc::new(Roster::origin(&genesis)),
+            roster_evidence: None,
             machines,
             network: Network::new(plan, dice.split()),
             liars: Liars::new(genesis.id(), fixture.keys, dice.split()),
@@ -139,6 +147,7 @@ impl World {
             fixture,
             genesis,
             settings: plan.settings.clone(),
+            disk_time: plan.disk_time,
             agenda,
             dice,
             is_traced,
@@ -199,7 +208,7 @@ impl World {
     }
 
     pub(super) fn shards(&self) -> Vec<ShardId> {
-        self.genesis.registry.shards().collect()
+        self.roster.shards().collect()
     }
 
     pub(super) fn is_up(&self, node: NodeId) -> bool {
@@ -275,6 +284,10 @@ impl World {
             }
             Effect::Answer(id, answer) => self.answer(node, id, answer),
             Effect::Final(finality) => self.oracle.finalised(node, finality),
+            Effect::Roster(roster) => {
+                self.machine(node).running().edition = roster.edition();
+                self.oracle.goes_by(node, &roster)
+            }
             Effect::Halt(halt) => self.halt(node, &halt),
         }
     }
@@ -294,6 +307,10 @@ impl World {
         self.oracle.sent(from, &message)?;
         for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
             self.oracle.sent_in_fact(from, &message);
+            if !self.has_address(from, to) {
+                self.paths.count("messages_misaddressed");
+                continue;
+            }
             let bytes = message.encode();
             self.digest = xxh3_64_with_seed(&bytes, self.digest ^ self.now.as_nanos() as u64);
             for at in self.network.arrivals(self.now, (from, to), &message, &mut self.faults) {
@@ -301,6 +318,14 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Main members always find each other, as if the operator had given them new files. Without
+    /// that, a main shard that is all down cannot start again with a member at an unknown address.
+    fn has_address(&mut self, from: NodeId, to: NodeId) -> bool {
+        let (needed, machine) = (self.machines[&to].relocated_in, self.machine(from));
+        matches!((from, to), (NodeId::Main(_), NodeId::Main(_)))
+            || machine.listed.max(machine.running().edition) >= needed
     }
 
     fn deliver(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) -> Check {
@@ -331,6 +356,9 @@ impl World {
         self.digest = xxh3_64_with_seed(summary.as_flattened(), self.digest);
         let machine = self.machine(node);
         let is_substantial = !matches!(answer, Err(_) | Ok(Reply::Status(_) | Reply::Done));
+        // Only a main member claims that its roster is the newest.
+        let is_substantial = is_substantial
+            && (matches!(node, NodeId::Main(_)) || !matches!(answer, Ok(Reply::Roster(_))));
         require!(!is_substantial || machine.running().may_answer(), "P11", "{node} answers early");
 
         // Nothing is promised of a member that was fed a false log, until it has found that out.

@@ -1,13 +1,13 @@
 //! Starting, pausing and stopping nodes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kedge_committee::BootId;
 use kedge_host::{Halt, Host, Identity, OpenError, Storage};
 use kedge_ledger::NodeId;
 use kedge_service::Readiness;
 
-use super::{Committee, Due, Notice, Soundness, World, machine::Process};
+use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process};
 use crate::sim::{
     agenda::Time,
     oracle::{Check, require},
@@ -23,6 +23,16 @@ pub(crate) enum Stop {
 }
 
 impl World {
+    /// Gives `node` a machine with an empty disk, unless it has one, and starts it after `delay`.
+    pub(crate) fn add_machine(&mut self, node: NodeId, delay: Duration) {
+        if !self.machines.contains_key(&node) {
+            let mut machine = Machine::new(self.disk_time, &mut self.dice);
+            machine.listed = self.roster.edition();
+            self.machines.insert(node, machine);
+            self.agenda.add(self.now + delay, Due::Restart(node));
+        }
+    }
+
     /// Starts `node` from whatever its disk holds, unless it is running.
     pub(crate) fn start(&mut self, node: NodeId) -> Check {
         if self.is_up(node) {
@@ -163,7 +173,9 @@ impl World {
             NodeId::Main(seat) => {
                 Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)
             }
-            NodeId::Verifier(id) => Host::open_verifier(identity(keys.verifier(id)), &settings),
+            NodeId::Verifier(id) => {
+                Host::open_verifier(identity(keys.verifier(id)), &settings, storage.disk, now)
+            }
             NodeId::Shard(shard, seat) => {
                 let (identity, state) =
                     (identity(keys.member(shard, seat)), self.fixture.origin(shard));

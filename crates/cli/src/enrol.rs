@@ -1,0 +1,219 @@
+//! `kedge prepare`, `kedge admit` and `kedge relocate`: changing who makes up a running ledger.
+//!
+//! None of them touches another node's folder. The nodes hear of each change from the main shard.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::try_join_all;
+use kedge_client::{Client, Cluster};
+use kedge_ledger::{Amendment, Clause, NodeId, SEATS, SecretKey, Signed};
+use kedge_service::Readiness;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    provision::{Address, Ledger},
+    target::{operator_key, seconds},
+    wait,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a node has to say how it is doing.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The operator's folder, and patience.
+#[derive(clap::Args)]
+pub(crate) struct Office {
+    /// The ledger's folder, as `kedge init` made it
+    #[arg(long, default_value = "ledger")]
+    pub(crate) dir: PathBuf,
+    /// How long to wait for each step
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "60")]
+    pub(crate) timeout: Duration,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct PrepareArgs {
+    /// The ledger's folder, as `kedge init` made it
+    #[arg(long, default_value = "ledger")]
+    dir: PathBuf,
+    /// A new shard's five machines, each as HOST or HOST:PORT. It can be given many times
+    #[arg(long, value_name = "A,B,C,D,E", value_parser = committee, required_unless_present = "verifier")]
+    committee: Vec<[Address; SEATS]>,
+    /// A new verifier's machine. It can be given many times
+    #[arg(long, value_name = "HOST[:PORT]")]
+    verifier: Vec<Address>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RelocateArgs {
+    #[command(flatten)]
+    pub(crate) place: Placement,
+    /// Where it is from now on
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: Address,
+}
+
+/// A node whose address may change.
+#[derive(clap::Args)]
+pub(crate) struct Placement {
+    #[command(flatten)]
+    pub(crate) office: Office,
+    /// The node, such as shard-3-1
+    #[arg(long)]
+    pub(crate) node: NodeId,
+    /// If the main shard is down: write every node's peers.toml, for you to copy, and tell nobody
+    #[arg(long)]
+    files_only: bool,
+}
+
+pub(crate) fn prepare(args: PrepareArgs) -> Result<()> {
+    let mut ledger = Ledger::open(&args.dir)?;
+    let mut topology = ledger.topology.clone();
+    topology.shards.extend(args.committee);
+    topology.verifiers.extend(args.verifier);
+    topology.assign_ports();
+    for node in ledger.extend(topology)? {
+        let address = ledger.topology.address(node)?.to_string();
+        println!("{address:<24} {}", ledger.node_folder(node).display());
+    }
+    eprintln!(
+        "\nCopy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
+         Then run `kedge admit`."
+    );
+    Ok(())
+}
+
+pub(crate) fn admit(office: Office) -> Result<()> {
+    let mut ledger = Ledger::open(&office.dir)?;
+    office.run(&mut ledger, async |session| {
+        if session.admit_all().await? == 0 {
+            eprintln!("Every node that has been prepared is admitted already.");
+        } else {
+            eprintln!(
+                "A new shard holds no accounts until `kedge rebalance` has moved some to it."
+            );
+        }
+        Ok(())
+    })
+}
+
+pub(crate) fn relocate(RelocateArgs { place, address }: RelocateArgs) -> Result<()> {
+    let mut ledger = Ledger::open(&place.office.dir)?;
+    place.settle(&mut ledger, address)?;
+    let (node, folder) = (place.node, ledger.node_folder(place.node));
+    println!("{} {}", ledger.topology.address(node)?, folder.display());
+    eprintln!("Give {node} the node.toml and peers.toml from that folder, and start it there.");
+    Ok(())
+}
+
+impl Placement {
+    /// Gives the node `address`, in the ledger and then in the operator's files.
+    pub(crate) fn settle(&self, ledger: &mut Ledger, address: Address) -> Result<()> {
+        let node = self.node;
+        if self.files_only {
+            ledger.topology.relocate(node, address)?;
+            ledger.write_addresses()?;
+            eprintln!(
+                "Copy that node's peers.toml over every other node's, which needs no restart. Once \
+                 the main shard is back, run `kedge relocate` without --files-only."
+            );
+        } else {
+            let told =
+                self.office.run(ledger, async |session| session.relocate(node, address).await);
+            told.context("cannot make the amendment; if the main shard is down, see --files-only")?;
+        }
+        ledger.write_peers(&[node])?;
+        ledger.write_settings(node)
+    }
+}
+
+impl Office {
+    /// Connects, brings the folder up to the ledger's newest roster, and does `work`.
+    pub(crate) fn run(
+        &self,
+        ledger: &mut Ledger,
+        work: impl AsyncFnOnce(&mut Session) -> Result<()>,
+    ) -> Result<()> {
+        let cluster = Cluster::load(&ledger.cluster_file())?;
+        let (operator, timeout) = (operator_key(&cluster)?.clone(), self.timeout);
+        let runtime = tokio::runtime::Runtime::new()?;
+        let result = runtime.block_on(async {
+            let client = Client::connect(&cluster)?.with_timeout(timeout);
+            let evidence = client.roster().await.context("the main shard did not answer")?;
+            ledger.follow(&evidence.roster)?;
+            work(&mut Session { ledger, client, operator, timeout }).await
+        });
+        runtime.shutdown_background();
+        result
+    }
+}
+
+/// The operator, connected.
+pub(crate) struct Session<'a> {
+    ledger: &'a mut Ledger,
+    pub(crate) client: Client,
+    pub(crate) operator: SecretKey,
+    timeout: Duration,
+}
+
+impl Session<'_> {
+    /// Admits all that have been prepared, waits until they work, and tells how many amendments
+    /// that took. Nobody can be removed, so it admits only nodes that it has heard from.
+    pub(crate) async fn admit_all(&mut self) -> Result<usize> {
+        let mut admitted = Vec::new();
+        while let Some(clause) = self.ledger.next_admission(&self.client.known_roster())? {
+            let nodes: Vec<_> = clause.locations().into_iter().map(|(node, _)| node).collect();
+            self.await_start(&nodes).await.context("start it, and run this again")?;
+            self.amend(clause).await?;
+            admitted.push(nodes);
+        }
+        let working =
+            wait::until(&self.client, &admitted.concat(), Readiness::Healthy, self.timeout).await;
+        working.context("a node is admitted, and does not work yet; see `kedge status`")?;
+        Ok(admitted.len())
+    }
+
+    async fn relocate(&mut self, node: NodeId, address: Address) -> Result<()> {
+        self.ledger.topology.relocate(node, address)?;
+        let location = self.ledger.topology.address(node)?.location()?;
+        let roster = self.client.known_roster();
+        let last = roster.locations_since(Default::default()).filter(|it| it.0 == node).last();
+        // One that is only prepared gets its address when it is admitted.
+        if roster.key(node).is_none() || last == Some((node, &location)) {
+            return self.ledger.write_operator_files();
+        }
+        self.amend(Clause::Relocation(node, location)).await
+    }
+
+    async fn amend(&mut self, clause: Clause) -> Result<()> {
+        let amendment = Amendment { edition: self.client.known_roster().edition().next(), clause };
+        let signed = Signed::new(self.ledger.genesis.id(), amendment, &self.operator);
+        let Amendment { edition, clause } = &signed.body;
+        let made = self.client.amend(&signed).await;
+        let evidence =
+            made.with_context(|| format!("edition {edition} ({clause}) is not confirmed"))?;
+        eprintln!(
+            "Edition {edition}: {clause}, at anchored height {}.",
+            evidence.main.block.height
+        );
+        self.ledger.follow(&evidence.roster)
+    }
+
+    async fn await_start(&self, nodes: &[NodeId]) -> Result<()> {
+        let (client, began) = (&self.client.with_timeout(STATUS_TIMEOUT), Instant::now());
+        let ask = |&node| async move { client.node(node).status().await };
+        while let Err(error) = try_join_all(nodes.iter().map(ask)).await {
+            ensure!(began.elapsed() < self.timeout, error);
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+fn committee(text: &str) -> Result<[Address; SEATS]> {
+    let addresses = text.split(',').map(str::parse).collect::<Result<Vec<_>>>()?;
+    addresses
+        .try_into()
+        .map_err(|_| anyhow!("a committee is {SEATS} addresses, with commas between"))
+}

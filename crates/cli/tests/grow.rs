@@ -1,0 +1,119 @@
+//! Nodes join and move while a real ledger runs, and nobody else is restarted or edited.
+
+mod common;
+
+use std::{fs, net::SocketAddr, path::PathBuf, process::Command};
+
+use common::{Dev, Process, eventually, kedge, refuse, succeed};
+use rustix::process::Signal;
+use serde_json::Value;
+
+/// One of the operator's commands, on this ledger's folder.
+fn operate(dev: &Dev, args: &[&str]) -> Command {
+    let mut command = kedge(args);
+    command.arg("--dir").arg(dev.path());
+    command
+}
+
+/// The cluster file as a client was given it before any change.
+fn keep_cluster_file(dev: &Dev) -> PathBuf {
+    let path = dev.path().join("old-cluster.toml");
+    fs::copy(dev.cluster_file(), &path).unwrap();
+    path
+}
+
+fn json(command: &mut Command) -> Value {
+    serde_json::from_str(&succeed(command.arg("--json"))).unwrap()
+}
+
+/// Ten nodes leave the end of their block of 64 ports unused.
+fn spare_address(dev: &Dev, pair: u16) -> String {
+    let first: SocketAddr = dev.cluster().nodes.values().next().unwrap().parse().unwrap();
+    format!("127.0.0.1:{}", first.port() / 64 * 64 + 62 - 2 * pair)
+}
+
+fn pay(command: &mut Command) {
+    succeed(command.args(["1", "2", "5", "--wait", "final", "--timeout", "100"]));
+}
+
+#[test]
+fn a_verifier_is_admitted_only_once_it_runs_and_is_then_given_proofs() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let old = keep_cluster_file(&dev);
+    succeed(&mut operate(&dev, &["prepare", "--verifier", &spare_address(&dev, 0)]));
+    refuse(&mut operate(&dev, &["admit", "--timeout", "5"]), "verifier-5");
+
+    let config = dev.path().join("nodes/verifier-5/node.toml");
+    let _verifier = Process(kedge(["node", "--config"]).arg(config).spawn().unwrap());
+    succeed(&mut operate(&dev, &["admit"]));
+    succeed(&mut operate(&dev, &["admit"]));
+    assert_eq!(dev.cluster().edition.0, 1);
+
+    eventually("the verifier has judged a proof", || {
+        pay(&mut dev.kedge(&["pay"]));
+        let status = json(kedge(["status", "--cluster"]).arg(&old));
+        status["verifiers"][0]["status"]["counters"]["proofs_judged"].as_u64()
+    });
+}
+
+#[test]
+fn main_members_move_and_are_found_even_by_a_node_that_was_down_and_wiped() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (old, absent) = (keep_cluster_file(&dev), dev.node("shard-0-0"));
+    let peers = || fs::read(dev.path().join("nodes/shard-0-0/peers.toml")).unwrap();
+    let peers_before = peers();
+    absent.kill();
+    fs::remove_dir_all(&absent.data_dir).unwrap();
+
+    let relocate = |(pair, name): (u16, &str)| {
+        dev.node(name).kill();
+        let address = spare_address(&dev, pair);
+        succeed(&mut operate(&dev, &["relocate", "--node", name, "--address", &address]));
+        let process = dev.node(name).restart();
+        succeed(&mut dev.kedge(&["wait", name, "--timeout", "100"]));
+        process
+    };
+    let _moved: Vec<_> = (0..).zip(["main-0", "main-1", "main-2"]).map(relocate).collect();
+    // All that is left of the main shard is now where no file but the operator's says.
+    ["main-3", "main-4"].into_iter().for_each(|name| dev.node(name).kill());
+    let _returned = absent.restart();
+    eventually("the wiped node has heard", || {
+        let status = json(&mut dev.kedge(&["status"]));
+        (status["shards"][0]["members"][0]["status"]["edition"] == 3).then_some(())
+    });
+
+    pay(kedge(["pay", "--cluster"]).arg(&old));
+    assert_eq!(json(kedge(["audit", "--cluster"]).arg(&old))["ok"], true);
+    assert_eq!(peers(), peers_before);
+}
+
+#[test]
+fn a_grown_ledger_stops_and_resumes_as_a_whole() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let old = keep_cluster_file(&dev);
+    pay(&mut dev.kedge(&["pay"]));
+    let before = json(&mut dev.kedge(&["audit"]))["height"].to_string();
+    let export = |dev: &Dev| succeed(&mut dev.kedge(&["export", "--at", &before]));
+    let exported = export(&dev);
+
+    succeed(&mut operate(&dev, &["dev-grow", "--shards", "2"]));
+    succeed(&mut operate(&dev, &["dev-grow", "--shards", "2"]));
+    refuse(&mut operate(&dev, &["dev-grow", "--shards", "1"]), "none can be retired");
+    assert_eq!((dev.nodes().len(), dev.node("shard-1-4").shard), (15, 1.into()));
+    assert!(dev.nodes().iter().all(|node| node.is_alive()));
+
+    assert!(dev.stop(Signal::INT).success());
+    assert!(!dev.nodes().iter().any(|node| node.is_alive()));
+    refuse(&mut operate(&dev, &["dev-grow", "--shards", "3"]), "is not running");
+    fs::remove_dir_all(dev.node("shard-1-0").data_dir).unwrap();
+    dev.resume(&["--shards", "1"]);
+
+    eventually("a client with the old file sees the new shard's leader", || {
+        let status = json(kedge(["status", "--cluster"]).arg(&old));
+        status["shards"][1]["leader"].as_str().map(drop)
+    });
+    pay(kedge(["pay", "--cluster"]).arg(&old));
+    assert_eq!(json(kedge(["audit", "--cluster"]).arg(&old))["ok"], true);
+    assert_eq!(json(&mut dev.kedge(&["audit", "--at", &before]))["ok"], true);
+    assert_eq!(export(&dev), exported);
+}

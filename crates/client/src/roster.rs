@@ -1,0 +1,114 @@
+//! Learning from the ledger who makes it up, and changing that as its operator.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures_util::future::{join, join_all};
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{Amendment, Enrolment, NodeId, Roster, RosterEvidence, ShardId, Signed};
+use kedge_service::{Reply, Request, Status};
+use rand::seq::IteratorRandom;
+
+use crate::{Client, access::Access, network::Committee};
+
+/// How long [`Client::status`] waits for a node.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an inquiry may take, and the rest before the next.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
+const INQUIRY_REST: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// The newest roster.
+    pub async fn roster(&self) -> Result<Arc<RosterEvidence>, Error> {
+        self.access.roster().await
+    }
+
+    /// The newest roster that this client has come across. It asks nobody.
+    pub fn known_roster(&self) -> Arc<Roster> {
+        self.access.network.roster()
+    }
+
+    /// Shows the keys of `shard`, unless the genesis does.
+    pub async fn enrolment(&self, shard: ShardId) -> Result<Option<Enrolment>, Error> {
+        if self.genesis().registry.committee(shard).is_some() {
+            return Ok(None);
+        }
+        let missing = || Malformed(format!("there is no shard {shard}"));
+        Ok(Some(self.roster().await?.enrolment(shard).ok_or_else(missing)?))
+    }
+
+    /// Has an amendment made, and gives a roster that includes it. Calling again is harmless.
+    pub async fn amend(&self, signed: &Signed<Amendment>) -> Result<Arc<RosterEvidence>, Error> {
+        let accept =
+            |reply| self.access.accept_roster(reply).filter(|it| it.roster.includes(&signed.body));
+        let made = self.access.read(Committee::Main, Request::Amend(signed.clone().into()), accept);
+        // Only a refusal for good shows that no attempt will ever take effect.
+        made.await.map_err(|error| error.retry_after().map_or(error, |_| Error::Unknown))
+    }
+
+    /// What every node says of itself, or why it says nothing. Each has two seconds. If they know of
+    /// nodes or addresses that this client does not, those are then asked too.
+    pub async fn status(&self) -> BTreeMap<NodeId, Result<Status, Error>> {
+        let access = &self.access.within(self.access.timeout.min(STATUS_TIMEOUT));
+        let ask = |node| async move { (node, access.member(node).status().await) };
+        let asked = access.network.addresses();
+        let mut statuses = BTreeMap::from_iter(join_all(asked.keys().copied().map(ask)).await);
+
+        let known = self.known_roster().edition();
+        let ahead = statuses.values().flatten().filter(|status| status.edition > known);
+        // A main member would need its majority in order to answer.
+        if let Some(status) =
+            ahead.max_by_key(|it| (it.edition, !matches!(it.node, NodeId::Main(_))))
+        {
+            access.ask_for_roster(status.node).await;
+        }
+        let news =
+            access.network.addresses().into_iter().filter(|(it, at)| asked.get(it) != Some(at));
+        statuses.extend(join_all(news.map(|(node, _)| ask(node))).await);
+        statuses
+    }
+
+    /// A shard that is known to exist.
+    pub(crate) async fn committee(&self, shard: ShardId) -> Result<Committee, Error> {
+        if self.known_roster().committee(shard).is_none() {
+            self.enrolment(shard).await?;
+        }
+        Ok(Committee::Shard(shard))
+    }
+}
+
+impl Access {
+    /// Some node has no address, or does not answer at it, so it may be new or have moved. This
+    /// looks for a later roster in the background, unless that was done a moment ago.
+    pub(crate) fn inquire(&self) {
+        if !self.network.begin_inquiry(INQUIRY_TIMEOUT + INQUIRY_REST) {
+            return;
+        }
+        let access = self.within(INQUIRY_TIMEOUT);
+        // Any node can answer, so the main shard's addresses may all be old.
+        let anyone = access.network.addresses().into_keys().choose(&mut rand::rng());
+        tokio::spawn(async move {
+            let others = join_all(anyone.map(|node| access.ask_for_roster(node)));
+            // Whoever wanted it tries again, and so inquires again.
+            drop(join(access.roster(), others).await);
+            access.network.end_inquiry(INQUIRY_REST);
+        });
+    }
+
+    async fn roster(&self) -> Result<Arc<RosterEvidence>, Error> {
+        self.read(Committee::Main, Request::Roster, |reply| self.accept_roster(reply)).await
+    }
+
+    async fn ask_for_roster(&self, node: NodeId) {
+        if let Ok(reply) = self.member(node).ask(Request::Roster).await {
+            self.accept_roster(reply);
+        }
+    }
+
+    /// Checks a roster, and goes by it from now on.
+    fn accept_roster(&self, reply: Reply) -> Option<Arc<RosterEvidence>> {
+        let Reply::Roster(evidence) = reply else { return None };
+        evidence.check(&self.network.genesis).ok()?;
+        self.network.set_roster(evidence.roster.clone());
+        Some(evidence)
+    }
+}

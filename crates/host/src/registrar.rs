@@ -1,0 +1,186 @@
+//! How every node keeps up with the roster.
+//!
+//! Two nodes compare editions, and the one that is ahead sends its evidence. Nobody's word is taken.
+//! Main members tell everybody of a new edition. For whoever misses that, each node compares with a
+//! contact now and then, and at once when it hears from a node that it does not know.
+//!
+//! The roster says whom to talk to and whose verdicts to gather. No shard's execution reads it.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_committee::Moment;
+use kedge_ledger::{Edition, Format, Genesis, NodeId, Roster, RosterEvidence, SEATS, Seat};
+use kedge_store::{Disk, read_note, write_note};
+use kedge_wire::Gossip;
+
+use crate::{Effect, Lane, effect::Outlet, job::Outcome};
+
+/// The newest evidence, so that a restart needs nobody's help.
+const FILE: &str = "roster";
+/// The least time between two comparisons, and the first. It doubles from there.
+const BRISK: Duration = Duration::from_millis(100);
+/// The time between comparisons for a node that waits to be admitted, and for any other.
+const EAGER: Duration = Duration::from_millis(500);
+const LEISURELY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Registrar {
+    genesis: Arc<Genesis>,
+    disk: Arc<dyn Disk>,
+    roster: Arc<Roster>,
+    /// Edition 0 needs none.
+    evidence: Option<Arc<RosterEvidence>>,
+    /// The edition that the disk has, or is being given.
+    kept: Edition,
+    /// A node that claims to be ahead.
+    lead: Option<NodeId>,
+    comparisons: usize,
+    compared_at: Moment,
+    interval: Duration,
+}
+
+impl Registrar {
+    pub(crate) fn open(genesis: Arc<Genesis>, disk: Arc<dyn Disk>, outlet: &mut Outlet) -> Self {
+        let found = read_note(&*disk, FILE).and_then(|it| RosterEvidence::decode(&it).ok());
+        let mut registrar = Self {
+            roster: Arc::new(Roster::origin(&genesis)),
+            genesis,
+            disk,
+            evidence: None,
+            kept: Edition(0),
+            lead: None,
+            comparisons: 0,
+            compared_at: outlet.now.moment,
+            interval: BRISK,
+        };
+        if let Some(evidence) = found {
+            registrar.adopt(outlet, evidence.into());
+        }
+        registrar.kept = registrar.roster.edition();
+        registrar
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub(crate) fn evidence(&self) -> Option<&Arc<RosterEvidence>> {
+        self.evidence.as_ref()
+    }
+
+    pub(crate) fn knows(&self, node: NodeId) -> bool {
+        self.roster.key(node).is_some()
+    }
+
+    /// A node that is not in this edition has spoken, so there may be a later one.
+    pub(crate) fn handle_stranger(&mut self) {
+        self.interval = BRISK;
+    }
+
+    pub(crate) fn handle_gossip(&mut self, outlet: &mut Outlet, from: NodeId, gossip: Gossip) {
+        let own = self.roster.edition();
+        match gossip {
+            Gossip::Roster(evidence) => self.learn(outlet, evidence),
+            Gossip::Edition(theirs) if theirs > own => {
+                self.lead = Some(from).filter(|&it| self.knows(it)).or(self.lead);
+                self.interval = BRISK;
+            }
+            Gossip::Edition(theirs) => {
+                if let Some(evidence) = self.evidence().filter(|_| theirs < own && self.knows(from))
+                {
+                    outlet.send(from, Gossip::Roster(evidence.clone()));
+                }
+            }
+        }
+    }
+
+    /// Takes an edition from this main member's own log, and tells every other node of it.
+    pub(crate) fn proclaim(&mut self, outlet: &mut Outlet, evidence: RosterEvidence) {
+        self.learn(outlet, evidence.into());
+        let own = outlet.node;
+        for node in self.roster.nodes().filter(|&node| node != own) {
+            outlet.send(node, Gossip::Edition(self.roster.edition()));
+        }
+    }
+
+    /// Colleagues have the roster too, so a failure to keep it only means trying again.
+    pub(crate) fn handle_kept(&mut self, outlet: &mut Outlet, is_kept: bool) {
+        if !is_kept {
+            outlet.counters.count("rosters_not_kept");
+            self.kept = Edition(0);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet) {
+        if outlet.now.moment < self.deadline() {
+            return;
+        }
+        let longest = if self.knows(outlet.node) { LEISURELY } else { EAGER };
+        (self.compared_at, self.interval) = (outlet.now.moment, longest.min(2 * self.interval));
+        self.comparisons += 1;
+        // A lead is only a claim, so it never takes a contact's turn.
+        let own = outlet.node;
+        let contacts = self.lead.take().into_iter().chain([self.contact(own)]);
+        for contact in contacts.filter(|&it| it != own) {
+            outlet.send(contact, Gossip::Edition(self.roster.edition()));
+        }
+        if matches!(own, NodeId::Main(_)) {
+            self.call_on_somebody(outlet);
+        }
+        self.keep(outlet);
+    }
+
+    pub(crate) fn deadline(&self) -> Moment {
+        self.compared_at + self.interval
+    }
+
+    fn learn(&mut self, outlet: &mut Outlet, evidence: Arc<RosterEvidence>) {
+        self.adopt(outlet, evidence);
+        self.keep(outlet);
+    }
+
+    fn adopt(&mut self, outlet: &mut Outlet, evidence: Arc<RosterEvidence>) {
+        if evidence.roster.edition() <= self.roster.edition() {
+            return;
+        }
+        if evidence.check(&self.genesis).is_err() {
+            return outlet.counters.count("rosters_refused");
+        }
+        tracing::info!("the roster is at edition {}", evidence.roster.edition());
+        (self.roster, self.interval) = (evidence.roster.clone(), BRISK);
+        self.evidence = Some(evidence);
+        outlet.emit(Effect::Roster(self.roster.clone()));
+    }
+
+    fn keep(&mut self, outlet: &mut Outlet) {
+        let Some(evidence) = self.evidence.clone().filter(|it| it.roster.edition() > self.kept)
+        else {
+            return;
+        };
+        self.kept = evidence.roster.edition();
+        let disk = self.disk.clone();
+        outlet.run(Lane::Archive, move |_| {
+            Outcome::RosterKept(write_note(&*disk, FILE, &evidence.encode()).is_ok())
+        });
+    }
+
+    /// Main members and colleagues by turns, so that either is enough.
+    fn contact(&self, own: NodeId) -> NodeId {
+        let start = own.seat().map_or(0, Seat::index);
+        let seat = Seat::ALL[(start + self.comparisons / 2 + 1) % SEATS];
+        own.colleague(seat)
+            .filter(|_| self.comparisons.is_multiple_of(2))
+            .unwrap_or(NodeId::Main(seat))
+    }
+
+    /// Each main member goes round every node, from a place of its own. It sends the evidence
+    /// unasked, because a node whose addresses are all old has no way to ask.
+    fn call_on_somebody(&self, outlet: &mut Outlet) {
+        let Some(evidence) = self.evidence.clone() else { return };
+        let (own, count) = (outlet.node, self.roster.nodes().count());
+        let start = own.seat().map_or(0, Seat::index) * count / SEATS;
+        let node = self.roster.nodes().nth((start + self.comparisons) % count);
+        if let Some(node) = node.filter(|&node| node != own) {
+            outlet.send(node, Gossip::Roster(evidence));
+        }
+    }
+}

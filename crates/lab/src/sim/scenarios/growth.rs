@@ -1,0 +1,155 @@
+//! The roster changes while nodes are down, cut off or wiped.
+
+use kedge_ledger::{
+    AmendmentError, Clause, Edition, MainHeight, NodeId, Seat, SecretKey, testing::location,
+};
+use kedge_service::{Readiness, Refusal, Reply, Request};
+
+use super::{Check, Committee, Cue, Plan, Run, committee, refusal, ticket};
+use crate::sim::{
+    agenda::{Time, seconds},
+    plan::Growth,
+};
+
+impl Run {
+    fn grow(&mut self, growth: Growth) -> Check {
+        self.operator.begin(self.world.now, growth);
+        self.wait_for(|run| run.operator.unfinished().map(|it| format!("{it:?} is not made")))
+    }
+
+    fn await_edition(&mut self, node: NodeId, edition: u64) -> Check {
+        self.wait_for(|run| {
+            let status = run.world.status(node)?;
+            let is_there =
+                status.edition >= Edition(edition) && status.readiness == Readiness::Healthy;
+            (!is_there).then(|| format!("{node} is behind: {status:?}"))
+        })
+    }
+
+    fn shards_in_cut(&mut self, height: Option<MainHeight>) -> Check<usize> {
+        match self.insist(NodeId::Main(Seat::ALL[0]), Request::Cut(height))? {
+            Reply::Cut(anchors) => Ok(anchors.len()),
+            other => panic!("{other:?} is no cut"),
+        }
+    }
+}
+
+#[test]
+fn a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1500;
+    let mut run = Run::started(plan)?;
+    run.run_loaded(seconds(2))?;
+    let before = run.world.oracle.main_height();
+    run.grow(Growth::Shard)?;
+    let admitted = run.world.roster_evidence.clone().expect("it was confirmed").main.block.height;
+    run.run_loaded(seconds(3))?;
+
+    // This member has all of it from a colleague's checkpoint and archive.
+    run.restart_empty(NodeId::Main(Seat::ALL[0]))?;
+    run.calm()?;
+    assert!(run.count("checkpoints_installed") > 0);
+    assert_eq!(run.shards_in_cut(Some(before))?, 2);
+    assert_eq!((run.shards_in_cut(Some(admitted))?, run.shards_in_cut(None)?), (3, 3));
+    run.finish()
+}
+
+#[test]
+fn a_node_that_nobody_has_admitted_is_not_listened_to() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    committee(1).members().into_iter().for_each(|node| run.world.add_machine(node, seconds(0)));
+    run.run_loaded(seconds(3))?;
+    for node in committee(1).members() {
+        let status = run.world.status(node).expect("it is up");
+        assert_eq!((status.readiness, status.term), (Readiness::Waiting, 0));
+    }
+    run.grow(Growth::Shard)?;
+    run.leader(committee(1))?;
+    run.finish()
+}
+
+#[test]
+fn an_amendment_is_made_once_however_often_it_is_sent_and_a_forged_one_never() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, node) = (run.leader(Committee::Main)?, committee(0).members()[0]);
+    let ledger = run.world.fixture.clone();
+    let [first, rival] = [1000, 2000].map(|port| {
+        ledger.amendment(&run.world.roster, Clause::Relocation(node, location(node, port)))
+    });
+    let forged = ledger.sign(rival.body.clone(), &SecretKey::from_seed([7; 32]));
+    let response = run.call(leader, Request::Amend(forged.into()))?;
+    assert_eq!(refusal(&response), Some(Refusal::Amendment(AmendmentError::Signature)));
+
+    // Both are proposed before either is applied, and the first is in the log twice.
+    for signed in [&first, &first, &rival] {
+        run.world.oracle.signed(signed.body.clone());
+        run.world.ask(leader, Request::Amend(signed.clone().into()));
+    }
+    run.run_for(seconds(1))?;
+    let again = run.insist(leader, Request::Amend(first.into()))?;
+    assert!(matches!(again, Reply::Roster(it) if it.main.block.height == MainHeight(1)));
+    let response = run.call(leader, Request::Amend(rival.into()))?;
+    assert_eq!(refusal(&response), Some(Refusal::Amendment(AmendmentError::Taken)));
+    run.finish()
+}
+
+#[test]
+fn an_admission_survives_the_loss_of_the_main_leader_before_it_is_certified() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+    run.operator.begin(run.world.now, Growth::Shard);
+    run.await_cue(Cue::MainSignature, &followers)?;
+    run.cut_power(&[leader])?;
+    run.await_edition(committee(0).members()[0], 1)?;
+    run.finish()
+}
+
+#[test]
+fn with_the_main_shard_down_a_node_learns_from_its_colleagues_or_its_disk() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let absent = committee(0).members()[0];
+    run.cut_power(&[absent])?;
+    run.grow(Growth::Shard)?;
+    run.leader(committee(1))?;
+    run.run_for(seconds(2))?;
+    run.cut_power(&Committee::Main.members())?;
+
+    run.world.start(absent)?;
+    run.await_edition(absent, 1)?;
+    let newcomer = committee(1).members()[0];
+    run.restart_empty(newcomer)?;
+    run.await_edition(newcomer, 1)?;
+
+    run.run_for(seconds(1))?;
+    run.cut_power(&run.world.nodes())?;
+    committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    run.leader(committee(1))?;
+    run.finish()
+}
+
+#[test]
+fn a_node_that_missed_the_news_and_can_call_nobody_is_called_on() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (hermit, everybody) = (committee(0).members()[0], run.world.nodes());
+    run.world.network.separate(&[hermit], &everybody, run.world.now + seconds(8));
+    run.grow(Growth::Verifier)?;
+    // To it, every other node has now moved.
+    for node in everybody.into_iter().filter(|&node| node != hermit) {
+        run.world.machine(node).relocated_in = Edition(1);
+    }
+    run.await_edition(hermit, 1)?;
+    run.finish()
+}
+
+#[test]
+fn a_new_verifiers_verdict_counts() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.grow(Growth::Verifier)?;
+    run.calm()?;
+    // Of the first five, only the main shard's leader can still be given a proof.
+    let (_, followers) = run.leader_and_followers(Committee::Main)?;
+    run.world.network.cut(&committee(0).members(), &followers, Time::MAX);
+    let sent = ticket(run.pay(0, 1)?);
+    run.await_arrival(sent)?;
+    run.finish()
+}

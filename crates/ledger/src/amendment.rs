@@ -1,0 +1,135 @@
+//! How the operator changes who makes up a ledger, and where they are.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    CommitteeKeys, Edition, NodeId, PublicKey, SEATS, Seat, ShardId, VerifierId, at_most, formats,
+};
+
+/// One change, which the operator signs and the main shard orders.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The edition that it makes. It applies only to the one before, so it can be neither replayed
+    /// nor reordered.
+    pub edition: Edition,
+    /// What changes.
+    pub clause: Clause,
+}
+
+/// What an amendment changes. Nobody is ever removed, and no key is ever replaced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Clause {
+    /// Admits the next shard's committee. The shard starts with no bucket.
+    Committee(ShardId, Box<(CommitteeKeys, [Location; SEATS])>),
+    /// Admits the next verifier.
+    Verifier(VerifierId, PublicKey, Location),
+    /// A node is somewhere else from now on.
+    Relocation(NodeId, Location),
+}
+
+impl Clause {
+    /// The nodes that it names, and where they are.
+    pub fn locations(&self) -> Vec<(NodeId, &Location)> {
+        match self {
+            Self::Committee(shard, members) => Seat::ALL
+                .map(|seat| NodeId::Shard(*shard, seat))
+                .into_iter()
+                .zip(&members.1)
+                .collect(),
+            Self::Verifier(verifier, _, at) => vec![(NodeId::of_verifier(*verifier), at)],
+            Self::Relocation(node, at) => vec![(*node, at)],
+        }
+    }
+}
+
+impl fmt::Display for Clause {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Committee(shard, _) => write!(out, "shard {shard} is admitted"),
+            Self::Verifier(verifier, ..) => write!(out, "verifier-{verifier} is admitted"),
+            Self::Relocation(node, at) => write!(out, "{node} is at {}", at.peers),
+        }
+    }
+}
+
+/// Where a node is found.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    /// By other nodes.
+    pub peers: HostPort,
+    /// By clients.
+    pub clients: HostPort,
+}
+
+/// `host:port`, in characters that are safe in a URL and in a log.
+#[derive(Clone, Debug, derive_more::Display, PartialEq, Eq, BorshSerialize)]
+pub struct HostPort(String);
+
+/// Text that is not a [`HostPort`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not an address, such as db-1:7100, 10.0.0.1:7100 or [fd00::1]:7100")]
+pub struct BadHostPort(String);
+
+impl HostPort {
+    /// The longest host name, and a port.
+    const MAX_BYTES: usize = 253 + 6;
+}
+
+impl TryFrom<String> for HostPort {
+    type Error = BadHostPort;
+
+    fn try_from(text: String) -> Result<Self, BadHostPort> {
+        let is_host = |host: &str| match host.strip_prefix('[').and_then(|it| it.strip_suffix(']'))
+        {
+            Some(bracketed) => bracketed.parse::<std::net::Ipv6Addr>().is_ok(),
+            None => {
+                !host.is_empty()
+                    && host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+            }
+        };
+        let is_port = |port: &str| port.parse::<u16>().is_ok() && !port.starts_with(['+', '0']);
+        let is_sound = text.len() <= Self::MAX_BYTES
+            && text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port));
+        if is_sound { Ok(Self(text)) } else { Err(BadHostPort(text)) }
+    }
+}
+
+impl BorshDeserialize for HostPort {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let bytes = at_most::<{ Self::MAX_BYTES }, u8>(reader)?;
+        String::from_utf8(bytes).map_err(io::Error::other)?.try_into().map_err(io::Error::other)
+    }
+}
+
+/// Why an amendment does not apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AmendmentError {
+    /// Somebody else signed it, or it was signed for another ledger.
+    #[error("the amendment is not signed by this ledger's operator")]
+    Signature,
+    /// Its edition exists.
+    #[error("an amendment has made that edition already; read the roster again")]
+    Taken,
+    /// The edition before it does not exist.
+    #[error("the amendment before this one has not been made")]
+    Early,
+    /// A key that appeared twice would count twice.
+    #[error("a key is weak, or is somebody else's")]
+    Key,
+    /// Shards and verifiers are numbered without gaps, and only a known node can be relocated.
+    #[error("it admits a shard or verifier out of turn, or relocates a node that does not exist")]
+    Node,
+    /// There is no room for more.
+    #[error("the ledger has had as many amendments as it can")]
+    Full,
+}
+
+impl AmendmentError {
+    /// Every one, in order.
+    pub const ALL: [Self; 6] =
+        [Self::Signature, Self::Taken, Self::Early, Self::Key, Self::Node, Self::Full];
+}
+
+formats!(Amendment = "amendment", crate::Signed<Amendment> = "signed-amendment");

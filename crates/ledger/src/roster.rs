@@ -1,0 +1,138 @@
+//! Who makes up a ledger now: the genesis, and every amendment since.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Deref;
+use kedge_merkle::Tree;
+
+use crate::{
+    Amendment, AmendmentError, Certified, Clause, Edition, Enrolment, EvidenceError, Format,
+    Genesis, Location, NodeId, Registry, ShardId, SignatureBatch, Signed, at_most, formats,
+};
+
+/// The most amendments that a ledger can ever have.
+pub const MAX_AMENDMENTS: usize = 8192;
+
+/// The registry, and the amendments that led to it. It is the main shard's state, and every main
+/// block commits to it.
+#[derive(Clone, Debug, Deref, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    #[deref]
+    registry: Registry,
+    #[borsh(deserialize_with = "at_most::<MAX_AMENDMENTS, _>")]
+    amendments: Vec<Amendment>,
+}
+
+impl Roster {
+    /// Edition 0.
+    pub fn origin(genesis: &Genesis) -> Self {
+        Self { registry: genesis.registry.clone(), amendments: Vec::new() }
+    }
+
+    /// How many amendments it has had.
+    pub fn edition(&self) -> Edition {
+        Edition(self.amendments.len() as u64)
+    }
+
+    /// The amendments after `edition`, in order.
+    pub fn since(&self, edition: Edition) -> &[Amendment] {
+        usize::try_from(edition.0).ok().and_then(|it| self.amendments.get(it..)).unwrap_or(&[])
+    }
+
+    /// The locations that were given after `edition`. A node's last one is the one that holds.
+    pub fn locations_since(&self, edition: Edition) -> impl Iterator<Item = (NodeId, &Location)> {
+        self.since(edition).iter().flat_map(|amendment| amendment.clause.locations())
+    }
+
+    /// Whether this very amendment has been made.
+    pub fn includes(&self, amendment: &Amendment) -> bool {
+        let before = amendment.edition.0.checked_sub(1);
+        before.is_some_and(|before| self.since(Edition(before)).first() == Some(amendment))
+    }
+
+    /// The next edition, if `signed` makes one.
+    pub fn amended(
+        &self,
+        genesis: &Genesis,
+        signed: &Signed<Amendment>,
+    ) -> Result<Self, AmendmentError> {
+        signed.check_operator(genesis)?;
+        let Amendment { edition, clause } = &signed.body;
+        if *edition <= self.edition() {
+            return Err(AmendmentError::Taken);
+        }
+        if *edition > self.edition().next() {
+            return Err(AmendmentError::Early);
+        }
+        if self.amendments.len() >= MAX_AMENDMENTS {
+            return Err(AmendmentError::Full);
+        }
+        let mut next = self.clone();
+        let Registry { committees, verifiers } = &mut next.registry;
+        let keys = match clause {
+            Clause::Committee(shard, members) if shard.index() == committees.len() => {
+                committees.push(members.0);
+                &members.0.0[..]
+            }
+            Clause::Verifier(verifier, key, _) if verifier.index() == verifiers.len() => {
+                verifiers.push(*key);
+                std::slice::from_ref(key)
+            }
+            Clause::Relocation(node, _) if self.nodes().any(|known| known == *node) => &[],
+            _ => return Err(AmendmentError::Node),
+        };
+        if keys.iter().any(|key| key.is_weak()) || next.repeats_a_key(genesis.operator) {
+            return Err(AmendmentError::Key);
+        }
+        next.amendments.push(signed.body.clone());
+        Ok(next)
+    }
+
+    /// The tree that main blocks commit to: each committee at its shard's number, then the
+    /// verifiers, then the amendments.
+    pub fn tree(&self) -> Tree {
+        let committees = self.committees.iter().map(Format::leaf);
+        let verifiers = self.verifiers.iter().map(Format::leaf);
+        committees.chain(verifiers).chain(self.amendments.iter().map(Format::leaf)).collect()
+    }
+}
+
+impl Signed<Amendment> {
+    /// Checks that this ledger's operator signed it. That does not show that it was ever made.
+    pub fn check_operator(&self, genesis: &Genesis) -> Result<(), AmendmentError> {
+        let mut batch = SignatureBatch::new(genesis.id());
+        batch.add(genesis.operator, &self.body, self.signature);
+        let is_genuine = self.signer == genesis.operator && batch.all_valid();
+        is_genuine.then_some(()).ok_or(AmendmentError::Signature)
+    }
+}
+
+/// Shows a roster to someone who knows only the genesis. The operator's signatures would not do:
+/// two amendments may be signed for one edition, and only the main shard can say which was made.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RosterEvidence {
+    /// The roster.
+    pub roster: Arc<Roster>,
+    /// A main block that commits to it.
+    pub main: Certified,
+}
+
+impl RosterEvidence {
+    /// Checks it. A later edition may exist.
+    pub fn check(&self, genesis: &Genesis) -> Result<(), EvidenceError> {
+        if self.roster.tree().root() != self.main.block.registry {
+            return Err(EvidenceError::NotInMainBlock);
+        }
+        self.main.check(genesis)
+    }
+
+    /// The part of it that shows one shard's keys.
+    pub fn enrolment(&self, shard: ShardId) -> Option<Enrolment> {
+        let keys = *self.roster.committee(shard)?;
+        let path = self.roster.tree().path(shard.index() as u32);
+        Some(Enrolment { keys, path, main: self.main.clone() })
+    }
+}
+
+formats!(RosterEvidence = "roster-evidence");
