@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_service::{Failure, Finality, Reply, Request};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::{checker::Echo, room::Place};
 
@@ -38,6 +38,8 @@ pub struct Responder {
     way_back: Option<mpsc::UnboundedSender<Answered>>,
     /// The request's share of the node's limit, given back with the answer.
     room: Option<Place>,
+    /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
+    turn: Option<OwnedSemaphorePermit>,
     echo: Option<Arc<Echo>>,
 }
 
@@ -47,11 +49,16 @@ pub type Answered = (u64, Result<Reply, Failure>);
 impl Responder {
     /// A responder that sends its answer, with `tag`, down `way_back`.
     pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
-        Self { tag, way_back: Some(way_back), room: None, echo: None }
+        Self { tag, way_back: Some(way_back), room: None, turn: None, echo: None }
     }
 
     pub(crate) fn holding(mut self, room: Place) -> Self {
         self.room = Some(room);
+        self
+    }
+
+    pub(crate) fn in_turn(mut self, turn: OwnedSemaphorePermit) -> Self {
+        self.turn = Some(turn);
         self
     }
 
@@ -66,7 +73,7 @@ impl Responder {
     }
 
     fn send(&mut self, answer: Result<Reply, Failure>) {
-        self.room = None;
+        (self.room, self.turn) = (None, None);
         if let (Some(echo), Err(Failure::Refused(refusal))) = (&self.echo, &answer) {
             echo.hear(*refusal);
         }

@@ -35,6 +35,11 @@ const QUERY_READS: u32 = 16;
 /// The processor time that a call takes, and that each byte of its reply takes.
 const CALL_COST: Duration = Duration::from_micros(50);
 const BYTE_COST: Duration = Duration::from_nanos(4);
+/// How much of their share reads may take at once. A flood takes it at every member together, and
+/// from the proofs that are under way.
+const READ_BURST: Duration = Duration::from_millis(200);
+/// The same for refusals, which come by the thousand to every client of a leader that steps down.
+const REFUSAL_BURST: Duration = Duration::from_secs(2);
 /// The most messages waiting to be written to one stream.
 const STREAM_MESSAGES: usize = 2;
 
@@ -160,8 +165,10 @@ impl Limits {
             settings.forwarded_calls,
             MAX_WAITING,
         ]);
-        let (reading, refusing) =
-            (Pace::new(settings.read_percent), Pace::new(settings.refusal_percent));
+        let (reading, refusing) = (
+            Pace::new(settings.read_percent, READ_BURST),
+            Pace::new(settings.refusal_percent, REFUSAL_BURST),
+        );
         Self {
             settings,
             streams,

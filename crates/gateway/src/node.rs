@@ -81,9 +81,8 @@ impl Node for Service {
         };
         let turn = limits.await_turn(&caller.usage, &request).await?;
         let (responder, answer) = once(room.take(&caller.usage.holdings, 1)?);
-        self.0.backend.ask(vec![Call { request, responder }]);
+        self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
         let mut reply = answer.await?;
-        drop(turn);
         if let Reply::Status(status) = &mut reply {
             limits.gauge(&mut status.gauges);
         }
@@ -102,10 +101,10 @@ impl Node for Service {
         if !is_large(&request) {
             return Err(Malformed("use Ask for that".into()).into());
         }
-        drop(limits.await_turn(usage, &request).await?);
+        let turn = limits.await_turn(usage, &request).await?;
         let (outlet, replies) = limits.open(usage, &limits.downloads)?;
         let (responder, answer) = once(limits.reads.take(&usage.holdings, 1)?);
-        self.0.backend.ask(vec![Call { request, responder }]);
+        self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
         let gateway = self.0.clone();
         tokio::spawn(
             async move { outlet.serve(send_parts(&gateway, &caller, answer, &outlet)).await },

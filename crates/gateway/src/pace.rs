@@ -10,14 +10,14 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-/// What is saved up in quiet times. A burst that would take this long at the set pace does not wait.
-const SAVINGS: Duration = Duration::from_secs(2);
 /// A larger cost is paid in parts, between which other tokens have their turns.
 const INSTALMENT: Duration = Duration::from_micros(250);
 
 /// A share of one processor, which the tokens that want it get in turn.
 pub(crate) struct Pace {
     percent: u32,
+    /// What is saved up in quiet times. A burst that would take this long at the pace does not wait.
+    savings: Duration,
     /// It is never held while waiting, so a caller that stalls holds up only its own token.
     paid_until: parking_lot::Mutex<Instant>,
 }
@@ -27,8 +27,8 @@ pub(crate) struct Pace {
 pub(crate) struct Turn(Mutex<()>);
 
 impl Pace {
-    pub(crate) fn new(percent: u32) -> Self {
-        Self { percent: percent.max(1), paid_until: saved_up().into() }
+    pub(crate) fn new(percent: u32, savings: Duration) -> Self {
+        Self { percent: percent.max(1), savings, paid_until: ago(savings).into() }
     }
 
     /// Waits until the share has covered `cost` of processor time.
@@ -46,14 +46,14 @@ impl Pace {
 
     fn book(&self, cost: Duration) -> Instant {
         let mut paid_until = self.paid_until.lock();
-        *paid_until = saved_up().max(*paid_until) + cost * 100 / self.percent;
+        *paid_until = ago(self.savings).max(*paid_until) + cost * 100 / self.percent;
         *paid_until
     }
 }
 
-fn saved_up() -> Instant {
+fn ago(time: Duration) -> Instant {
     let now = Instant::now();
-    now.checked_sub(SAVINGS).unwrap_or(now)
+    now.checked_sub(time).unwrap_or(now)
 }
 
 #[cfg(test)]
@@ -62,9 +62,11 @@ mod tests {
 
     use super::*;
 
+    const SAVINGS: Duration = Duration::from_secs(2);
+
     #[tokio::test(start_paused = true)]
     async fn a_flood_gets_the_share_and_no_more_and_another_token_hardly_waits() {
-        let (pace, [flooder, other]) = (Pace::new(25), <[Turn; 2]>::default());
+        let (pace, [flooder, other]) = (Pace::new(25, SAVINGS), <[Turn; 2]>::default());
         let (start, cost) = (Instant::now(), Duration::from_millis(10));
         let flood = join_all((0..300).map(|_| pace.pay(&flooder, cost)));
         let modest = async {

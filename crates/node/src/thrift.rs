@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 /// Queries get one part in this many of a processor.
 const SHARE: u32 = 4;
 /// A burst that would take this long at that pace does not wait.
-const SAVINGS: Duration = Duration::from_secs(2);
+const SAVINGS: Duration = Duration::from_millis(200);
 /// With nothing written to the log for this long, they get all that they want.
 const QUIET: Duration = Duration::from_secs(1);
 
@@ -55,7 +55,7 @@ mod tests {
 
     #[test]
     fn queries_get_a_quarter_of_a_processor_while_the_log_grows_and_all_of_it_otherwise() {
-        assert_eq!(seconds(true), 40 - SAVINGS.as_secs());
+        assert_eq!(seconds(true), (Duration::from_secs(40) - SAVINGS).as_secs());
         assert_eq!(seconds(false), 10);
     }
 }
