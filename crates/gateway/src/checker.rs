@@ -7,6 +7,8 @@
 //! - **Tokens take turns,** however many streams each has.
 //! - **A token that sends a flaw is checked apart,** a few at a time, and sits out ten times what its
 //!   flaws cost, because one bad signature makes its whole batch four times dearer.
+//! - **A token that has fallen far behind has all that it has waiting refused.** Refusing only its
+//!   newest would leave gaps in its nonces, and its turns would go to orders that cannot be taken.
 //! - **While the shard is refusing orders, they are refused unchecked.**
 
 use std::{
@@ -24,7 +26,7 @@ use kedge_ledger::{Genesis, Input, check_inputs};
 use kedge_service::{Overload, Refusal, Request};
 use parking_lot::Mutex;
 
-use crate::{Backend, Call, Responder};
+use crate::{Backend, Call, Responder, limits::CROWDED};
 
 /// The tokens share a batch of about this many orders. Larger ones are hardly cheaper, and keep their
 /// first waiting.
@@ -42,6 +44,8 @@ const MAX_IDLE_SUSPECTS: usize = 1024;
 /// How long the shard's refusal is repeated for it. Then it is asked again, so that it can say when
 /// it has room, and can answer orders that it has already executed.
 const ECHO: Duration = Duration::from_millis(20);
+/// A token is far behind once more than a batch is waiting, and the oldest has for this long.
+const STALE: Duration = Duration::from_secs(1);
 
 pub(crate) type Submission = (Input, Responder);
 
@@ -93,7 +97,7 @@ struct Desk {
 /// What one token has waiting.
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<Submission>,
+    waiting: VecDeque<(Instant, Submission)>,
     /// How many more sound submissions it takes to be trusted again.
     probation: usize,
     resting_until: Option<Instant>,
@@ -107,7 +111,7 @@ impl Desk {
                 received => received.ok(),
             };
             for (token, submissions) in first.into_iter().chain(parcels.try_iter()) {
-                self.queues.entry(token).or_default().waiting.extend(submissions);
+                self.queues.entry(token).or_default().add(Instant::now(), submissions);
             }
             self.round();
         }
@@ -123,6 +127,7 @@ impl Desk {
     /// Gives one turn to each token that is due one.
     fn round(&mut self) {
         let now = Instant::now();
+        self.queues.values_mut().for_each(|queue| queue.shed(now));
         let is_due = |queue: &Queue| !queue.waiting.is_empty() && queue.rest(now).is_zero();
         let share = BATCH.div_ceil(self.queues.values().filter(|it| is_due(it)).count().max(1));
         let (mut trusted, mut suspect) = (Vec::new(), Vec::new());
@@ -168,6 +173,16 @@ impl Desk {
 }
 
 impl Queue {
+    fn add(&mut self, now: Instant, submissions: Vec<Submission>) {
+        self.waiting.extend(submissions.into_iter().map(|it| (now, it)));
+    }
+
+    fn shed(&mut self, now: Instant) {
+        if self.waiting.len() > BATCH && self.waiting[0].0 + STALE < now {
+            self.waiting.drain(..).for_each(|(_, (_, it))| it.answer(Err(CROWDED.into())));
+        }
+    }
+
     fn rest(&self, now: Instant) -> Duration {
         self.resting_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
@@ -175,7 +190,7 @@ impl Queue {
     /// The first submissions, until they come to so many `orders`.
     fn take(&mut self, mut orders: usize) -> impl Iterator<Item = Submission> {
         std::iter::from_fn(move || {
-            let submission = self.waiting.pop_front_if(|_| orders > 0)?;
+            let (_, submission) = self.waiting.pop_front_if(|_| orders > 0)?;
             let count =
                 if let Input::Orders(signed) = &submission.0 { signed.body.0.len() } else { 1 };
             orders = orders.saturating_sub(count.max(1));

@@ -19,10 +19,9 @@ use crate::{
 };
 
 /// The refusal for any limit here.
-pub(crate) const FULL: Error = Error::Refused(Refusal::Overloaded {
-    cause: Overload::Queue,
-    retry_after: Duration::from_millis(20),
-});
+pub(crate) const CROWDED: Refusal =
+    Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::from_millis(20) };
+pub(crate) const FULL: Error = Error::Refused(CROWDED);
 
 /// The most statuses and operator's instructions unanswered.
 const MAX_CONTROL: u32 = 1024;

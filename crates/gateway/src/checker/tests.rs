@@ -29,6 +29,8 @@ struct Rig {
     ledger: Fixture,
     shard: Arc<Shard>,
     desk: Desk,
+    /// When submissions arrive. It starts far ahead, so that none goes stale by accident.
+    time: Instant,
     way_back: mpsc::UnboundedSender<Answered>,
     answers: mpsc::UnboundedReceiver<Answered>,
 }
@@ -39,7 +41,8 @@ impl Rig {
         let (genesis, backend) = (Arc::new(ledger.genesis.clone()), shard.clone());
         let desk = Desk { genesis, backend, queues: BTreeMap::new(), echo: Arc::default() };
         let (way_back, answers) = mpsc::unbounded_channel();
-        Self { ledger, shard, desk, way_back, answers }
+        let time = Instant::now() + Duration::from_secs(3600);
+        Self { ledger, shard, desk, time, way_back, answers }
     }
 
     fn queue(&mut self, token: u64, count: usize, is_forged: bool) {
@@ -49,7 +52,11 @@ impl Rig {
         signed.signature.0[32] ^= u8::from(is_forged);
         let submission =
             |_| (Input::Orders(signed.clone()), Responder::new(token, self.way_back.clone()));
-        self.desk.queues.entry(token).or_default().waiting.extend((0..count).map(submission));
+        self.desk
+            .queues
+            .entry(token)
+            .or_default()
+            .add(self.time, (0..count).map(submission).collect());
     }
 
     fn waiting(&self, token: u64) -> usize {
@@ -65,6 +72,20 @@ fn a_token_that_came_last_is_checked_in_the_next_batch() {
     rig.desk.round();
     assert_eq!((rig.waiting(1), rig.waiting(2)), (10 * BATCH - BATCH / 2, 0));
     assert_eq!(rig.shard.0.lock().len(), BATCH / 2 + 10);
+}
+
+#[test]
+fn a_token_that_is_far_behind_has_all_its_orders_refused_and_no_other_has() {
+    let mut rig = Rig::new();
+    rig.queue(1, 2 * BATCH, false);
+    rig.time = Instant::now() - 2 * STALE;
+    rig.queue(2, 2 * BATCH, false);
+    rig.queue(3, 10, false);
+    rig.desk.round();
+    assert_eq!([1, 2, 3].map(|token| rig.waiting(token)), [2 * BATCH - BATCH / 2, 0, 0]);
+    let refused = Vec::from_iter(std::iter::from_fn(|| rig.answers.try_recv().ok()));
+    assert_eq!(refused.len(), 2 * BATCH);
+    assert!(refused.iter().all(|it| matches!(it, (2, Err(Failure::Refused(CROWDED))))));
 }
 
 #[test]
