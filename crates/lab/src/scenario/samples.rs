@@ -89,6 +89,14 @@ impl Samples {
         peak(&self.highest(measure), seconds)
     }
 
+    /// How long a block spent on average in the stage that this counter times, in milliseconds.
+    pub fn stage_ms(&self, counter: &str) -> f64 {
+        let last = self.0.iter().rev().take(1).flat_map(|(_, round)| round);
+        let counters = last.filter_map(|sample| Some(&sample.status.as_ref()?.counters));
+        let total = |name| counters.clone().map(|it| it.get(name)).sum::<u64>() as f64;
+        total(counter) / total("proofs_made") / 1e3
+    }
+
     /// By how much the committees' terms rose in all, which is how many elections there were.
     pub fn elections(&self) -> u64 {
         let mut terms = std::collections::BTreeMap::<_, (u64, u64)>::new();
