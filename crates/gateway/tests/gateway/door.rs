@@ -10,7 +10,7 @@ use kedge_api::{
 use kedge_client::*;
 use kedge_gateway::Settings;
 use kedge_ledger::{testing::*, *};
-use kedge_service::{Overload, Refusal};
+use kedge_service::{Overload, Query, Refusal, Request};
 use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Streaming};
@@ -172,6 +172,25 @@ async fn past_a_limit_a_request_is_refused_and_room_comes_back_with_answers() {
     assert_eq!(first.errors(3).await, [None, None, None]);
     first.send(four(0).into_iter().skip(1)).await;
     assert_eq!(first.errors(3).await, [None, None, None]);
+}
+
+#[tokio::test]
+async fn a_token_that_hangs_up_on_its_reads_gets_no_more_until_they_are_answered() {
+    let rig = Rig::new();
+    rig.set_mood(member(0, 0), Mood::Hoards);
+    let ask = || {
+        let feed = Request::Query(Query::Feed { from: Place::default(), limit: 1 });
+        let question = rig.authorized(proto::Question::try_from(&feed).unwrap());
+        let mut node = NodeClient::new(rig.channel(member(0, 0)));
+        tokio::spawn(async move { node.ask(question).await })
+    };
+    let first = [(); 4].map(|()| ask());
+    rig.until(|world| world.hoard.len() == 4).await;
+    first.iter().for_each(|call| call.abort());
+    let _fifth = ask();
+    assert!(timeout(SHORT, rig.until(|world| world.hoard.len() > 4)).await.is_err());
+    rig.world().hoard.clear();
+    rig.until(|world| world.hoard.len() == 1).await;
 }
 
 #[tokio::test]

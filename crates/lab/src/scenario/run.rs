@@ -191,7 +191,10 @@ impl Display for Run {
         troubles.iter().take(1).try_for_each(|trouble| write!(out, "; {trouble}"))?;
         let [sealing, proving, verifying] =
             ["sealing_us", "proving_us", "verifying_us"].map(|it| self.samples.stage_ms(it));
-        write!(out, "; a block took {sealing:.0} ms to seal, {proving:.0} to prove, {verifying:.0} to verify")?;
+        write!(
+            out,
+            "; a block took {sealing:.0} ms to seal, {proving:.0} to prove, {verifying:.0} to verify"
+        )?;
         self.load_average.iter().try_for_each(|load| write!(out, "; load {load:.0}"))
     }
 }
