@@ -16,7 +16,7 @@ use kedge_host::{Job, Lane};
 use kedge_ledger::{Checked, Genesis, Piece};
 use kedge_proof::Cpu;
 
-use crate::{checkers::Checkers, inbox::Inbox, process, thrift::Thrift};
+use crate::{checkers::Checkers, elbow::Elbow, inbox::Inbox, process, thrift::Thrift};
 
 /// Steps of busywork between looks at the clock: a few microseconds' worth.
 const BURN_STEPS: u64 = 4096;
@@ -88,7 +88,9 @@ impl Lanes {
                 }
                 let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
                 for job in queue {
-                    inbox.push_done(job.run(&mut burner));
+                    let done = job.run(&mut burner);
+                    burner.elbow.release();
+                    inbox.push_done(done);
                     if let Some(thrift) = &mut thrift {
                         let has_written = has_written.swap(false, Ordering::Relaxed);
                         thread::sleep(thrift.rest(
@@ -109,11 +111,13 @@ struct Burner {
     checkers: Arc<Checkers>,
     burnt_ns: Arc<AtomicU64>,
     unwanted: Arc<AtomicBool>,
+    elbow: Elbow,
 }
 
 impl Burner {
     fn new(checkers: Arc<Checkers>) -> Self {
-        Self { checkers, burnt_ns: Arc::default(), unwanted: Arc::default() }
+        let elbow = Elbow::new(process::processors().get());
+        Self { checkers, burnt_ns: Arc::default(), unwanted: Arc::default(), elbow }
     }
 }
 
@@ -123,6 +127,7 @@ impl Cpu for Burner {
     }
 
     fn burn(&mut self, time: Duration) -> bool {
+        self.elbow.keep();
         let began = process::thread_cpu_time();
         let mut burnt = Duration::ZERO;
         while burnt < time && !self.unwanted.load(Ordering::Relaxed) {

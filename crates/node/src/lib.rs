@@ -17,6 +17,7 @@ mod addresses;
 mod checkers;
 mod config;
 mod driver;
+mod elbow;
 mod inbox;
 mod lanes;
 mod links;

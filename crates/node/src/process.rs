@@ -1,6 +1,6 @@
 //! What a node asks of the operating system about itself.
 
-use std::{fs, panic, time::Duration};
+use std::{fs, num::NonZeroUsize, panic, thread, time::Duration};
 
 use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
@@ -31,6 +31,35 @@ pub(crate) fn give_way() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(5) {
         tracing::warn!("cannot lower the prover's priority, so proofs will delay replies: {error}");
+    }
+}
+
+/// How many processors the node may use.
+pub(crate) fn processors() -> NonZeroUsize {
+    thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+/// The processor that this thread is on, where the system tells.
+pub(crate) fn processor() -> Option<usize> {
+    #[cfg(target_os = "linux")]
+    return Some(rustix::thread::sched_getcpu());
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
+/// Lets every other thread run wherever this one may, except on `processor`. Nothing depends on it,
+/// so what fails is ignored.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn keep_others_off(processor: Option<usize>) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+
+        let Ok(mut allowed) = sched_getaffinity(None) else { return };
+        processor.into_iter().filter(|&it| it < CpuSet::MAX_CPU).for_each(|it| allowed.unset(it));
+        let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        let ids = tasks.filter_map(|task| Pid::from_raw(task.file_name().to_str()?.parse().ok()?));
+        ids.filter(|&id| id != gettid()).for_each(|id| _ = sched_setaffinity(Some(id), &allowed));
     }
 }
 

@@ -1,11 +1,11 @@
 //! Everything about a node that can be tuned. Each has a default, and an unknown name is an error.
 
-use std::{num::NonZeroUsize, str::FromStr, thread};
+use std::{num::NonZeroUsize, str::FromStr};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use crate::LinkSettings;
+use crate::{LinkSettings, process};
 
 /// A node's settings, by the table that each is in.
 #[derive(Clone, Debug)]
@@ -35,8 +35,7 @@ pub struct RuntimeSettings {
 impl Default for RuntimeSettings {
     fn default() -> Self {
         let eight = NonZeroUsize::MIN.saturating_add(7);
-        let processors = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self { workers: NonZeroUsize::MIN, signature_threads: processors.min(eight) }
+        Self { workers: NonZeroUsize::MIN, signature_threads: process::processors().min(eight) }
     }
 }
 
