@@ -28,7 +28,7 @@ pub struct BlockSettings {
 
 impl Default for BlockSettings {
     fn default() -> Self {
-        Self { interval_ms: 500, group_commit_us: 2000 }
+        Self { interval_ms: 500, group_commit_us: 1000 }
     }
 }
 

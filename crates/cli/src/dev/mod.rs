@@ -32,7 +32,7 @@ use crate::{
 
 const DEFAULT_FOLDER: &str = ".kedge/dev";
 /// Here every node shares one machine's cores and disk with the provers, and each round of the log
-/// wakes some twenty threads. So rounds are four times as long as a node's own default.
+/// wakes some twenty threads. So rounds are eight times as long as a node's own default.
 const SHARED_GROUP_COMMIT_US: u32 = 8000;
 const DEFAULT_SHARDS: u16 = 2;
 const DEFAULT_TRIAL: TrialAccounts =
