@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crate::process;
 
 /// The others have every processor again while they use more than this share of those left to them.
-const CROWDED: f64 = 0.7;
+const CROWDED: f64 = 0.8;
 /// Over how long that is judged. It spans the burst of work at a seal.
 const WINDOW: Duration = Duration::from_millis(250);
 

@@ -14,11 +14,11 @@ use crate::{Action, Entry, context::Context, settings::millis};
 /// Past this many bytes, a larger batch is no cheaper, and only holds up its first entries.
 const JOB_BYTES: usize = 512 << 10;
 
-/// Until there are this many bytes, pieces that nobody waits for are left to pile up. A signature
-/// costs half as much in a batch of a hundred as in a batch of six.
-const WORTH_A_JOB_BYTES: u64 = 16 << 10;
-/// They are left for no longer than this, because any piece may seal a block by overflowing it.
-const LONGEST_WAIT: Duration = millis(500);
+/// How long pieces that nobody waits for are left to pile up, by how many bytes they have come to. A
+/// signature costs half as much in a batch of a hundred as in a batch of six, and less again in five
+/// hundred. None waits for ever, because any piece may seal a block by overflowing it.
+const PILES: [(u64, Duration); 3] =
+    [(0, millis(500)), (16 << 10, millis(25)), (128 << 10, millis(0))];
 
 /// Checks a run of committed entries.
 #[derive(Debug)]
@@ -111,10 +111,10 @@ impl Backlog {
         if self.piled_bytes == 0 {
             self.piled_since = context.now;
         }
+        let waited = context.now.since(self.piled_since);
         // A swamped member takes no more entries, so none would ever come to make these urgent.
         let is_due = self.handed_out < self.urgent
-            || self.piled_bytes >= WORTH_A_JOB_BYTES
-            || context.now.since(self.piled_since) >= LONGEST_WAIT
+            || PILES.iter().any(|&(bytes, wait)| self.piled_bytes >= bytes && waited >= wait)
             || self.bytes > context.settings.limits.backlog_bytes;
         if self.job_running || !is_due {
             return;
