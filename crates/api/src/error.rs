@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{AmendmentError, Flaw, Nonce, OrderId};
+use kedge_ledger::{AmendmentError, Epoch, Flaw, Home, Nonce, OrderId};
 use kedge_service::{Failure, Overload, Refusal};
 use prost::Message;
 use tonic::{Code, Status};
@@ -80,6 +80,7 @@ impl Error {
                 Refusal::NonceGap(_)
                 | Refusal::Elsewhere(_)
                 | Refusal::Amendment(_)
+                | Refusal::Earlier
                 | Refusal::WrongRole,
             ) => Code::FailedPrecondition,
             Self::Unreachable(_)
@@ -87,6 +88,7 @@ impl Error {
                 Refusal::NotLeader(_)
                 | Refusal::NoMajority
                 | Refusal::CatchingUp
+                | Refusal::Moving
                 | Refusal::HistoryIncomplete,
             ) => Code::Unavailable,
         }
@@ -149,6 +151,7 @@ impl From<Error> for proto::Failure {
             retry_after_us: error.retry_after().map(microseconds),
             subject,
             nonce: if let Error::Refused(Refusal::NonceGap(id)) = error { id.nonce.0 } else { 0 },
+            epoch: if let Error::Refused(Refusal::Elsewhere(it)) = error { it.epoch.0 } else { 0 },
         }
     }
 }
@@ -165,7 +168,10 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::Overloaded { cause: Overload::Disk, .. } => (Reason::DiskFull, 0),
         Refusal::NonceGap(id) => (Reason::NonceGap, id.payer.get()),
         Refusal::NotYet => (Reason::NotYet, 0),
-        Refusal::Elsewhere(shard) => (Reason::Elsewhere, shard.get()),
+        Refusal::Elsewhere(home) => (Reason::Elsewhere, home.shard.get()),
+        Refusal::Moving => (Reason::Moving, 0),
+        Refusal::Earlier => (Reason::Earlier, 0),
+        Refusal::Flawed(Flaw::NoSuchShard) => (Reason::NoSuchShard, 0),
         Refusal::Flawed(Flaw::BatchSize) => (Reason::BatchSize, 0),
         // The schema has no way to submit evidence, so it needs no reason of its own.
         Refusal::Flawed(Flaw::Signature | Flaw::Evidence(_)) => (Reason::BadSignature, 0),
@@ -219,7 +225,12 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
             Refusal::NonceGap(id).into()
         }
         Reason::NotYet => Refusal::NotYet.into(),
-        Reason::Elsewhere => Refusal::Elsewhere(number(subject)?).into(),
+        Reason::Elsewhere => {
+            Refusal::Elsewhere(Home { shard: number(subject)?, epoch: Epoch(failure.epoch) }).into()
+        }
+        Reason::Moving => Refusal::Moving.into(),
+        Reason::Earlier => Refusal::Earlier.into(),
+        Reason::NoSuchShard => Refusal::Flawed(Flaw::NoSuchShard).into(),
         Reason::BatchSize => Refusal::Flawed(Flaw::BatchSize).into(),
         Reason::BadSignature => Refusal::Flawed(Flaw::Signature).into(),
         Reason::NotOperator => Refusal::Flawed(Flaw::NotOperator).into(),

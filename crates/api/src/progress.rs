@@ -54,11 +54,11 @@ impl Outcome {
     /// Where the money is, if `record` is the last that is known of it.
     pub fn after(record: &Record) -> Self {
         match record {
-            Record::Paid(_) | Record::Received(Receipt::Credit(_), _, Delivery::Credited) => {
-                Self::Credited
-            }
+            Record::Paid(_)
+            | Record::Adopted(..)
+            | Record::Received(Receipt::Credit(_), _, Delivery::Credited) => Self::Credited,
             Record::Received(_, _, Delivery::Credited | Delivery::Refunded) => Self::Returned,
-            Record::Sent(..) | Record::Received(..) => Self::InFlight,
+            Record::Sent(..) | Record::Received(..) | Record::HandedOver(..) => Self::InFlight,
             Record::Declined(_, decline) => Self::Declined(*decline),
             Record::Cancelled(_) | Record::Opened(_) => Self::Cancelled,
         }

@@ -17,6 +17,8 @@ fn ticket(sequence: u64) -> Ticket {
 
 fn records() -> Vec<Recorded> {
     let pay = Transfer { reference: Reference([7; 16]), ..transfer(1, 2, (1 << 40) - 1, u64::MAX) };
+    let summary = BucketSummary { root: Hash([3; 32]), total: Amount(4) };
+    let hand_over = HandOver { bucket: account(4095).bucket(), epoch: Epoch(2), summary };
     let records = [
         Record::Opened(Opening { account: account(5), owner: PublicKey([9; 32]) }),
         Record::Cancelled(pay.id()),
@@ -29,9 +31,12 @@ fn records() -> Vec<Recorded> {
         Record::Received(Receipt::Credit(pay), ticket(3), Delivery::Returned(ticket(4))),
         Record::Received(Receipt::Credit(pay), ticket(3), Delivery::Refunded),
         Record::Received(Receipt::Return(pay), ticket(3), Delivery::Forwarded(ticket(5))),
+        Record::HandedOver(hand_over, ticket(6)),
+        Record::Adopted(hand_over, ticket(7)),
     ];
     let recorded = |(index, record)| Recorded {
         record,
+        shard: shard(2),
         place: Place { height: Height(8), index },
         time: Timestamp(99),
         anchored: index.checked_sub(1).map(|height| MainHeight(height.into())),
@@ -42,7 +47,11 @@ fn records() -> Vec<Recorded> {
 fn requests() -> Vec<Request> {
     let (from, height, account) = (Place { height: Height(3), index: 4 }, Height(6), account(9));
     let queries = [
-        Query::Statement { account, from, limit: 7 },
+        Query::Statement { account, from: Cursor { epoch: Epoch(5), place: from }, limit: 7 },
+        Query::Map(None),
+        Query::Map(Some(Height(0))),
+        Query::Departure(account.bucket(), Epoch(1)),
+        Query::Taken(OrderId { payer: account, nonce: Nonce(3) }),
         Query::Feed { from, limit: MAX_PAGE },
         Query::AccountsAt { height, accounts: vec![account, AccountId::TREASURY] },
         Query::SnapshotAt(Height(0)),
@@ -94,13 +103,18 @@ fn replies() -> Vec<Reply> {
             Answer::Recorded(records[6]),
             Answer::Conflict(records[1]),
             Answer::Used,
+            Answer::Elsewhere(Home { shard: shard(0), epoch: Epoch(0) }),
         ]),
         Reply::Openings { results: vec![Opened::Open, Opened::Taken], height: Height(2) },
         Reply::Account(None),
         Reply::Account(state.account(account(0))),
         Reply::Record(None),
         Reply::Record(Some(records[0])),
-        Reply::Statement(Page { items: lines, next, more: true }),
+        Reply::Statement(Page {
+            items: lines,
+            next: Cursor { epoch: Epoch(1), place: next },
+            more: true,
+        }),
         Reply::Feed(Page { items: records, next: Place::default(), more: false }),
         Reply::Standings(vec![
             None,
@@ -112,19 +126,27 @@ fn replies() -> Vec<Reply> {
         Reply::BalanceInclusion(state.sealed().prove_balance(account(0)).map(Box::new)),
         Reply::Cut(vec![anchor]),
         Reply::Status(status.into()),
+        Reply::Map { map: BucketMap::dealt(3), populations: (0..).take(BUCKETS).collect() },
+        Reply::Departure(None),
+        Reply::Departure(Some((Height(0), shard(3)))),
         Reply::Done,
     ]
 }
 
 fn inputs() -> Vec<Input> {
     let pay = Transfer { reference: Reference([1; 16]), ..transfer(0, 0, 1, 5) };
-    vec![LEDGER.orders([Order::Pay(pay), Order::Cancel(pay.id())]), LEDGER.open([account(7)])]
+    vec![
+        LEDGER.orders([Order::Pay(pay), Order::Cancel(pay.id())]),
+        LEDGER.open([account(7)]),
+        LEDGER.move_to(shard(1), &LEDGER.genesis.map(), [account(2).bucket()]),
+    ]
 }
 
 fn errors() -> Vec<Error> {
     let retry_after = Duration::from_micros(1500);
     let causes = [Overload::Queue, Overload::BlockFull, Overload::Unanchored, Overload::Disk];
-    let flaws = [Flaw::BatchSize, Flaw::Signature, Flaw::NotOperator, Flaw::WeakKey];
+    let flaws =
+        [Flaw::BatchSize, Flaw::Signature, Flaw::NotOperator, Flaw::WeakKey, Flaw::NoSuchShard];
     let refusals = [
         Refusal::NotLeader(Seat::ALL[3]),
         Refusal::NoMajority,
@@ -132,7 +154,9 @@ fn errors() -> Vec<Error> {
         Refusal::HistoryIncomplete,
         Refusal::NonceGap(transfer(4, 5, 0, 0).id()),
         Refusal::NotYet,
-        Refusal::Elsewhere(shard(6)),
+        Refusal::Elsewhere(Home { shard: shard(6), epoch: Epoch(2) }),
+        Refusal::Moving,
+        Refusal::Earlier,
         Refusal::NoSuchAccount(account(7)),
         Refusal::NotOwner(account(8)),
         Refusal::ZeroAmount,

@@ -88,6 +88,13 @@ pub(crate) fn summary(audit: &Audit) -> String {
     } else {
         &format!("FAILED:\n  {}", audit.findings.join("\n  "))
     };
+    let verdict = match audit.moving {
+        0 => verdict.to_owned(),
+        moving => format!(
+            "{} accounts are between shards, and their money is in flight\n{verdict}",
+            grouped(moving)
+        ),
+    };
     let title = format!("anchored height {}", audit.height);
     format!("{}\n{verdict}", table([&title, ">count", ">money"], rows))
 }

@@ -100,9 +100,7 @@ async fn of_payment(from: &Connection, id: OrderId, arrival: bool) -> Result<Evi
         Record::Sent(..) if arrival => progress.delivery.context("the money is still in flight")?,
         _ => progress.recorded,
     };
-    let at_payer = || from.client.shard_of(id.payer);
-    let shard = recorded.record.arrival().map_or_else(at_payer, |ticket| ticket.destination);
-    let evidence = from.client.record_evidence(shard, recorded.place).await;
+    let evidence = from.client.record_evidence(recorded.shard, recorded.place).await;
     evidence.context("there is evidence only of what is final")
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kedge_ledger::{AccountId, Amount, Place, ShardId};
-use kedge_service::{Line, MAX_PAGE};
+use kedge_service::{Cursor, Line, MAX_PAGE};
 use serde::Serialize;
 
 use crate::{
@@ -21,9 +21,9 @@ pub(crate) struct StatementArgs {
     #[command(flatten)]
     target: Target,
     account: AccountId,
-    /// The first place to look at
-    #[arg(long, value_name = "PLACE", default_value = "0.0", value_parser = parse_place)]
-    from: Place,
+    /// Where to go on from, as an earlier statement gave it
+    #[arg(long, value_name = "PLACE", default_value = "0.0")]
+    from: Cursor,
     /// The most lines to show
     #[arg(long, value_name = "N", default_value_t = 100)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -79,6 +79,7 @@ pub(crate) fn statement(args: StatementArgs) -> Result<()> {
             let row = |LineView { recorded: it, balance }: &LineView| {
                 let stage = if it.anchored.is_some() { "final" } else { "acknowledged" };
                 [
+                    it.shard.to_string(),
                     it.place.clone(),
                     it.time.clone(),
                     stage.into(),
@@ -86,7 +87,7 @@ pub(crate) fn statement(args: StatementArgs) -> Result<()> {
                     grouped(*balance),
                 ]
             };
-            let header = [">place", "time", "stage", "record", ">balance"];
+            let header = [">shard", ">place", "time", "stage", "record", ">balance"];
             let rest = if more { &format!("\nthere may be more: --from {next}") } else { "" };
             table(header, statement.lines.iter().map(row)) + rest
         })

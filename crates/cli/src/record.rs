@@ -3,8 +3,8 @@
 use std::fmt;
 
 use kedge_ledger::{
-    AccountId, Amount, Delivery, MainHeight, Nonce, Order, Place, Receipt, Record, Reference,
-    Timestamp,
+    AccountId, Amount, BucketId, Delivery, Epoch, MainHeight, Nonce, Order, Place, Receipt, Record,
+    Reference, ShardId, Timestamp,
 };
 use kedge_service::Recorded;
 use serde::Serialize;
@@ -17,6 +17,17 @@ pub(crate) struct RecordView {
     opening: Option<OpeningView>,
     #[serde(flatten)]
     order: Option<OrderView>,
+    #[serde(flatten)]
+    hand_over: Option<HandOverView>,
+}
+
+#[derive(Serialize)]
+struct HandOverView {
+    bucket: BucketId,
+    epoch: Epoch,
+    total: Amount,
+    source: ShardId,
+    destination: ShardId,
 }
 
 #[derive(Serialize)]
@@ -45,6 +56,7 @@ struct TransferView {
 /// A record, with where and when it was written.
 #[derive(Serialize)]
 pub(crate) struct RecordedView {
+    pub(crate) shard: ShardId,
     pub(crate) place: String,
     pub(crate) time: String,
     pub(crate) anchored: Option<MainHeight>,
@@ -64,6 +76,8 @@ impl From<&Record> for RecordView {
             Record::Received(_, _, Delivery::Credited | Delivery::Refunded) => "returned",
             Record::Received(_, _, Delivery::Returned(_)) => "sent back",
             Record::Received(_, _, Delivery::Forwarded(_)) => "forwarded",
+            Record::HandedOver(..) => "handed over",
+            Record::Adopted(..) => "adopted",
         };
         let (opening, order) = match record {
             Record::Opened(it) => {
@@ -72,7 +86,17 @@ impl From<&Record> for RecordView {
             Record::Received(receipt, ..) => (None, Some(Order::Pay(*receipt.transfer()))),
             _ => (None, record.order()),
         };
-        Self { what: what.to_owned(), opening, order: order.map(OrderView::from) }
+        let hand_over = match *record {
+            Record::HandedOver(it, by) | Record::Adopted(it, by) => Some(HandOverView {
+                bucket: it.bucket,
+                epoch: it.epoch,
+                total: it.summary.total,
+                source: by.source,
+                destination: by.destination,
+            }),
+            _ => None,
+        };
+        Self { what: what.to_owned(), opening, order: order.map(OrderView::from), hand_over }
     }
 }
 
@@ -92,8 +116,9 @@ impl From<Order> for OrderView {
 }
 
 impl From<&Recorded> for RecordedView {
-    fn from(Recorded { record, place, time, anchored }: &Recorded) -> Self {
+    fn from(Recorded { record, shard, place, time, anchored }: &Recorded) -> Self {
         Self {
+            shard: *shard,
             place: place.to_string(),
             time: utc(*time),
             anchored: *anchored,
@@ -107,6 +132,9 @@ impl fmt::Display for RecordView {
         out.write_str(&self.what)?;
         if let Some(OpeningView { account, owner }) = &self.opening {
             write!(out, " account {account} for {owner}")?;
+        }
+        if let Some(HandOverView { bucket, total, source, destination, .. }) = &self.hand_over {
+            write!(out, " bucket {bucket}: {total} from shard {source} to shard {destination}")?;
         }
         let Some(OrderView { payer, nonce, transfer }) = &self.order else { return Ok(()) };
         write!(out, " {payer}/{nonce}")?;

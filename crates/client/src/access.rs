@@ -104,7 +104,10 @@ impl Access {
             };
             uncertain |= error == Error::Unknown;
             failures += 1;
-            let Some(retry_after) = error.retry_after() else {
+            // Every member would send the caller on in the same way.
+            let is_redirect =
+                matches!(error, Error::Refused(Refusal::Elsewhere(_) | Refusal::Earlier));
+            let Some(retry_after) = error.retry_after().filter(|_| !is_redirect) else {
                 reason = error;
                 break;
             };
@@ -113,7 +116,9 @@ impl Access {
                     next = leader;
                     false
                 }
-                Error::Refused(Refusal::Overloaded { .. } | Refusal::NotYet) => true,
+                Error::Refused(Refusal::Overloaded { .. } | Refusal::NotYet | Refusal::Moving) => {
+                    true
+                }
                 _ => false,
             };
             next_at = Instant::now();

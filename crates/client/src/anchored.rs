@@ -3,15 +3,23 @@
 //! All that can be checked against the genesis is checked before it is returned. A member whose
 //! reply fails that is passed over for another.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use futures_util::future::try_join_all;
 use kedge_api::{Error, Malformed};
 use kedge_ledger::{
     AccountId, Anchor, Balance, Bundle, DecodeError, Evidence, EvidenceError, Format, Genesis,
-    MainHeight, OrderId, Place, Record, Sequence, ShardId, Standing, State,
+    Height, MainHeight, OrderId, Place, Record, Residents, Sequence, ShardId, Standing, State,
 };
 use kedge_service::{MAX_ACCOUNTS, Query, Refusal, Reply, Request};
+use tokio::time::sleep;
 
-use crate::{Client, Member, access::Errand, network::Committee};
+use crate::{
+    Client, Member,
+    access::Errand,
+    homes::{ARRIVAL_POLL, Locator},
+    network::Committee,
+};
 
 /// One block of every shard, shown to be the newest that one main block names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +47,7 @@ impl Cut {
         is_cut.then_some(Self { height, anchors })
     }
 
-    fn anchor(&self, shard: ShardId) -> Result<&Anchor, Malformed> {
+    pub(crate) fn anchor(&self, shard: ShardId) -> Result<&Anchor, Malformed> {
         self.anchors
             .get(shard.index())
             .ok_or_else(|| Malformed(format!("there is no shard {shard}")))
@@ -88,16 +96,24 @@ impl Client {
         self.access.read(Committee::Main, Request::Cut(at), accept).await
     }
 
-    /// How `accounts`, of any shards, stood at `cut`. One that did not exist gives `None`.
+    /// How `accounts`, of any shards, stood at `cut`. One that did not exist gives `None`, and one
+    /// that was between two shards is shown as it left.
     pub async fn accounts_at(
         &self,
         cut: &Cut,
         accounts: &[AccountId],
     ) -> Result<Vec<Option<Standing>>, Error> {
-        let groups = self.by_shard(accounts.iter().copied());
+        let (mut locator, mut located) = (Locator::new(&self.access, cut), BTreeMap::new());
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (index, account) in accounts.iter().enumerate() {
+            let block = match located.entry(account.bucket()) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(unknown) => *unknown.insert(locator.locate(account.bucket()).await?),
+            };
+            groups.entry(block).or_default().push(index);
+        }
         let mut reads = Vec::new();
-        for (&shard, indices) in &groups {
-            let height = cut.anchor(shard)?.header.height();
+        for (&(shard, height), indices) in &groups {
             for chunk in indices.chunks(MAX_ACCOUNTS) {
                 let accounts = chunk.iter().map(|&index| accounts[index]).collect();
                 let request = Request::Query(Query::AccountsAt { height, accounts });
@@ -149,6 +165,33 @@ impl Client {
         self.access.persist(Committee::Shard(shard), Errand::Download, attempt).await
     }
 
+    /// The accounts for each hand-over in `bundles`, in order, checked against it. They are read
+    /// from the state just before the block that sent it.
+    pub async fn handed_over(&self, bundles: &[Evidence<Bundle>]) -> Result<Vec<Residents>, Error> {
+        let (mut all, mut last) = (Vec::new(), None::<State>);
+        for bundle in bundles.iter().filter(|it| !it.claim.hand_overs.is_empty()) {
+            let header = &bundle.anchor.header;
+            let is_prior = |state: &State| state.summary().root() == header.prior_root;
+            let attempt = |member: Member| async move {
+                let state = member.snapshot(Height(header.height().0.saturating_sub(1))).await?;
+                Some(state).filter(is_prior).ok_or_else(|| member.bad_reply())
+            };
+            let state = match last.take().filter(is_prior) {
+                Some(state) => state,
+                None => {
+                    self.access
+                        .persist(Committee::Shard(header.shard()), Errand::Download, attempt)
+                        .await?
+                }
+            };
+            all.extend(
+                bundle.claim.hand_overs.iter().map(|it| state.sealed().residents(it.bucket)),
+            );
+            last = Some(state);
+        }
+        Ok(all)
+    }
+
     /// Evidence for the record at `place`, once it is final.
     pub async fn record_evidence(
         &self,
@@ -171,18 +214,30 @@ impl Client {
     pub async fn payment_evidence(&self, id: OrderId) -> Result<Evidence<Record>, Error> {
         let remaining = self.countdown();
         let recorded = self.order(id).await?.ok_or(Refusal::NoSuchRecord)?;
-        let evidence = remaining().record_evidence(self.shard_of(id.payer), recorded.place).await?;
+        let evidence = remaining().record_evidence(recorded.shard, recorded.place).await?;
         if evidence.claim.order().is_none_or(|order| order.id() != id) {
             return Err(Error::BadReply(format!("order {id} is not where it was said to be")));
         }
         Ok(evidence)
     }
 
-    /// Evidence of an account's balance at the newest anchored height.
+    /// Evidence of an account's balance at the newest anchored height. If the account is between two
+    /// shards there, this waits for a later one.
     pub async fn balance_evidence(&self, account: AccountId) -> Result<Evidence<Balance>, Error> {
         let remaining = self.countdown();
-        let cut = self.cut(None).await?;
-        let anchor = cut.anchor(self.shard_of(account))?;
+        let anchor = loop {
+            let cut = remaining().cut(None).await?;
+            let (shard, height) =
+                Locator::new(&remaining().access, &cut).locate(account.bucket()).await?;
+            let anchor = cut.anchor(shard)?;
+            if anchor.header.height() == height {
+                break anchor.clone();
+            }
+            if remaining().access.timeout <= 2 * ARRIVAL_POLL {
+                return Err(Refusal::Moving.into());
+            }
+            sleep(ARRIVAL_POLL).await;
+        };
         let accept = |reply| {
             let Reply::BalanceInclusion(inclusion) = reply else { return None };
             let Some(inclusion) = inclusion else { return Some(None) };
@@ -191,8 +246,8 @@ impl Client {
             is_sound.then_some(Some(evidence))
         };
         let query = Query::BalanceInclusion { height: anchor.header.height(), account };
-        let found =
-            remaining().access.read(self.home(account), Request::Query(query), accept).await;
+        let home = Committee::Shard(anchor.header.shard());
+        let found = remaining().access.read(home, Request::Query(query), accept).await;
         found?.ok_or(Refusal::NoSuchAccount(account).into())
     }
 }

@@ -12,11 +12,13 @@ use kedge_ledger::{
     Account, AccountId, Genesis, Height, Input, MAX_BATCH, NodeId, Opening, Openings, OrderId,
     Orders, Place, SecretKey, ShardId, Signed, Ticket,
 };
-use kedge_service::{Line, Opened, Page, Query, Recorded, Reply, Request};
+use kedge_service::{Cursor, Line, Opened, Page, Query, Recorded, Refusal, Reply, Request};
+use tokio::time::sleep;
 
 use crate::{
     Cluster, ConnectError, EventKind, Events, Member, Network, Pipeline, Submission, Wallet,
     access::{Access, Errand},
+    homes::ARRIVAL_POLL,
     network::Committee,
     pipeline::Router,
 };
@@ -103,9 +105,9 @@ impl Client {
         &self.access.network.genesis
     }
 
-    /// Where `account` lives, or would.
+    /// Where `account` lives, or would, as far as this client has heard.
     pub fn shard_of(&self, account: AccountId) -> ShardId {
-        self.access.network.map.shard_of(account)
+        self.access.network.home(account.bucket()).shard
     }
 
     /// One node, to be asked with no retry.
@@ -155,17 +157,17 @@ impl Client {
         operator: &SecretKey,
         openings: &[Opening],
     ) -> Result<Vec<Opened>, Error> {
-        let on_shard = |shard, indices: Vec<usize>| async move {
+        let on_shard = |indices: Vec<usize>| async move {
             let mut results = Vec::new();
             for chunk in indices.chunks(self.largest_batch()) {
-                let body = Openings(chunk.iter().map(|&index| openings[index]).collect());
-                let signed = Signed::new(self.genesis().id(), body, operator);
-                results.extend(self.open_on(shard, signed).await?.0);
+                let chunk: Vec<_> = chunk.iter().map(|&index| openings[index]).collect();
+                let open = |client: Self| client.open_once(operator, &chunk);
+                results.extend(self.despite_moves(open).await?);
             }
             Ok::<_, Error>(indices.into_iter().zip(results))
         };
         let groups = self.by_shard(openings.iter().map(|opening| opening.account));
-        let groups = groups.into_iter().map(|(shard, indices)| on_shard(shard, indices));
+        let groups = groups.into_values().map(on_shard);
         let results: BTreeMap<_, _> = try_join_all(groups).await?.into_iter().flatten().collect();
         Ok(results.into_values().collect())
     }
@@ -176,19 +178,30 @@ impl Client {
         &self,
         signed: Signed<Openings>,
     ) -> Result<(Vec<Opened>, Height), Error> {
-        let first = signed.body.0.first().ok_or(Malformed("there are no openings".into()))?;
-        self.open_on(self.shard_of(first.account), signed).await
+        let signed = &signed;
+        let open = |client: Self| async move {
+            let shards = || client.by_shard(signed.body.0.iter().map(|it| it.account)).into_keys();
+            if shards().len() > 1 {
+                client.recent_map().await;
+            }
+            match Vec::from_iter(shards())[..] {
+                [] => Err(Malformed("there are no openings".into()).into()),
+                [shard] => client.open_on(shard, signed.clone()).await,
+                _ => Err(Malformed("the accounts live on several shards".into()).into()),
+            }
+        };
+        self.despite_moves(open).await
     }
 
     /// An account as it stands, if it exists.
     pub async fn account(&self, account: AccountId) -> Result<Option<Account>, Error> {
         let accept = |reply| if let Reply::Account(it) = reply { Some(it) } else { None };
-        self.access.read(self.home(account), Request::Account(account), accept).await
+        self.access.read_at_home(account.bucket(), Request::Account(account), accept).await
     }
 
-    /// What took a nonce, if anything has so far. It asks the payer's shard alone.
+    /// What took a nonce, if anything has so far. It asks the payer's shard, and maybe its earlier ones.
     pub async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
-        self.access.read(self.home(id.payer), Request::Order(id), record).await
+        self.access.order(id).await
     }
 
     /// What became of a receipt, if it has arrived.
@@ -212,16 +225,25 @@ impl Client {
         Ok(Some(progress))
     }
 
-    /// Up to `limit` lines of an account's statement, from the place `from` on.
+    /// Up to `limit` lines of an account's statement, from `from` on. The lines of one page are all
+    /// from one of the account's homes.
     pub async fn statement(
         &self,
         account: AccountId,
-        from: Place,
+        from: impl Into<Cursor>,
         limit: u32,
-    ) -> Result<Page<Line>, Error> {
-        let request = Request::Query(Query::Statement { account, from, limit });
+    ) -> Result<Page<Line, Cursor>, Error> {
+        let (remaining, mut from) = (self.countdown(), from.into());
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
-        self.access.read(self.home(account), request, accept).await
+        loop {
+            let home = remaining().access.home_in(account.bucket(), from.epoch).await?;
+            let request = Request::Query(Query::Statement { account, from, limit });
+            let page = remaining().access.read(Committee::Shard(home), request, accept).await?;
+            if !page.items.is_empty() || page.next.epoch <= from.epoch {
+                return Ok(page);
+            }
+            from = page.next;
+        }
     }
 
     /// Up to `limit` of a shard's records, from the place `from` on.
@@ -248,15 +270,8 @@ impl Client {
         move || self.with_timeout(self.access.timeout.saturating_sub(start.elapsed()))
     }
 
-    pub(crate) fn home(&self, account: AccountId) -> Committee {
-        Committee::Shard(self.shard_of(account))
-    }
-
     /// The positions of `accounts`, for each shard.
-    pub(crate) fn by_shard(
-        &self,
-        accounts: impl Iterator<Item = AccountId>,
-    ) -> BTreeMap<ShardId, Vec<usize>> {
+    fn by_shard(&self, accounts: impl Iterator<Item = AccountId>) -> BTreeMap<ShardId, Vec<usize>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (index, account) in accounts.enumerate() {
             groups.entry(self.shard_of(account)).or_default().push(index);
@@ -264,9 +279,46 @@ impl Client {
         groups
     }
 
-    /// Every block has room for a bundle's worth of operations, and maybe not for a full batch.
-    fn largest_batch(&self) -> usize {
+    /// How many operations surely fit a block: a bundle's worth, which may be less than a full batch.
+    pub fn largest_batch(&self) -> usize {
         MAX_BATCH.min(self.genesis().limits.bundle_receipts as usize)
+    }
+
+    /// Repeats a harmless write for as long as it comes to the wrong shard, and there is time.
+    async fn despite_moves<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        write: impl Fn(Self) -> F,
+    ) -> Result<T, Error> {
+        let (remaining, mut uncertain) = (self.countdown(), false);
+        loop {
+            let error = match write(remaining()).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            uncertain |= error == Error::Unknown;
+            let may_be_moving =
+                matches!(error, Error::Unknown | Error::Refused(Refusal::Elsewhere(_)));
+            if !may_be_moving || remaining().access.timeout <= 2 * ARRIVAL_POLL {
+                return Err(if uncertain { Error::Unknown } else { error });
+            }
+            sleep(ARRIVAL_POLL).await;
+        }
+    }
+
+    /// Signs for each shard the `openings` that the map puts there.
+    async fn open_once(
+        self,
+        operator: &SecretKey,
+        openings: &[Opening],
+    ) -> Result<Vec<Opened>, Error> {
+        let mut results = vec![Opened::Open; openings.len()];
+        for (shard, indices) in self.by_shard(openings.iter().map(|it| it.account)) {
+            let body = Openings(indices.iter().map(|&index| openings[index]).collect());
+            let (opened, _) =
+                self.open_on(shard, Signed::new(self.genesis().id(), body, operator)).await?;
+            indices.into_iter().zip(opened).for_each(|(index, it)| results[index] = it);
+        }
+        Ok(results)
     }
 
     async fn open_on(
@@ -283,7 +335,13 @@ impl Client {
                 _ => Err(Error::Unknown),
             }
         };
-        self.access.persist(Committee::Shard(shard), Errand::Write, attempt).await
+        let remaining = self.countdown();
+        let answer = self.access.persist(Committee::Shard(shard), Errand::Write, attempt).await;
+        if matches!(answer, Err(Error::Unknown | Error::Refused(Refusal::Elsewhere(_)))) {
+            // If this fails, the next attempt comes here again.
+            drop(remaining().holdings(shard).await);
+        }
+        answer
     }
 }
 

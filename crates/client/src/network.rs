@@ -7,8 +7,8 @@ use std::{
 };
 
 use kedge_api::Error;
-use kedge_ledger::{BucketMap, Edition, Genesis, NodeId, Roster, Seat, ShardId};
-use parking_lot::Mutex;
+use kedge_ledger::{BucketId, BucketMap, Edition, Genesis, Home, NodeId, Roster, Seat, ShardId};
+use parking_lot::{Mutex, RwLock};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 /// How long TCP, and then TLS, may take to connect.
@@ -31,7 +31,8 @@ pub struct ConnectError {
 #[derive(Debug)]
 pub struct Network {
     pub(crate) genesis: Arc<Genesis>,
-    pub(crate) map: BucketMap,
+    pub(crate) map: RwLock<BucketMap>,
+    overhear_at: Mutex<Instant>,
     authority: String,
     book: Mutex<Book>,
     /// When it is next worth asking for a later roster.
@@ -113,7 +114,8 @@ impl Network {
     ) -> Result<Arc<Self>, ConnectError> {
         let roster = Arc::new(Roster::origin(&genesis));
         let network = Self {
-            map: genesis.map(),
+            map: RwLock::new(genesis.map()),
+            overhear_at: Mutex::new(Instant::now()),
             genesis,
             authority: authority.to_owned(),
             book: Mutex::new(Book { roster, listed_edition: Edition(0), links: BTreeMap::new() }),
@@ -179,6 +181,28 @@ impl Network {
 
     pub(crate) fn end_inquiry(&self, rest: Duration) {
         *self.inquire_at.lock() = Instant::now() + rest;
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.roster().shards()
+    }
+
+    pub(crate) fn home(&self, bucket: BucketId) -> Home {
+        self.map.read().home(bucket)
+    }
+
+    pub(crate) fn first_home(&self, bucket: BucketId) -> Home {
+        self.genesis.map().home(bucket)
+    }
+
+    pub(crate) fn learn(&self, bucket: BucketId, home: Home) {
+        self.map.write().learn(bucket, home);
+    }
+
+    /// Whether it is time to ask some shard for its map. If so, it is not again for `rest`.
+    pub(crate) fn may_overhear(&self, rest: Duration) -> bool {
+        let (now, mut next) = (Instant::now(), self.overhear_at.lock());
+        (now >= *next).then(|| *next = now + rest).is_some()
     }
 
     pub(crate) fn favourite(&self, committee: Committee) -> Seat {

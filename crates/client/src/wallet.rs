@@ -17,7 +17,7 @@ use kedge_service::{Recorded, Refusal};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
-use crate::{Client, EventKind, Fate};
+use crate::{Client, EventKind, Fate, network::Committee};
 
 /// Pays from one account. Clones share their nonces, and can pay at the same time.
 ///
@@ -121,7 +121,8 @@ impl Wallet {
     async fn learn(&self) -> Result<(), Error> {
         let remaining = self.client.countdown();
         let turn = timeout(self.client.access.timeout, self.learning.lock()).await;
-        let _turn = turn.map_err(|_| self.client.home(self.account).silent())?;
+        let _turn =
+            turn.map_err(|_| Committee::Shard(self.client.shard_of(self.account)).silent())?;
         if self.nonces.lock().is_current {
             return Ok(());
         }

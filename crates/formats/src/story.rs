@@ -3,10 +3,10 @@
 use std::sync::LazyLock;
 
 use kedge_ledger::{
-    Accounts, Amount, Block, BucketSummary, Candidate, Charter, Clause, Decline, Delivery, Format,
-    Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Sealed, Seat, Sequence, State,
-    Ticket, Timestamp, Transfer, VerifierId,
-    testing::{Fixture, Setup, account, location, shard, transfer},
+    Accounts, Amount, Block, BucketSummary, Busy, Candidate, Charter, Clause, Decline, Delivery,
+    Format, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Sealed, Seat,
+    Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
+    testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
 use kedge_proof::{Proof, Trace};
 
@@ -31,6 +31,7 @@ impl Story {
     }
 
     /// Account 0 pays a neighbour, an account on shard 1, and one there that does not exist.
+    /// Then the neighbour's bucket moves to shard 1, with a payment behind it.
     fn tell() -> Self {
         let ledger = Setup::new(2, [900, 80, 7]).build();
         let [mut near, mut far] = [0, 1].map(|number| ledger.origin(shard(number)));
@@ -44,30 +45,54 @@ impl Story {
         let orders =
             [pay(0, 2, 11), pay(1, 1, 12), pay(2, 3, 13), pay(3, 4, 14), pay(4, 2, 999), cancel];
         let inputs = vec![story.ledger.orders(orders), story.ledger.open([account(4096)])];
-        let sent = story.block(&mut near, inputs);
-        let returned = story.block(&mut far, sent);
+        let (_, sent) = story.block(&mut near, inputs);
+        let (_, returned) = story.block(&mut far, sent);
         story.block(&mut near, returned);
+
+        let map = story.ledger.genesis.map();
+        let order = story.ledger.move_to(shard(1), &map, [account(2).bucket()]);
+        let (left, handed_over) =
+            story.block(&mut near, vec![order, story.ledger.pay(transfer(0, 6, 2, 1))]);
+        stage(&mut far, &left);
+        let (adopted, _) = story.block(&mut far, handed_over);
+        let page = far.sealed().books().map.prove_news(shard(1), &map).remove(0);
+        let news = Input::Homes(page.anchored(story.ledger.anchor_one(adopted.header)).into());
+        story.keep_input(&news);
 
         story.keep_the_rest(&near);
         story.amend();
         Self { state: near, ..story }
     }
 
-    /// Makes and anchors a block, and gives the bundles that it sent.
-    fn block(&mut self, state: &mut State, inputs: Vec<Input>) -> Vec<Input> {
-        for input in &inputs {
-            self.keep(input);
-            match input {
-                Input::Orders(signed) => self.keep(&signed.body),
-                Input::Openings(signed) => self.keep(&signed.body),
-                Input::Bundle(evidence) => {
-                    self.keep(&**evidence);
-                    self.keep(&evidence.claim);
-                }
+    fn keep_input(&mut self, input: &Input) {
+        self.keep(input);
+        match input {
+            Input::Orders(signed) => self.keep(&signed.body),
+            Input::Openings(signed) => self.keep(&signed.body),
+            Input::Bundle(evidence) => {
+                self.keep(&**evidence);
+                self.keep(&evidence.claim);
+            }
+            Input::Move(order) => {
+                self.keep(&**order);
+                self.keep(&order.signed.body);
+            }
+            Input::Homes(evidence) => {
+                self.keep(&**evidence);
+                self.keep(&evidence.claim);
             }
         }
+    }
+
+    /// Makes and anchors a block, and gives it with the bundles that it sent.
+    fn block(&mut self, state: &mut State, inputs: Vec<Input>) -> (Block, Vec<Input>) {
+        inputs.iter().for_each(|input| self.keep_input(input));
         let piece = self.ledger.piece(inputs);
-        let piece = Piece { time: Timestamp(1 << 50), busy: vec![shard(9)], ..piece };
+        let piece = Piece {
+            time: Timestamp(1 << 50),
+            busy: vec![Busy::Shard(shard(9)), Busy::Bucket(account(9).bucket())],
+            ..piece
+        };
         state.execute(&self.ledger.genesis, piece).expect("the piece fits");
         let sealed = state.seal(&self.ledger.genesis).expect("the block has a piece");
         let block = &sealed.block;
@@ -84,7 +109,8 @@ impl Story {
         self.keep(&anchor.listed);
         self.keep(&anchor.main.block);
         self.keep(&anchor);
-        self.ledger.bundles(block, &anchor).into_iter().map(Input::from).collect()
+        let sent = self.ledger.bundles(block, &anchor).into_iter().map(Input::from).collect();
+        (sealed.block, sent)
     }
 
     fn keep_sealed(&mut self, Sealed { block, witness }: &Sealed) {

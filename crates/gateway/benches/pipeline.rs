@@ -59,7 +59,13 @@ impl Rhythm {
             let height = Height(open.0 - 3);
             self.finality.send_if_modified(|it| mem::replace(&mut it.height, height) != height);
             let place = Place { height: open, index: 0 };
-            let recorded = |record| Recorded { record, place, time: Timestamp(0), anchored: None };
+            let recorded = |record| Recorded {
+                record,
+                shard: shard(0),
+                place,
+                time: Timestamp(0),
+                anchored: None,
+            };
             for Call { request, responder } in mem::take(&mut *self.calls.lock()) {
                 match request {
                     Request::Submit(checked) => {

@@ -10,7 +10,7 @@ use kedge_api::{
 };
 use kedge_client::{Client, Fate, Progress};
 use kedge_ledger::{Flaw, Format, MainHeight, Orders, Place, ShardId, Signed};
-use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Refusal};
+use kedge_service::{Cursor, MAX_ACCOUNTS, MAX_PAGE, Refusal};
 use tokio::time::sleep;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -51,11 +51,15 @@ impl Ledger for Service {
     type PayStreamStream = Replies<proto::PayResponse>;
     type FollowFeedStream = Replies<proto::FeedPage>;
 
-    async fn describe(&self, _: Request<proto::DescribeRequest>) -> Answer<proto::Description> {
-        let genesis = &self.0.genesis;
+    async fn describe(
+        &self,
+        request: Request<proto::DescribeRequest>,
+    ) -> Answer<proto::Description> {
+        let (caller, _, _place) = self.admit(request).await?;
+        let (genesis, map) = (&self.0.genesis, caller.client.recent_map().await);
         Ok(Response::new(proto::Description {
             ledger_id: genesis.id().0.0.to_vec().into(),
-            bucket_shards: genesis.map().0.iter().map(|home| home.shard.get() as u32).collect(),
+            bucket_shards: map.0.iter().map(|home| home.shard.get() as u32).collect(),
             shards: self.0.network.roster().committees.len() as u32,
             supply: genesis.supply.0,
         }))
@@ -134,7 +138,7 @@ impl Ledger for Service {
     ) -> Answer<proto::StatementPage> {
         let (caller, proto::StatementRequest { account, from, limit }, _place) =
             self.admit(request).await?;
-        let (account, from) = (number(account)?, from.unwrap_or_default().into());
+        let (account, from) = (number(account)?, Cursor::from(from.unwrap_or_default()));
         let limit = page_limit(limit);
         Ok(Response::new(caller.client.statement(account, from, limit).await?.into()))
     }
@@ -162,7 +166,9 @@ impl Ledger for Service {
             place: Some(proto::Place {
                 height: evidence.anchor.header.height().0,
                 index: evidence.path.position,
+                epoch: 0,
             }),
+            shard: evidence.anchor.header.shard().get() as u32,
             time_us: 0,
             anchored_height: Some(evidence.anchor.main_height().0),
             kind: Some(evidence.claim.into()),

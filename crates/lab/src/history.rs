@@ -201,6 +201,7 @@ plain_data! {
         Paid(Transfer),
         Sent(Transfer, Ticket),
         Received { transfer: Transfer, is_return: bool, ticket: Ticket, delivery: Delivery },
+        Moved { bucket: u64, epoch: u64, total: u64, ticket: Ticket, is_adoption: bool },
     }
 
     /// Why a transfer moved no money.
@@ -324,7 +325,7 @@ impl Fact {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(Order::Pay(it)),
-            Self::Opened(..) | Self::Received { .. } => None,
+            Self::Opened(..) | Self::Received { .. } | Self::Moved { .. } => None,
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Accounts, and the buckets that hold them.
 
+use std::sync::LazyLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Hash, Leaf};
+use kedge_merkle::{Hash, Leaf, Tree};
 
 use crate::{AccountId, Amount, BucketId, Format, Nonce, PublicKey, formats};
 
@@ -59,6 +61,17 @@ pub struct BucketSummary {
 }
 
 impl BucketSummary {
+    /// The summary of no accounts at all.
+    pub fn empty() -> Self {
+        static NO_ACCOUNTS: LazyLock<Hash> = LazyLock::new(|| Tree::default().root());
+        Self { root: *NO_ACCOUNTS, total: Amount::ZERO }
+    }
+
+    /// This, unless it is empty: such a bucket has no leaf.
+    pub fn occupied(self) -> Option<Self> {
+        (self != Self::empty()).then_some(self)
+    }
+
     /// The leaf of a bucket that may have no accounts on this shard.
     pub fn leaf_of(bucket: Option<Self>) -> Leaf {
         bucket.map_or(Leaf::ABSENT, |summary| summary.leaf())
@@ -75,6 +88,9 @@ impl AccountId {
 impl BucketId {
     /// The depth of the tree over all buckets.
     pub const TREE_DEPTH: u8 = crate::BUCKETS.ilog2() as u8;
+
+    /// How many accounts a bucket has room for.
+    pub const SLOTS: u32 = 1 << 28;
 
     /// This bucket's place in that tree.
     pub const fn position(self) -> u32 {

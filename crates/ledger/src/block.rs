@@ -7,8 +7,9 @@ use kedge_merkle::{Hash, Multiproof, Tree};
 
 use crate::{
     Account, AccountId, Amount, BUCKETS, Books, BucketId, BucketSummary, Bundle, Channel, Format,
-    Genesis, Height, Inclusion, LedgerId, Limits, MAX_OPERATIONS, MAX_SHARDS, OpenBlock, Piece,
-    Record, ShardId, Standing, Summary, Timestamp, at_most, formats,
+    Genesis, HandOver, Height, Inclusion, LedgerId, Limits, MAX_OPERATIONS, MAX_SHARDS, OpenBlock,
+    Piece, Record, Residents, ShardId, Shift, Standing, Summary, Ticket, Timestamp, at_most,
+    formats,
 };
 
 /// No operation looks at more than two accounts.
@@ -97,6 +98,12 @@ pub struct Block {
     pub prior_channels: Vec<Channel>,
     /// The sum of the balances, before it.
     pub prior_balances: Amount,
+    /// What it did to the map, in order of bucket.
+    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
+    pub shifts: Vec<Shift>,
+    /// The accounts of each bucket that it handed over, in the order of its first records.
+    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
+    pub departed: Vec<Residents>,
 }
 
 impl Block {
@@ -120,10 +127,18 @@ impl Block {
         (0..).zip(bundles).map(|(at, claim)| Inclusion { claim, path: tree.path(at) }).collect()
     }
 
-    /// Whether the inputs and the records are the ones that the header commits to.
+    /// The buckets that it handed over, with their accounts.
+    pub fn hand_overs(&self) -> impl Iterator<Item = (HandOver, Ticket, &Residents)> {
+        let with_accounts = |((hand_over, ticket), accounts)| (hand_over, ticket, accounts);
+        hand_overs(&self.records).zip(&self.departed).map(with_accounts)
+    }
+
+    /// Whether the inputs, the records and the departed are the ones that the header commits to.
     pub fn matches_header(&self) -> bool {
         list(&self.pieces).root() == self.header.inputs
             && list(&self.records).root() == self.header.records
+            && hand_overs(&self.records).count() == self.departed.len()
+            && self.hand_overs().all(|(hand_over, _, accounts)| accounts.make(hand_over.summary))
     }
 }
 
@@ -135,7 +150,8 @@ pub struct Witness {
     /// Exactly the accounts that were looked at, present or absent, in tree order.
     #[borsh(deserialize_with = "at_most::<MAX_TOUCHED, _>")]
     pub accounts: Vec<(AccountId, Option<Account>)>,
-    /// One for each bucket of those accounts, in order.
+    /// One for each bucket of those accounts, in order. A bucket that the block adopts is shown as
+    /// it was handed over.
     #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
     pub buckets: Vec<BucketWitness>,
     /// From those buckets to [`Summary::buckets`].
@@ -166,24 +182,40 @@ impl OpenBlock {
     }
 }
 
-/// The receipts that `records` sent, by destination and then in order, in bundles as full as the
-/// limit allows.
+/// The hand-overs among a block's `records`. They come before all else.
+pub fn hand_overs(records: &[Record]) -> impl Iterator<Item = (HandOver, Ticket)> {
+    records.iter().map_while(|record| match *record {
+        Record::HandedOver(hand_over, ticket) => Some((hand_over, ticket)),
+        _ => None,
+    })
+}
+
+/// The hand-overs and receipts that `records` sent, by destination and then in order, in bundles as
+/// full as the limit allows.
 pub fn bundles(records: &[Record], limits: &Limits) -> Vec<Bundle> {
     let mut by_destination = BTreeMap::<ShardId, Vec<Bundle>>::new();
+    for (hand_over, ticket) in hand_overs(records) {
+        let bundles = by_destination.entry(ticket.destination).or_default();
+        with_room(bundles, ticket, limits, |_| true).hand_overs.push(hand_over);
+    }
     for (ticket, receipt) in records.iter().filter_map(Record::departure) {
         let bundles = by_destination.entry(ticket.destination).or_default();
-        match bundles.last_mut() {
-            Some(last) if (last.receipts.len() as u64) < limits.bundle_receipts => {
-                last.receipts.push(receipt);
-            }
-            _ => bundles.push(Bundle {
-                destination: ticket.destination,
-                first: ticket.sequence,
-                receipts: vec![receipt],
-            }),
-        }
+        with_room(bundles, ticket, limits, |it| it.hand_overs.is_empty()).receipts.push(receipt);
     }
     by_destination.into_values().flatten().collect()
+}
+
+/// The last of `bundles` if it has room and `suits`, or else a new one that starts at `ticket`.
+fn with_room<'a>(
+    bundles: &'a mut Vec<Bundle>,
+    ticket: Ticket,
+    limits: &Limits,
+    suits: fn(&Bundle) -> bool,
+) -> &'a mut Bundle {
+    if !bundles.last().is_some_and(|it| (it.count() as u64) < limits.bundle_receipts && suits(it)) {
+        bundles.push(Bundle::new(ticket.destination, ticket.sequence, Vec::new()));
+    }
+    bundles.last_mut().expect("there is one by now")
 }
 
 fn list<T: Format>(items: &[T]) -> Tree {

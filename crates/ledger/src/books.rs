@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Tree};
 
 use crate::{
-    AccountId, Amount, BUCKETS, BucketId, Channel, Epoch, Format, Height, MAX_SHARDS, ShardId,
-    Tally, at_most, formats,
+    AccountId, Amount, BUCKETS, BucketId, Channel, Epoch, Format, Height, MAX_SHARDS, MapPage,
+    ShardId, Shift, Tally, at_most, formats,
 };
 
 /// Where a bucket lives.
@@ -21,7 +21,7 @@ pub struct Home {
 
 /// Where every bucket lives, as far as its holder knows. It is state, because buckets move.
 #[derive(Clone, derive_more::Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[debug("BucketMap({:?})", self.hash())]
+#[debug("BucketMap({:?})", self.root())]
 pub struct BucketMap(pub Arc<[Home; BUCKETS]>);
 
 impl BucketMap {
@@ -43,6 +43,47 @@ impl BucketMap {
     pub fn shard_of(&self, account: AccountId) -> ShardId {
         self.home(account.bucket()).shard
     }
+
+    /// Takes `home` for `bucket`'s if its epoch is higher, and tells whether it was.
+    pub fn learn(&mut self, bucket: BucketId, home: Home) -> bool {
+        let is_news = home.epoch > self.home(bucket).epoch;
+        if is_news {
+            self.set(bucket, home);
+        }
+        is_news
+    }
+
+    /// Puts a line back as it was before `shift`.
+    pub fn undo(&mut self, shift: &Shift) {
+        self.set(shift.bucket, shift.before);
+    }
+
+    /// How many shards there are, up to the last that has a bucket.
+    pub fn shards(&self) -> usize {
+        self.0.iter().map(|home| home.shard.index() + 1).max().unwrap_or(0)
+    }
+
+    /// Every bucket, with its home.
+    pub fn lines(&self) -> impl Iterator<Item = (BucketId, Home)> {
+        BucketId::first(BUCKETS).zip(self.0.iter().copied())
+    }
+
+    /// The root of the list of its pages, so that one page can be shown without the rest.
+    pub fn root(&self) -> Hash {
+        self.tree().root()
+    }
+
+    pub(crate) fn pages(&self) -> impl Iterator<Item = MapPage> {
+        self.0.as_chunks().0.iter().copied().map(MapPage)
+    }
+
+    pub(crate) fn tree(&self) -> Tree {
+        self.pages().map(|page| page.leaf()).collect()
+    }
+
+    fn set(&mut self, bucket: BucketId, home: Home) {
+        Arc::make_mut(&mut self.0)[bucket.index()] = home;
+    }
 }
 
 /// The small part of a shard's state, which every witness carries whole.
@@ -62,6 +103,11 @@ pub struct Books {
 }
 
 impl Books {
+    /// Whether `bucket` lives here.
+    pub fn holds(&self, bucket: BucketId) -> bool {
+        self.map.home(bucket).shard == self.shard
+    }
+
     /// The channel with `peer`, used or not.
     pub fn channel(&self, peer: ShardId) -> Channel {
         match self.find_channel(peer) {
@@ -84,7 +130,7 @@ impl Books {
         Summary {
             shard: self.shard,
             height: self.height,
-            map: self.map.hash(),
+            map: self.map.root(),
             buckets,
             channels: self.channel_tree().root(),
             balances: self.balances,
@@ -115,7 +161,7 @@ pub struct Summary {
     pub shard: ShardId,
     /// After which block.
     pub height: Height,
-    /// The hash of the [`BucketMap`].
+    /// The root of the [`BucketMap`].
     pub map: Hash,
     /// The root of the tree of [`BucketSummary`](crate::BucketSummary)s.
     pub buckets: Hash,

@@ -1,15 +1,31 @@
 //! The half of a shard's state that executing needs: the accounts, with no hashes.
 
+use std::sync::Arc;
+
 use crate::{
-    Account, AccountId, Accounts, Block, BlockFull, Books, Checked, Commitment, Genesis, OpenBlock,
-    Piece, Sealed, Snapshot, Void,
+    Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
+    Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
+    Snapshot, Spoiled, Staging, Void, hand_overs, residents::Staged,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
 #[derive(Clone, Debug)]
 pub struct Executor {
     closed: Snapshot,
+    /// A bucket stays here, unchanged, until the block that adopts it is closed.
+    staging: Staging,
     open: OpenBlock,
+}
+
+/// Why a piece did not become part of the block. Nothing was done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeftOut {
+    /// It does not fit.
+    #[error(transparent)]
+    Full(#[from] BlockFull),
+    /// It may adopt this bucket, whose accounts have not all come.
+    #[error("the accounts of bucket {0} are not at hand")]
+    NotStaged(BucketId),
 }
 
 /// A block that takes no more pieces, and has yet to be [hashed](crate::Trees::commit).
@@ -17,6 +33,8 @@ pub struct Executor {
 pub struct Closed {
     pub(crate) block: OpenBlock,
     pub(crate) prior: Books,
+    pub(crate) adopted: Vec<Arc<Staged>>,
+    departed: Vec<Residents>,
 }
 
 impl Closed {
@@ -28,22 +46,54 @@ impl Closed {
 
 impl Executor {
     pub(crate) fn new(closed: Snapshot) -> Self {
-        Self { open: OpenBlock::after(&closed.books), closed }
+        Self { open: OpenBlock::after(&closed.books), closed, staging: Staging::default() }
     }
 
-    /// Whether the open block must be closed before `piece` can execute.
+    /// Whether the open block must be closed before `piece` can execute. It never is for a move,
+    /// which could not wait for the hashes then.
     pub fn overflows(&self, genesis: &Genesis, piece: &Piece<Checked>) -> bool {
         let (size, limit) = (piece.size(), genesis.limits.block());
-        size.fits(limit) && !(self.open.size() + size).fits(limit)
+        size.fits(limit) && !(self.open.size() + size).fits(limit) && !piece.has_move()
     }
 
-    /// Executes `piece` in the open block.
+    /// Executes `piece` in the open block. If it [has a move](Piece::has_move), the block before
+    /// must be [finished](Self::finish).
     pub fn execute(
         &mut self,
         genesis: &Genesis,
         piece: Piece<Checked>,
-    ) -> Result<Vec<Void>, BlockFull> {
-        self.open.execute(genesis, &self.closed, piece)
+    ) -> Result<Vec<Void>, LeftOut> {
+        if let Some(bucket) = self.lacks(&piece) {
+            return Err(LeftOut::NotStaged(bucket));
+        }
+        let prior = Before { closed: &self.closed, staging: &self.staging };
+        Ok(self.open.execute(genesis, &prior, piece)?)
+    }
+
+    /// Takes in some accounts of a bucket that is yet to be adopted.
+    pub fn stage(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
+        if self.awaits(&parcel.hand_over) { self.staging.add(parcel) } else { Ok(()) }
+    }
+
+    /// Whether `hand_over` could still be adopted here.
+    pub fn awaits(&self, hand_over: &HandOver) -> bool {
+        let (books, bucket) = (self.open.books(), hand_over.bucket);
+        !books.holds(bucket) && books.map.home(bucket).epoch < hand_over.epoch
+    }
+
+    /// The accounts that have come ahead of their buckets.
+    pub fn staging(&self) -> &Staging {
+        &self.staging
+    }
+
+    /// Puts back what was staged when the last block was closed.
+    pub fn restage(&mut self, staging: Staging) {
+        self.staging = staging;
+    }
+
+    /// The accounts of a bucket as they were before the open block, or as it adopted them.
+    pub fn residents(&self, id: BucketId) -> Residents {
+        self.before().residents(id).cloned().unwrap_or_default()
     }
 
     /// Closes the open block, unless it is empty, and opens the next.
@@ -53,22 +103,35 @@ impl Executor {
         }
         let next = OpenBlock::after(&self.open.books);
         let block = std::mem::replace(&mut self.open, next);
+        let mut adopted = Vec::new();
+        for shift in self.closed.books.map.shifts(&block.books.map) {
+            if block.books.holds(shift.bucket) {
+                let staged = self.staging.take(shift.bucket).expect("it was adopted from there");
+                self.closed.bucket_mut(shift.bucket).accounts = staged.residents.clone();
+                adopted.push(staged);
+            }
+        }
+        let departed = hand_overs(&block.records).map(|(it, _)| self.closed.remove(it.bucket));
+        let departed = departed.collect();
         for account in block.overlay.touched.iter().filter(|it| it.before != it.after) {
             let bucket = self.closed.bucket_mut(account.id.bucket());
             bucket.accounts.set(account.id.slot(), account.after);
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
-        Some(Closed { block, prior })
+        Some(Closed { block, prior, adopted, departed })
     }
 
     /// Joins the block that was last closed with its hashes.
-    pub fn finish(&mut self, Closed { block, prior }: Closed, commitment: Commitment) -> Sealed {
+    pub fn finish(&mut self, closed: Closed, commitment: Commitment) -> Sealed {
+        let Closed { block, prior, departed, .. } = closed;
         let Commitment { header, witness, changes, prior_buckets, buckets } = commitment;
         for (id, summary) in buckets {
-            self.closed.bucket_mut(id).summary = Some(summary);
+            self.closed.bucket_mut(id).summary = summary;
         }
         let block = Block {
             header,
+            shifts: prior.map.shifts(&block.books.map),
+            departed,
             pieces: block.pieces,
             records: block.records,
             stamps: block.stamps,
@@ -90,11 +153,66 @@ impl Executor {
     pub fn open(&self) -> &OpenBlock {
         &self.open
     }
+
+    /// A bucket that `piece` might adopt, and whose accounts are not whole.
+    pub(crate) fn lacks(&self, piece: &Piece<Checked>) -> Option<BucketId> {
+        let books = self.open.books();
+        let mut coming = piece.inputs.iter().flat_map(|input| match input.sound() {
+            Ok(Input::Bundle(it))
+                if it.claim.destination == books.shard
+                    && it.claim.first >= books.channel(it.anchor.header.shard()).received.count =>
+            {
+                &it.claim.hand_overs[..]
+            }
+            _ => &[],
+        });
+        coming.find(|it| self.staging.wanted(it).is_some()).map(|it| it.bucket)
+    }
+
+    fn before(&self) -> Before<'_> {
+        Before { closed: &self.closed, staging: &self.staging }
+    }
+}
+
+/// What the open block lies over.
+struct Before<'a> {
+    closed: &'a Snapshot,
+    staging: &'a Staging,
+}
+
+impl<'a> Before<'a> {
+    fn residents(&self, id: BucketId) -> Option<&'a Residents> {
+        if self.closed.books.holds(id) {
+            self.closed.bucket(id).map(|bucket| &bucket.accounts)
+        } else {
+            self.staging.get(id).map(|staged| &staged.residents)
+        }
+    }
+}
+
+impl Accounts for Before<'_> {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.residents(id.bucket())?.get(id.slot())
+    }
+}
+
+impl PriorState for Before<'_> {
+    fn bucket(&self, id: BucketId) -> BucketSummary {
+        let summary = if self.closed.books.holds(id) {
+            self.closed.bucket(id).and_then(|bucket| bucket.summary)
+        } else {
+            self.staging.get(id).map(|staged| staged.hand_over.summary)
+        };
+        summary.unwrap_or_else(BucketSummary::empty)
+    }
 }
 
 /// Accounts as they stand now, with the open block.
 impl Accounts for Executor {
     fn account(&self, id: AccountId) -> Option<Account> {
-        self.open.overlay.get(id).map_or_else(|| self.closed.account(id), |touched| touched.after)
+        if !self.open.books.holds(id.bucket()) {
+            return None;
+        }
+        self.open.overlay.get(id).map_or_else(|| self.before().account(id), |touched| touched.after)
     }
 }

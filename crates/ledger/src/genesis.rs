@@ -37,6 +37,7 @@ impl Limits {
     /// exceeds the maximum.
     fn are_workable(&self) -> bool {
         const EVIDENCE_BYTES: u64 = 4096;
+        // A hand-over is one byte longer. The longest evidence leaves room for that.
         const RECEIPT_BYTES: u64 = 49;
         (1..=Self::MAX.bundle_receipts).contains(&self.bundle_receipts)
             && (2 * self.bundle_receipts..=Self::MAX.block_operations)
@@ -110,7 +111,7 @@ impl Genesis {
         {
             return Err(CharterError::Origins);
         }
-        let map = BucketMap::dealt(origins.len()).hash();
+        let map = BucketMap::dealt(origins.len()).root();
         let is_origin = |(shard, it): (ShardId, &Summary)| {
             (it.shard, it.height, it.map, it.sent, it.received) == (shard, Height(0), map, 0, 0)
         };

@@ -5,8 +5,9 @@ use std::{io, iter::Sum, ops::Add, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH, MAX_SHARDS, Openings, Orders,
-    QuorumError, ShardId, SignatureBatch, Signed, Timestamp, at_most, encoded_length, formats,
+    BUCKETS, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH, MAX_SHARDS,
+    MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, SignatureBatch, Signed, Timestamp,
+    at_most, encoded_length, formats,
 };
 
 /// The most operations that a block of any ledger can hold, and so a bound on most lists.
@@ -21,6 +22,10 @@ pub enum Input {
     Openings(Signed<Openings>),
     /// Another shard's receipts.
     Bundle(Arc<Evidence<Bundle>>),
+    /// The operator's order to hand buckets over.
+    Move(Arc<MoveOrder>),
+    /// Another shard's word that it holds some buckets.
+    Homes(Arc<Evidence<MapPage>>),
 }
 
 impl Input {
@@ -33,7 +38,9 @@ impl Input {
         match self {
             Self::Orders(signed) => signed.body.0.len(),
             Self::Openings(signed) => signed.body.0.len(),
-            Self::Bundle(evidence) => evidence.claim.receipts.len(),
+            Self::Bundle(evidence) => evidence.claim.count(),
+            Self::Move(order) => order.signed.body.buckets.len(),
+            Self::Homes(_) => 1,
         }
     }
 }
@@ -47,7 +54,7 @@ impl From<Evidence<Bundle>> for Input {
 /// The two measures by which a block is limited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {
-    /// Orders, openings and receipts.
+    /// Orders, openings, receipts, moves of one bucket and pages of a map.
     pub operations: u64,
     /// Encoded bytes.
     pub bytes: u64,
@@ -81,15 +88,24 @@ impl Limits {
     }
 }
 
+/// Somewhere that too many receipts are waiting to go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Busy {
+    /// A shard.
+    Shard(ShardId),
+    /// A bucket whose receipts would only be forwarded to a busy shard.
+    Bucket(BucketId),
+}
+
 /// The part of a block that one log entry adds. `I` is [`Input`], or [`Checked`] once it is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Piece<I = Input> {
     /// When the leader proposed it.
     pub time: Timestamp,
-    /// Payments to these shards are declined as busy. Only the leader can see a backlog, so it
+    /// Payments to these are declined as busy. Only the leader can see a backlog, so it
     /// writes its judgement down, and execution stays the same for everyone.
-    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
-    pub busy: Vec<ShardId>,
+    #[borsh(deserialize_with = "at_most::<{ MAX_SHARDS + BUCKETS }, _>")]
+    pub busy: Vec<Busy>,
     /// The inputs, in the order that they execute.
     #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
     #[borsh(bound(deserialize = "I: BorshDeserialize"))]
@@ -97,6 +113,11 @@ pub struct Piece<I = Input> {
 }
 
 impl<I: AsRef<Input>> Piece<I> {
+    /// Whether it may hand a bucket over, and so needs the hashes of the block before.
+    pub fn has_move(&self) -> bool {
+        self.inputs.iter().any(|input| matches!(input.as_ref(), Input::Move(_)))
+    }
+
     /// How much of a block it takes up. Even an empty piece counts as an operation.
     pub fn size(&self) -> Size {
         let inputs: Size = self.inputs.iter().map(|input| input.as_ref().size()).sum();
@@ -114,13 +135,16 @@ pub enum Flaw {
     /// The signature does not match the content, the signer and this ledger.
     #[error("the signature is not valid for this content on this ledger")]
     Signature,
-    /// Somebody else signed the openings.
-    #[error("only the operator's key can open accounts")]
+    /// Somebody else signed the openings, or the move.
+    #[error("only the operator's key can open accounts or move buckets")]
     NotOperator,
     /// Anybody could sign for one of the new accounts, or nobody could.
     #[error("an owner's key is not a usable Ed25519 key")]
     WeakKey,
-    /// The receipts are not shown to be final.
+    /// A move's destination is not shown to be one of the ledger's shards.
+    #[error("the destination is not shown to be a shard of this ledger")]
+    NoSuchShard,
+    /// The receipts, or the homes, are not shown to be final.
     #[error("the evidence is not valid: {0}")]
     Evidence(#[from] EvidenceError),
 }
@@ -174,8 +198,10 @@ pub fn check_inputs(genesis: &Genesis, inputs: impl IntoIterator<Item = Input>) 
     }
     for index in batch.invalid_groups() {
         checked[index].flaw = Some(match checked[index].input {
-            Input::Bundle(_) => EvidenceError::from(QuorumError::Signature).into(),
-            Input::Orders(_) | Input::Openings(_) => Flaw::Signature,
+            Input::Bundle(_) | Input::Homes(_) => {
+                EvidenceError::from(QuorumError::Signature).into()
+            }
+            Input::Orders(_) | Input::Openings(_) | Input::Move(_) => Flaw::Signature,
         });
     }
     checked
@@ -210,6 +236,22 @@ fn check_later(genesis: &Genesis, input: &Input, batch: &mut SignatureBatch) -> 
             batch.add(signed.signer, &signed.body, signed.signature);
         }
         Input::Bundle(evidence) => evidence.check_later(genesis, batch)?,
+        Input::Homes(evidence) => evidence.check_later(genesis, batch)?,
+        Input::Move(order) => {
+            let MoveOrder { signed, enrolment } = &**order;
+            if signed.signer != genesis.operator {
+                return Err(Flaw::NotOperator);
+            }
+            let destination = signed.body.destination;
+            let exists = match enrolment {
+                Some(enrolment) => enrolment.check(genesis, destination).is_ok(),
+                None => genesis.registry.committee(destination).is_some(),
+            };
+            if !exists {
+                return Err(Flaw::NoSuchShard);
+            }
+            batch.add(signed.signer, &signed.body, signed.signature);
+        }
     }
     Ok(())
 }

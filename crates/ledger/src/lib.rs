@@ -10,6 +10,8 @@
 //! 5. The main shard takes a [`Candidate`] and lists its header in a [`MainBlock`].
 //! 6. That [`Anchor`] turns the block's [`Bundle`]s into [`Evidence`], which is an input for the
 //!    payee's shard.
+//!
+//! A bucket travels the same way, as a [`HandOver`] in a bundle.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -24,12 +26,14 @@ mod genesis;
 mod input;
 mod keys;
 mod main_block;
+mod moves;
 mod node_id;
 mod order;
 mod overlay;
 mod receipt;
 mod record;
 mod registry;
+mod residents;
 mod roster;
 mod snapshot;
 mod state;
@@ -51,12 +55,14 @@ pub use input::*;
 pub use kedge_merkle::{Hash, at_most};
 pub use keys::*;
 pub use main_block::*;
+pub use moves::*;
 pub use node_id::*;
 pub use order::*;
 pub use overlay::Touched;
 pub use receipt::*;
 pub use record::*;
 pub use registry::*;
+pub use residents::*;
 pub use roster::*;
 pub use snapshot::*;
 pub use state::*;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
-use crate::{AccountId, Sequence, ShardId, Transfer, at_most, formats};
+use crate::{AccountId, Amount, HandOver, Sequence, ShardId, Transfer, at_most, formats};
 
 /// The most receipts that any ledger may put in a bundle.
 pub const MAX_BUNDLE: usize = 4096;
@@ -58,6 +58,8 @@ pub struct Ticket {
 }
 
 /// Consecutive receipts of one block for one destination. The block's header names the source.
+///
+/// A hand-over takes a number and counts its money like a receipt. They never share a bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bundle {
     /// Where they are going.
@@ -67,17 +69,31 @@ pub struct Bundle {
     /// The receipts, in order.
     #[borsh(deserialize_with = "at_most::<MAX_BUNDLE, _>")]
     pub receipts: Vec<Receipt>,
+    /// Or the hand-overs, in order.
+    #[borsh(deserialize_with = "at_most::<MAX_BUNDLE, _>")]
+    pub hand_overs: Vec<HandOver>,
 }
 
 impl Bundle {
+    /// A bundle of receipts.
+    pub fn new(destination: ShardId, first: Sequence, receipts: Vec<Receipt>) -> Self {
+        Self { destination, first, receipts, hand_overs: Vec::new() }
+    }
+
+    /// How many numbers it takes up in its channel.
+    pub fn count(&self) -> usize {
+        self.receipts.len() + self.hand_overs.len()
+    }
+
     /// The number of the first receipt after these.
     pub fn end(&self) -> Sequence {
-        Sequence(self.first.0.saturating_add(self.receipts.len() as u64))
+        Sequence(self.first.0.saturating_add(self.count() as u64))
     }
 
     /// The money in it.
     pub fn total(&self) -> u128 {
-        self.receipts.iter().map(|receipt| u128::from(receipt.transfer().amount)).sum()
+        let receipts = self.receipts.iter().map(|receipt| receipt.transfer().amount);
+        receipts.chain(self.hand_overs.iter().map(|it| it.summary.total)).map(u128::from).sum()
     }
 }
 
@@ -92,10 +108,10 @@ pub struct Tally {
 
 impl Tally {
     /// Counts one more receipt, and gives its number.
-    pub(crate) fn add(&mut self, receipt: &Receipt) -> Sequence {
+    pub(crate) fn add(&mut self, amount: Amount) -> Sequence {
         let sequence = self.count;
         self.count = sequence.next();
-        self.amount += u128::from(receipt.transfer().amount);
+        self.amount += u128::from(amount);
         sequence
     }
 }

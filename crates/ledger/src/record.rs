@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
 use crate::{
-    AccountId, Amount, Height, Opening, Order, OrderId, Receipt, Ticket, Transfer, formats,
+    AccountId, Amount, HandOver, Height, Opening, Order, OrderId, Receipt, Ticket, Transfer,
+    formats,
 };
 
 /// One thing that happened. A void input leaves none.
@@ -22,6 +23,10 @@ pub enum Record {
     Sent(Transfer, Ticket),
     /// A receipt arrived.
     Received(Receipt, Ticket, Delivery),
+    /// A bucket left, with all its accounts and their money.
+    HandedOver(HandOver, Ticket),
+    /// A bucket arrived.
+    Adopted(HandOver, Ticket),
 }
 
 /// Why a transfer moved no money.
@@ -59,14 +64,14 @@ impl Record {
             Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
                 Some(Order::Pay(transfer))
             }
-            Self::Opened(_) | Self::Received(..) => None,
+            Self::Opened(_) | Self::Received(..) | Self::HandedOver(..) | Self::Adopted(..) => None,
         }
     }
 
-    /// The ticket of the receipt that arrived here, if any did.
+    /// The ticket of the receipt or hand-over that arrived here, if any did.
     pub fn arrival(&self) -> Option<Ticket> {
         match *self {
-            Self::Received(_, ticket, _) => Some(ticket),
+            Self::Received(_, ticket, _) | Self::Adopted(_, ticket) => Some(ticket),
             _ => None,
         }
     }

@@ -3,11 +3,11 @@
 use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
-use kedge_merkle::{Paged, Tree};
+use kedge_merkle::Tree;
 
 use crate::{
     Account, AccountId, Accounts, BUCKETS, Balance, Block, Books, BucketId, BucketSummary, Channel,
-    Format, Inclusion, ShardId, Summary,
+    Inclusion, Residents, ShardId, Summary,
 };
 
 /// The books and accounts after some block. Copies share memory until one of them changes.
@@ -20,20 +20,8 @@ pub struct Snapshot {
 
 #[derive(Clone, Default)]
 pub(crate) struct Bucket {
-    pub(crate) accounts: Paged<Option<Account>>,
+    pub(crate) accounts: Residents,
     pub(crate) summary: Option<BucketSummary>,
-}
-
-impl Bucket {
-    pub(crate) fn occupied(&self) -> impl Iterator<Item = (u32, Account)> {
-        self.accounts.iter().filter_map(|(slot, account)| Some((slot, account?)))
-    }
-
-    pub(crate) fn tree(&self) -> Tree {
-        let mut tree = Tree::default();
-        tree.update(self.occupied().map(|(slot, account)| (slot, account.leaf())));
-        tree
-    }
 }
 
 /// The block is not the one that led to this snapshot.
@@ -53,10 +41,17 @@ impl Snapshot {
 
     /// Every account, in tree order.
     pub fn accounts(&self) -> impl Iterator<Item = (AccountId, Account)> {
-        self.held().flat_map(|(id, bucket)| {
-            let with_id = move |(slot, account)| Some((id.account(slot).ok()?, account));
-            bucket.occupied().filter_map(with_id)
-        })
+        self.held().flat_map(|(id, bucket)| bucket.accounts.of(id))
+    }
+
+    /// The accounts of one bucket.
+    pub fn residents(&self, id: BucketId) -> Residents {
+        self.bucket(id).map(|bucket| bucket.accounts.clone()).unwrap_or_default()
+    }
+
+    /// How many accounts one bucket has.
+    pub fn population(&self, id: BucketId) -> u32 {
+        self.bucket(id).map_or(0, |bucket| bucket.accounts.count())
     }
 
     /// The summary, from the buckets' own summaries.
@@ -78,6 +73,15 @@ impl Snapshot {
             let before = before.map(|(account, standing)| account.with(standing));
             self.bucket_mut(change.id.bucket()).accounts.set(change.id.slot(), before);
         }
+        for shift in &block.shifts {
+            self.books.map.undo(shift);
+            if !self.books.holds(shift.bucket) {
+                self.remove(shift.bucket);
+            }
+        }
+        for (hand_over, _, accounts) in block.hand_overs() {
+            self.bucket_mut(hand_over.bucket).accounts = accounts.clone();
+        }
         for &(id, summary) in &block.prior_buckets {
             self.bucket_mut(id).summary = summary;
         }
@@ -90,7 +94,7 @@ impl Snapshot {
         let claim = Balance {
             id,
             account: self.account(id)?,
-            path: bucket.tree().path(id.slot()),
+            path: bucket.accounts.tree().path(id.slot()),
             bucket_total: bucket.summary?.total,
         };
         Some(Inclusion { claim, path: self.bucket_tree().path(id.bucket().position()) })
@@ -102,6 +106,11 @@ impl Snapshot {
 
     pub(crate) fn bucket_mut(&mut self, id: BucketId) -> &mut Bucket {
         Arc::make_mut(Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default())
+    }
+
+    pub(crate) fn remove(&mut self, id: BucketId) -> Residents {
+        let bucket = Arc::make_mut(&mut self.buckets)[id.index()].take();
+        bucket.map(|bucket| Arc::unwrap_or_clone(bucket).accounts).unwrap_or_default()
     }
 
     pub(crate) fn held(&self) -> impl Iterator<Item = (BucketId, &Bucket)> {

@@ -5,8 +5,9 @@ use std::io;
 use borsh::BorshDeserialize;
 
 use crate::{
-    Account, AccountId, Accounts, Amount, Block, BlockFull, Books, BucketMap, Checked, Executor,
-    Genesis, Height, OpenBlock, Piece, ShardId, Snapshot, Summary, Trees, Void, Witness,
+    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Executor, Genesis,
+    Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary, Trees, Void,
+    Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two
@@ -81,15 +82,23 @@ impl State {
     }
 
     /// Executes `piece`, sealing the open block first if it would overflow. It fails, changing
-    /// nothing, only for a piece that would overflow even an empty block.
+    /// nothing, only for a piece that fits no block or that adopts accounts which are not staged.
     pub fn execute(
         &mut self,
         genesis: &Genesis,
         piece: Piece<Checked>,
-    ) -> Result<Executed, BlockFull> {
+    ) -> Result<Executed, LeftOut> {
+        if let Some(bucket) = self.executor.lacks(&piece) {
+            return Err(LeftOut::NotStaged(bucket));
+        }
         let overflows = self.executor.overflows(genesis, &piece);
         let sealed = if overflows { self.seal(genesis) } else { None };
         Ok(Executed { sealed, voids: self.executor.execute(genesis, piece)? })
+    }
+
+    /// Takes in some accounts of a bucket that is yet to be adopted.
+    pub fn stage(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
+        self.executor.stage(parcel)
     }
 
     /// Closes the open block, unless it is empty, hashes it, and opens the next.

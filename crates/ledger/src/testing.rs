@@ -19,11 +19,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use kedge_merkle::{Hash, Tag};
 
 use crate::{
-    Account, AccountId, Amendment, Amount, Anchor, Block, BucketMap, Bundle, Certified, Charter,
-    Checked, Clause, CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header, Input,
-    Limits, Listing, Location, MAJORITY, MainBlock, MainHeight, NodeId, Nonce, Opening, Openings,
-    Order, Orders, Piece, Quorum, Reference, Registry, Roster, RosterEvidence, SEATS, Sealed, Seat,
-    SecretKey, ShardId, Signed, State, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
+    Account, AccountId, Amendment, Amount, Anchor, Block, BucketId, BucketMap, Bundle, Certified,
+    Charter, Checked, Clause, CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header,
+    Input, Limits, Listing, Location, MAJORITY, MainBlock, MainHeight, Move, MoveOrder, NodeId,
+    Nonce, Opening, Openings, Order, Orders, Parcel, Piece, Quorum, Reference, Registry, Roster,
+    RosterEvidence, SEATS, Sealed, Seat, SecretKey, ShardId, Signed, State, Timestamp, Transfer,
+    Verdict, VerifierId, check_inputs,
 };
 
 /// The account with this number.
@@ -51,6 +52,17 @@ pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
 pub fn location(node: NodeId, port: u16) -> Location {
     let at = |port| format!("{node}:{port}").try_into().expect("a node's name is a host's");
     Location { peers: at(port), clients: at(port + 1) }
+}
+
+/// Gives `state` the accounts of all the buckets that `block` handed over to its shard.
+pub fn stage(state: &mut State, block: &Block) {
+    for (hand_over, ticket, accounts) in block.hand_overs() {
+        if ticket.destination == state.summary().shard {
+            let parcel = accounts.parcel(hand_over, 0, Parcel::MAX);
+            assert!(parcel.is_last, "a bucket fits one parcel");
+            state.stage(&parcel).expect("they are the accounts that were handed over");
+        }
+    }
 }
 
 /// What a [`Fixture`] is made from.
@@ -220,6 +232,20 @@ impl Fixture {
         let opening = |account| Opening { account, owner: self.keys.owner(account).public() };
         let openings = Openings(accounts.into_iter().map(opening).collect());
         Input::Openings(self.sign(openings, &self.keys.operator()))
+    }
+
+    /// The operator's order to move `buckets` from the epochs that they have in `map`.
+    pub fn move_to(
+        &self,
+        destination: ShardId,
+        map: &BucketMap,
+        buckets: impl IntoIterator<Item = BucketId>,
+    ) -> Input {
+        let buckets = buckets.into_iter().map(|id| (id, map.home(id).epoch)).collect();
+        let signed = self.sign(Move { destination, buckets }, &self.keys.operator());
+        let is_new = self.genesis.registry.committee(destination).is_none();
+        let enrolment = is_new.then(|| self.enrolment(destination));
+        Input::Move(Arc::new(MoveOrder { signed, enrolment }))
     }
 
     /// A piece that is ready to execute, at time zero and with no shard busy.

@@ -3,8 +3,8 @@
 use kedge_merkle::Tree;
 
 use crate::{
-    Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Format,
-    Genesis, Header, Snapshot, Summary, Touched, Witness,
+    Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Genesis,
+    HandOver, Header, Snapshot, Summary, Touched, Witness, hand_overs,
 };
 
 /// The trees as of the last block that was hashed.
@@ -26,7 +26,7 @@ pub struct Commitment {
     pub(crate) changes: Vec<Change>,
     pub(crate) prior_buckets: Vec<(BucketId, Option<BucketSummary>)>,
     /// The summaries that have changed.
-    pub(crate) buckets: Vec<(BucketId, BucketSummary)>,
+    pub(crate) buckets: Vec<(BucketId, Option<BucketSummary>)>,
 }
 
 impl Trees {
@@ -35,8 +35,8 @@ impl Trees {
         let mut held = vec![None; BUCKETS];
         for id in snapshot.held().map(|(id, _)| id).collect::<Vec<_>>() {
             let bucket = snapshot.bucket_mut(id);
-            let total = Amount(bucket.occupied().map(|(_, account)| account.balance.0).sum());
-            let tree = bucket.tree();
+            let total = bucket.accounts.total().expect("the balances were added up");
+            let tree = bucket.accounts.tree();
             let summary = *bucket.summary.insert(BucketSummary { root: tree.root(), total });
             held[id.index()] = Some((tree, summary));
         }
@@ -51,12 +51,17 @@ impl Trees {
 
     /// Takes in the next block. The trees still hold the prior state, so the witness is read
     /// straight off them first.
-    pub fn commit(&mut self, genesis: &Genesis, Closed { block, prior }: &Closed) -> Commitment {
+    pub fn commit(&mut self, genesis: &Genesis, closed: &Closed) -> Commitment {
+        let Closed { block, prior, adopted, .. } = closed;
         assert_eq!(prior.height, self.summary.height, "blocks are hashed in order");
         let touched = block.touched();
         let groups = || touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
-        let summary = |id: BucketId| (id, self.held[id.index()].as_ref().map(|held| held.1));
-        let prior_buckets: Vec<_> = groups().map(|group| summary(group[0].id.bucket())).collect();
+        let ids = groups().map(|group| group[0].id.bucket());
+        let prior_buckets: Vec<_> = ids.map(|id| (id, self.summary_of(id))).collect();
+        for staged in adopted {
+            let HandOver { bucket, summary, .. } = staged.hand_over;
+            self.held[bucket.index()] = summary.occupied().map(|it| (staged.tree.clone(), it));
+        }
         let mut witness = Witness {
             books: prior.clone(),
             accounts: touched.iter().map(|account| (account.id, account.before)).collect(),
@@ -65,16 +70,26 @@ impl Trees {
         };
 
         // A bucket is changed while its tree is still in the processor's cache.
-        let mut buckets = Vec::new();
         for group in groups() {
             witness.buckets.push(self.witness_bucket(group));
-            buckets.extend(self.update_bucket(group));
+            self.update_bucket(group);
         }
-        self.buckets.update(buckets.iter().map(|(id, summary)| (id.position(), summary.leaf())));
+        for (hand_over, _) in hand_overs(block.records()) {
+            self.held[hand_over.bucket.index()] = None;
+        }
+        let changed = prior_buckets.iter().filter(|&&(id, before)| self.summary_of(id) != before);
+        let buckets: Vec<_> = changed.map(|&(id, _)| (id, self.summary_of(id))).collect();
+        let leaf =
+            |&(id, summary): &(BucketId, _)| (id.position(), BucketSummary::leaf_of(summary));
+        self.buckets.update(buckets.iter().map(leaf));
         let header = block.header(genesis, self.summary.root(), self.buckets.root());
         self.summary = header.state;
         let changes = touched.iter().filter_map(change).collect();
         Commitment { header, witness, changes, prior_buckets, buckets }
+    }
+
+    fn summary_of(&self, id: BucketId) -> Option<BucketSummary> {
+        self.held[id.index()].as_ref().map(|held| held.1)
     }
 
     fn witness_bucket(&self, group: &[Touched]) -> BucketWitness {
@@ -85,17 +100,16 @@ impl Trees {
         }
     }
 
-    /// Hashes the changed accounts of one bucket, and gives its summary if there were any.
-    fn update_bucket(&mut self, group: &[Touched]) -> Option<(BucketId, BucketSummary)> {
+    /// Hashes the changed accounts of one bucket.
+    fn update_bucket(&mut self, group: &[Touched]) {
         let changed = || group.iter().filter(|account| account.before != account.after);
-        let id = changed().next()?.id.bucket();
-        let held = &mut self.held[id.index()];
+        let Some(first) = changed().next() else { return };
+        let held = &mut self.held[first.id.bucket().index()];
         let (mut tree, total) = held.take().map(|(tree, it)| (tree, it.total)).unwrap_or_default();
         tree.update(changed().map(|it| (it.id.slot(), Account::leaf_of(it.after))));
         let total = Touched::total_after(total, group).expect("a total covers its accounts");
         let summary = BucketSummary { root: tree.root(), total };
         *held = Some((tree, summary));
-        Some((id, summary))
     }
 }
 

@@ -23,20 +23,21 @@ impl<T: Copy + Default> Paged<T> {
         value.copied().unwrap_or_default()
     }
 
-    /// Replaces the value at `position`.
-    pub fn set(&mut self, position: Position, value: T) {
+    /// Replaces the value at `position`, and gives the one that was there.
+    pub fn set(&mut self, position: Position, value: T) -> T {
         let page = Arc::make_mut(self.pages.entry(position / PAGE_LENGTH).or_default());
         let offset = (position % PAGE_LENGTH) as usize;
         if offset >= page.len() {
             page.resize((offset + 1).next_power_of_two(), T::default());
         }
-        page[offset] = value;
+        std::mem::replace(&mut page[offset], value)
     }
 
-    /// Every position that was ever written, and some default neighbours, in order.
-    pub fn iter(&self) -> impl Iterator<Item = (Position, T)> {
-        self.pages.iter().flat_map(|(number, page)| {
+    /// Every position from `first` on that was ever written, and some default neighbours, in order.
+    pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, T)> {
+        let pages = self.pages.range(first / PAGE_LENGTH..).flat_map(|(number, page)| {
             (0..).zip(page.iter()).map(move |(at, value)| (number * PAGE_LENGTH + at, *value))
-        })
+        });
+        pages.skip_while(move |&(position, _)| position < first)
     }
 }

@@ -164,14 +164,14 @@ proptest! {
         let (mut array, mut map) = (Paged::default(), BTreeMap::new());
         let mut copies = Vec::new();
         for writes in [before, after] {
-            writes.iter().for_each(|&(at, content)| array.set(at, content));
+            writes.iter().for_each(|&(at, content)| _ = array.set(at, content));
             map.extend(writes);
             copies.push((array.clone(), map.clone()));
         }
         for (array, map) in copies {
             let filled = |entry: &(Position, Content)| entry.1.is_some();
             let expected: BTreeSet<_> = map.clone().into_iter().filter(filled).collect();
-            prop_assert!(array.iter().filter(filled).eq(expected));
+            prop_assert!(array.iter_from(0).filter(filled).eq(expected));
             prop_assert!(map.into_iter().all(|(at, content)| array.get(at) == content));
         }
     }

@@ -1,7 +1,7 @@
 //! Every reason for which a proof is rejected.
 
 use derive_more::Display;
-use kedge_ledger::{AccountId, EvidenceError, QuorumError, ShardId};
+use kedge_ledger::{AccountId, BucketId, EvidenceError, QuorumError, ShardId};
 use kedge_merkle::ProofError;
 
 /// Why a proof does not prove its header.
@@ -40,6 +40,9 @@ pub enum Rejection {
     /// The witness holds an account that the block never looks at.
     #[error("the witness holds an account that is not used")]
     UnusedAccount,
+    /// The block adopts a bucket, and the witness does not show the accounts that were handed over.
+    #[error("the witness does not match the hand-over of bucket {0}")]
+    HandOver(BucketId),
     /// Executing the block gives another header.
     #[error("executing the block gives a different {0}")]
     Mismatch(HeaderField),

@@ -2,7 +2,8 @@
 
 use derive_more::Deref;
 use kedge_ledger::{
-    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, check_pieces,
+    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, Void,
+    check_pieces,
 };
 
 use crate::{Cpu, HeaderField, Proof, Rejection, Trace, witness::Prior};
@@ -45,7 +46,11 @@ fn verify_with(
 
     let mut block = OpenBlock::after(&witness.books);
     for piece in check(pieces) {
-        block.execute(genesis, &prior, piece).expect("the size was checked");
+        for void in block.execute(genesis, &prior, piece).expect("the size was checked") {
+            if let Void::OtherAccounts(bucket) = void {
+                return Err(Rejection::HandOver(bucket));
+            }
+        }
     }
 
     let buckets = prior.buckets_after(&block)?;

@@ -1,12 +1,12 @@
 //! A witness in the role of the prior state.
 
-use std::{ops::Range, sync::LazyLock};
+use std::ops::Range;
 
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, BUCKETS, BucketSummary, Channel, Format, Genesis, Hash,
-    OpenBlock, Tally, Touched, Witness,
+    Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, Channel,
+    Genesis, Hash, OpenBlock, PriorState, Tally, Touched, Witness,
 };
-use kedge_merkle::{Leaf, Tree};
+use kedge_merkle::Leaf;
 
 use crate::Rejection;
 
@@ -20,6 +20,8 @@ pub(crate) struct Prior<'a> {
     slots: Vec<u32>,
     /// For each bucket, where its accounts are.
     ranges: Vec<Range<usize>>,
+    /// In order.
+    buckets: Vec<(BucketId, BucketSummary)>,
 }
 
 impl<'a> Prior<'a> {
@@ -42,10 +44,11 @@ impl<'a> Prior<'a> {
             slots.extend(group.iter().map(|it| it.0.slot()));
             let leaves: Vec<_> =
                 group.iter().map(|&(id, account)| (id.slot(), Account::leaf_of(account))).collect();
-            let leaf = bucket_leaf(bucket.proof.root(&leaves)?, bucket.total);
-            buckets.push((group[0].0.bucket().position(), leaf));
+            let summary = BucketSummary { root: bucket.proof.root(&leaves)?, total: bucket.total };
+            buckets.push((group[0].0.bucket(), summary));
         }
-        if witness.books.summary(witness.proof.root(&buckets)?).root() != prior_root {
+        let leaves: Vec<_> = buckets.iter().map(|&it| bucket_leaf(&witness.books, it)).collect();
+        if witness.books.summary(witness.proof.root(&leaves)?).root() != prior_root {
             return Err(Rejection::PriorRoot);
         }
 
@@ -55,13 +58,16 @@ impl<'a> Prior<'a> {
             sum(group.iter().filter_map(|it| Some(it.1?.balance))) <= total.into()
         };
         let totals = || witness.buckets.iter().map(|bucket| bucket.total);
+        let held = buckets.iter().filter(|&&(id, _)| witness.books.holds(id));
         let possible = groups().zip(totals()).all(covers_accounts)
-            && sum(totals()) <= witness.books.balances.into()
+            && sum(held.map(|(_, summary)| summary.total)) <= witness.books.balances.into()
             && witness.books.balances <= genesis.supply
             && witness.books.height.0 < COUNTER_END
             && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
             && witness.books.channels.iter().all(is_possible);
-        possible.then_some(Self { witness, slots, ranges }).ok_or(Rejection::ImpossibleState)
+        possible
+            .then_some(Self { witness, slots, ranges, buckets })
+            .ok_or(Rejection::ImpossibleState)
     }
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
@@ -79,8 +85,8 @@ impl<'a> Prior<'a> {
             let leaves: Vec<_> =
                 group.iter().map(|it| (it.id.slot(), Account::leaf_of(it.after))).collect();
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
-            let leaf = bucket_leaf(bucket.proof.root_after(&leaves)?, total);
-            buckets.push((group[0].id.bucket().position(), leaf));
+            let summary = BucketSummary { root: bucket.proof.root_after(&leaves)?, total };
+            buckets.push(bucket_leaf(block.books(), (group[0].id.bucket(), summary)));
         }
         Ok(self.witness.proof.root_after(&buckets)?)
     }
@@ -100,13 +106,18 @@ impl Accounts for Prior<'_> {
     }
 }
 
-/// A bucket with no accounts and no money has no leaf.
-fn bucket_leaf(root: Hash, total: Amount) -> Leaf {
-    static NO_ACCOUNTS: LazyLock<Hash> = LazyLock::new(|| Tree::default().root());
-    if root == *NO_ACCOUNTS && total == Amount::ZERO {
-        return Leaf::ABSENT;
+/// So is a bucket that it leaves out.
+impl PriorState for Prior<'_> {
+    fn bucket(&self, id: BucketId) -> BucketSummary {
+        let index = self.buckets.binary_search_by_key(&id, |bucket| bucket.0);
+        index.map_or_else(|_| BucketSummary::empty(), |index| self.buckets[index].1)
     }
-    BucketSummary { root, total }.leaf()
+}
+
+/// A bucket that is empty, or lives elsewhere, has no leaf. So the prior root says nothing of the
+/// accounts of one that is yet to be adopted: it is the hand-over that they must match.
+fn bucket_leaf(books: &Books, (id, summary): (BucketId, BucketSummary)) -> (u32, Leaf) {
+    (id.position(), BucketSummary::leaf_of(summary.occupied().filter(|_| books.holds(id))))
 }
 
 fn is_possible(channel: &Channel) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use derive_more::Display;
-use kedge_ledger::{AccountId, AmendmentError, Flaw, OrderId, Seat, ShardId};
+use kedge_ledger::{AccountId, AmendmentError, Flaw, Home, OrderId, Seat};
 
 /// Why a request has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,9 +46,16 @@ pub enum Refusal {
     /// The block is not sealed, or not anchored, yet.
     #[error("that height has not been reached yet")]
     NotYet,
-    /// The account or receipt belongs to this other shard.
-    #[error("that belongs to shard {0}")]
-    Elsewhere(ShardId),
+    /// The account or receipt belongs to another shard, as far as this one knows. Whoever has heard
+    /// of a higher epoch knows better: if that one is here, the bucket is still on its way.
+    #[error("that belongs to shard {}", .0.shard)]
+    Elsewhere(Home),
+    /// The account's bucket is between two shards.
+    #[error("the account is moving to another shard; try again")]
+    Moving,
+    /// The nonce is used, and this shard has no record of it. One of the bucket's homes has.
+    #[error("that happened before the account moved here")]
+    Earlier,
     /// The signature is bad, or something else that needs no state.
     #[error(transparent)]
     Flawed(#[from] Flaw),
@@ -83,7 +90,8 @@ impl Refusal {
     /// `None` means that trying again will not help.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
-            Self::NotLeader(_) | Self::Elsewhere(_) => Some(Duration::ZERO),
+            Self::Moving => Some(Duration::from_millis(100)),
+            Self::NotLeader(_) | Self::Elsewhere(_) | Self::Earlier => Some(Duration::ZERO),
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
             Self::NoMajority
             | Self::CatchingUp

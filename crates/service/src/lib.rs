@@ -16,7 +16,7 @@ mod status;
 mod waits;
 
 pub use failure::{Failure, Overload, Refusal};
-pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
+pub use reply::{Answer, Cursor, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
 pub use status::{Counters, Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};

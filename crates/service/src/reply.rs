@@ -1,10 +1,10 @@
 //! The answers.
 
-use std::sync::Arc;
+use std::{fmt, num::ParseIntError, str::FromStr, sync::Arc};
 
 use kedge_ledger::{
-    Account, Amount, Anchor, Balance, Bundle, Evidence, Height, Inclusion, MainHeight, Order,
-    Place, Record, RosterEvidence, Snapshot, Standing, Timestamp,
+    Account, Amount, Anchor, Balance, BucketMap, Bundle, Epoch, Evidence, Height, Home, Inclusion,
+    MainHeight, Order, Place, Record, RosterEvidence, ShardId, Snapshot, Standing, Timestamp,
 };
 
 use crate::Status;
@@ -26,7 +26,7 @@ pub enum Reply {
     /// The record that was asked for, if there is one yet.
     Record(Option<Recorded>),
     /// Part of a statement.
-    Statement(Page<Line>),
+    Statement(Page<Line, Cursor>),
     /// Part of the feed.
     Feed(Page<Recorded>),
     /// One for each account, in order, with `None` if it did not exist.
@@ -39,6 +39,15 @@ pub enum Reply {
     RecordEvidence(Box<Evidence<Record>>),
     /// An account's path to a header, if the account existed.
     BalanceInclusion(Option<Box<Inclusion<Balance>>>),
+    /// Where a shard takes the buckets to be.
+    Map {
+        /// It is certain only of the buckets that it holds.
+        map: BucketMap,
+        /// How many accounts it had in each bucket at its last seal.
+        populations: Vec<u32>,
+    },
+    /// The block that handed the bucket over, and to whom, if one has.
+    Departure(Option<(Height, ShardId)>),
     /// One anchor for each shard, in order, all to the same main block.
     Cut(Vec<Anchor>),
     /// Who makes up the ledger.
@@ -54,6 +63,8 @@ pub enum Reply {
 pub struct Recorded {
     /// What happened.
     pub record: Record,
+    /// On which shard.
+    pub shard: ShardId,
     /// Where it is written, for good.
     pub place: Place,
     /// When, by the leader's clock.
@@ -70,8 +81,10 @@ pub enum Answer {
     /// A different order took the nonce, so this one never will.
     Conflict(Recorded),
     /// Some order took the nonce, and this member has not got that part of the archive. Another
-    /// member can say which.
+    /// member can say which, or an earlier home of the payer's bucket.
     Used,
+    /// The payer lives on another shard. The same signed orders can be sent there too.
+    Elsewhere(Home),
 }
 
 impl Answer {
@@ -103,13 +116,50 @@ pub struct Line {
     pub balance: Amount,
 }
 
+/// A position in a statement, which runs through each home that the account has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cursor {
+    /// Which home.
+    pub epoch: Epoch,
+    /// Where on that shard.
+    pub place: Place,
+}
+
+/// A place in the account's first home.
+impl From<Place> for Cursor {
+    fn from(place: Place) -> Self {
+        Self { epoch: Epoch(0), place }
+    }
+}
+
+/// As a place is shown, after the epoch and a colon if the account has moved.
+impl fmt::Display for Cursor {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.epoch {
+            Epoch(0) => self.place.fmt(out),
+            epoch => write!(out, "{epoch}:{}", self.place),
+        }
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (epoch, place) = text.split_once(':').unwrap_or(("0", text));
+        let (height, index) = place.split_once('.').unwrap_or((place, "0"));
+        let place = Place { height: Height(height.parse()?), index: index.parse()? };
+        Ok(Self { epoch: Epoch(epoch.parse()?), place })
+    }
+}
+
 /// Some items of a list that only ever grows at its end.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Page<T> {
+pub struct Page<T, C = Place> {
     /// The items, oldest first.
     pub items: Vec<T>,
     /// Where to go on from, now or at any later time.
-    pub next: Place,
+    pub next: C,
     /// Whether there may be more already. If not, the page reached the end of the list.
     pub more: bool,
 }

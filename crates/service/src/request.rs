@@ -1,9 +1,11 @@
 //! The questions.
 
 use kedge_ledger::{
-    AccountId, Amendment, Checked, Height, MainHeight, OrderId, Place, Sequence, ShardId, Signed,
-    Ticket,
+    AccountId, Amendment, BucketId, Checked, Epoch, Height, MainHeight, OrderId, Place, Sequence,
+    ShardId, Signed, Ticket,
 };
+
+use crate::Cursor;
 
 /// The most lines in a page. A larger limit is lowered to this.
 pub const MAX_PAGE: u32 = 4096;
@@ -19,6 +21,7 @@ pub struct RequestId(pub u64);
 pub enum Request {
     /// Of a shard's leader: execute these orders or openings. Submissions keep their order.
     /// Gives [`Reply::Orders`](crate::Reply::Orders) or [`Reply::Openings`](crate::Reply::Openings).
+    /// A move gives [`Reply::Done`](crate::Reply::Done) once none of its buckets is left to go.
     Submit(Checked),
     /// Of the leader of the ticket's destination: as [`Request::Delivery`], but if the receipt has
     /// not arrived it waits for that, and gives up with `None` only after some seconds.
@@ -63,13 +66,13 @@ pub enum Request {
 /// A question about a shard's past.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
-    /// An account's acknowledged records, oldest first.
+    /// An account's acknowledged records, oldest first. Ask the home of the cursor's epoch.
     /// Gives [`Reply::Statement`](crate::Reply::Statement).
     Statement {
         /// Whose.
         account: AccountId,
         /// The first place to look at. The default is the beginning.
-        from: Place,
+        from: Cursor,
         /// The most lines to give.
         limit: u32,
     },
@@ -84,7 +87,7 @@ pub enum Query {
     AccountsAt {
         /// The block.
         height: Height,
-        /// Up to [`MAX_ACCOUNTS`] accounts of this shard.
+        /// Up to [`MAX_ACCOUNTS`] accounts that were on this shard then.
         accounts: Vec<AccountId>,
     },
     /// The whole state after a sealed block. Gives [`Reply::Snapshot`](crate::Reply::Snapshot).
@@ -97,6 +100,14 @@ pub enum Query {
         /// How many receipts each destination had received. Those not named had none.
         received: Vec<(ShardId, Sequence)>,
     },
+    /// The map after a sealed block, or as it stands. Gives [`Reply::Map`](crate::Reply::Map).
+    Map(Option<Height>),
+    /// When a bucket left this shard, which was its home in that epoch.
+    /// Gives [`Reply::Departure`](crate::Reply::Departure).
+    Departure(BucketId, Epoch),
+    /// What took this nonce on this shard, wherever the payer lives now.
+    /// Gives [`Reply::Record`](crate::Reply::Record).
+    Taken(OrderId),
     /// Evidence for a record of an anchored block.
     /// Gives [`Reply::RecordEvidence`](crate::Reply::RecordEvidence).
     RecordEvidence(Place),

@@ -1,7 +1,7 @@
 //! What a member asks of whoever drives it.
 
 use kedge_ledger::{AccountId, Height, NodeId, Order, OrderId, Ticket};
-use kedge_service::{Failure, Finality, Recorded, Reply, RequestId};
+use kedge_service::{Answer, Failure, Finality, Reply, RequestId};
 use kedge_wire::Message;
 
 use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob, SealJob};
@@ -37,10 +37,12 @@ pub enum Action {
 /// Records that are known to exist, and are no longer in memory.
 #[derive(Debug)]
 pub enum Recall {
-    /// Submitted orders, each with what took its nonce if that was still at hand.
-    Orders(Vec<(Order, Option<Recorded>)>),
+    /// Submitted orders, each with its answer if that was still at hand.
+    Orders(Vec<(Order, Option<Answer>)>),
     /// What took this nonce.
     Order(OrderId),
+    /// The same for a payer who has moved, and so may have used it on another shard.
+    MovedOrder(OrderId),
     /// What became of this receipt.
     Delivery(Ticket),
 }

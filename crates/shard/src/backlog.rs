@@ -73,7 +73,9 @@ impl Backlog {
         // A follower has a seal to prove or endorse, but nothing waits for it to apply the rest.
         let proposed = match entry {
             Entry::Seal | Entry::Anchors(_) => committee.propose(entry.payload()),
-            Entry::Piece(_) | Entry::Settled(_) => committee.propose_quietly(entry.payload()),
+            Entry::Piece(_) | Entry::Settled(_) | Entry::Parcels(_) => {
+                committee.propose_quietly(entry.payload())
+            }
         };
         match proposed {
             Ok(position) => {

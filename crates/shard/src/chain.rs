@@ -1,19 +1,21 @@
 //! The replicated state of a shard: what its log's entries build, the same in every member.
 
+mod moving;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
-    Account, AccountId, Accounts, Anchor, Block, BlockFull, Books, Channel, Checked, Closed,
-    Evidence, Executor, Genesis, Height, OrderId, Piece, Place, Record, Sealed, ShardId, Size,
-    Snapshot, Stamp, State, Ticket, Trees, Witness,
+    Account, AccountId, Accounts, Anchor, Block, Books, Channel, Checked, Closed, Evidence,
+    Executor, Genesis, Height, LeftOut, OrderId, Piece, Place, Record, Sealed, ShardId, Size,
+    Snapshot, Staging, Stamp, State, Ticket, Trees, Witness,
 };
 use kedge_service::{Finality, Recorded, Refusal};
 use rustc_hash::FxHashMap;
 
 use crate::{
     Action, AnchoredBlock, Checkpoint, Entry, Hashed, SealJob, SealedBlock, View, context::Context,
-    outbox::Outbox,
+    departed::Departed, outbox::Outbox,
 };
 
 /// The state, the outbox, and the blocks that the archive has not taken over yet.
@@ -29,6 +31,7 @@ pub struct Chain {
     /// The newest anchor, and the books that it vouches for. Height 0 needs none.
     anchored: Option<(Arc<Anchor>, Books)>,
     outbox: Outbox,
+    departed: Departed,
     checkpoint: CheckpointStage,
 }
 
@@ -71,7 +74,7 @@ struct Directory {
 enum CheckpointStage {
     NotWanted,
     AtNextSeal,
-    AwaitingAnchor(Position, Snapshot),
+    AwaitingAnchor(Position, (Snapshot, Staging)),
 }
 
 /// What is known of a nonce or a receipt.
@@ -87,7 +90,7 @@ pub(crate) struct Diverged(pub(crate) Height);
 impl Chain {
     /// The chain of a shard that has done nothing yet.
     pub fn origin(state: State) -> Self {
-        Self::resume(state, Position::default(), None, Outbox::default())
+        Self::resume((state, Staging::default()), Position::default(), None, Default::default())
     }
 
     /// The last entry that has been applied.
@@ -121,8 +124,8 @@ impl Chain {
     /// An account as it stands, or the shard that it belongs on.
     pub fn account(&self, id: AccountId) -> Result<Option<Account>, Refusal> {
         let books = self.books();
-        match books.map.shard_of(id) {
-            home if home == books.shard => Ok(self.executor.account(id)),
+        match books.map.home(id.bucket()) {
+            home if home.shard == books.shard => Ok(self.executor.account(id)),
             home => Err(Refusal::Elsewhere(home)),
         }
     }
@@ -136,16 +139,19 @@ impl Chain {
             snapshot: self.executor.closed().clone(),
             open_records: self.executor.open().records().to_vec(),
             open_stamps: self.executor.open().stamps().to_vec(),
+            open_map: self.map().clone(),
+            adopted: self.adopted(),
         })
     }
 
     pub(crate) fn resume(
-        state: State,
+        (state, staging): (State, Staging),
         applied: Position,
         anchor: Option<Arc<Anchor>>,
-        outbox: Outbox,
+        (outbox, departed): (Outbox, Departed),
     ) -> Self {
-        let (executor, trees) = state.split();
+        let (mut executor, trees) = state.split();
+        executor.restage(staging);
         Self {
             applied,
             open_directory: Directory::default(),
@@ -153,6 +159,7 @@ impl Chain {
             archived: trees.summary().height,
             anchored: anchor.map(|anchor| (anchor, executor.closed().books().clone())),
             outbox,
+            departed,
             checkpoint: CheckpointStage::NotWanted,
             hashing: Hashing::Idle(Box::new(trees)),
             executor,
@@ -163,10 +170,12 @@ impl Chain {
     pub(crate) fn is_ready_for(&self, genesis: &Genesis, entry: &Entry<Checked>) -> bool {
         !self.is_hashing()
             || match entry {
-                Entry::Piece(piece) => !self.executor.overflows(genesis, piece),
+                Entry::Piece(piece) => {
+                    !piece.has_move() && !self.executor.overflows(genesis, piece)
+                }
                 Entry::Seal => false,
                 Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
-                Entry::Settled(_) => true,
+                Entry::Settled(_) | Entry::Parcels(_) => true,
             }
     }
 
@@ -183,7 +192,11 @@ impl Chain {
             Some(Entry::Anchors(anchors)) => {
                 anchors.into_iter().try_for_each(|anchor| self.anchor(context, anchor))?;
             }
-            Some(Entry::Settled(evidence)) => self.outbox.settle(context.shard, *evidence),
+            Some(Entry::Settled(evidence)) => {
+                self.outbox.settle(context.shard, *evidence);
+                self.departed.settle(&self.outbox);
+            }
+            Some(Entry::Parcels(parcels)) => self.stage(context, &parcels),
         }
         self.applied = position;
         // The next seal may be long in coming, and the state may have settled meanwhile.
@@ -225,7 +238,7 @@ impl Chain {
             self.open_size().operations == 0 && self.finality().height == self.closed();
         match self.anchored.as_ref().filter(|_| is_settled) {
             Some((anchor, _)) => {
-                self.emit(context, self.applied, self.executor.closed().clone(), anchor.clone());
+                self.emit(context, self.applied, self.at_seal(), anchor.clone());
             }
             None => self.checkpoint = CheckpointStage::AtNextSeal,
         }
@@ -319,13 +332,16 @@ impl Chain {
         match self.executor.execute(&context.genesis, piece) {
             Ok(voids) if voids.is_empty() => {}
             Ok(voids) => context.counters.add("voids", voids.len() as u64),
-            Err(BlockFull) => context.counters.count("pieces_too_large"),
+            Err(LeftOut::Full(_)) => context.counters.count("pieces_too_large"),
+            Err(LeftOut::NotStaged(_)) => context.counters.count("pieces_not_staged"),
         }
         for (index, record) in (known as u32..).zip(&self.executor.open().records()[known..]) {
             if let Some(order) = record.order() {
                 self.open_directory.orders.insert(order.id(), index);
             } else if let Some(ticket) = record.arrival() {
                 self.open_directory.arrivals.insert(ticket, index);
+            } else if let Record::HandedOver(it, ticket) = *record {
+                self.departed.keep(it, ticket, self.executor.residents(it.bucket));
             }
         }
     }
@@ -333,8 +349,7 @@ impl Chain {
     fn close(&mut self, context: &mut Context, position: Position) {
         let Some(closed) = self.executor.close().map(Arc::new) else { return };
         if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            let snapshot = self.executor.closed().clone();
-            self.checkpoint = CheckpointStage::AwaitingAnchor(position, snapshot);
+            self.checkpoint = CheckpointStage::AwaitingAnchor(position, self.at_seal());
         }
         let directory = std::mem::take(&mut self.open_directory);
         let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at: context.now };
@@ -368,29 +383,36 @@ impl Chain {
         context.act(Action::Final(self.finality()));
         context.act(Action::Archive(AnchoredBlock { anchor: anchor.clone(), block }));
 
-        if let CheckpointStage::AwaitingAnchor(position, snapshot) = &self.checkpoint
-            && snapshot.books().height == height
+        if let CheckpointStage::AwaitingAnchor(position, state) = &self.checkpoint
+            && state.0.books().height == height
         {
-            self.emit(context, *position, snapshot.clone(), anchor);
+            self.emit(context, *position, state.clone(), anchor);
             self.checkpoint = CheckpointStage::NotWanted;
         }
         Ok(())
+    }
+
+    /// What a checkpoint keeps of the state, when the open block is empty.
+    fn at_seal(&self) -> (Snapshot, Staging) {
+        (self.executor.closed().clone(), self.executor.staging().clone())
     }
 
     fn emit(
         &self,
         context: &mut Context,
         position: Position,
-        snapshot: Snapshot,
+        (snapshot, staging): (Snapshot, Staging),
         anchor: Arc<Anchor>,
     ) {
-        let checkpoint = Checkpoint { position, anchor, outbox: self.outbox.clone(), snapshot };
+        let (outbox, departed) = (self.outbox.clone(), self.departed.of(&self.outbox));
+        let checkpoint = Checkpoint { position, anchor, outbox, departed, staging, snapshot };
         context.act(Action::Checkpoint(Box::new(checkpoint)));
     }
 
     fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
         let at = |height, records: &[Record], stamps: &[Stamp], index: u32| Recorded {
             record: records[index as usize],
+            shard: self.books().shard,
             place: Place { height, index },
             time: Stamp::time_of(stamps, index),
             anchored: None,

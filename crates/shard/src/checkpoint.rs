@@ -2,15 +2,18 @@
 //!
 //! Cutting the log only at such a seal leaves every member able to rebuild, and so to prove, every
 //! block that is not yet anchored. It also means that a checkpoint need not be trusted: all of it
-//! is checked against the main shard's signatures whenever it is read.
+//! is checked against the main shard's signatures whenever it is read, except for accounts that are
+//! staged, which count for nothing until they match a hand-over.
 
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
-use kedge_ledger::{Anchor, EvidenceError, Genesis, Height, ShardId, Snapshot, State};
+use kedge_ledger::{
+    Anchor, EvidenceError, Genesis, Height, Residents, ShardId, Snapshot, Staging, State,
+};
 
-use crate::{Chain, outbox::Outbox};
+use crate::{Chain, departed::Departed, outbox::Outbox};
 
 const VERSION: u8 = 1;
 
@@ -20,6 +23,9 @@ pub struct Checkpoint {
     pub(crate) position: Position,
     pub(crate) anchor: Arc<Anchor>,
     pub(crate) outbox: Outbox,
+    /// The accounts for each hand-over in the outbox.
+    pub(crate) departed: Vec<Residents>,
+    pub(crate) staging: Staging,
     pub(crate) snapshot: Snapshot,
 }
 
@@ -38,7 +44,7 @@ pub enum CheckpointError {
     /// Its accounts do not hash to the anchored root of this shard.
     #[error("its state is not the anchored one")]
     State,
-    /// An undelivered receipt is missing, or its evidence is bad.
+    /// An undelivered receipt or bucket is missing, or its evidence is bad.
     #[error("its outbox is not whole")]
     Outbox,
 }
@@ -56,7 +62,8 @@ impl Checkpoint {
 
     /// Writes it out.
     pub fn write(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
-        (VERSION, self.position, &self.anchor, &self.outbox, &self.snapshot).serialize(&mut writer)
+        let Self { position, anchor, outbox, departed, staging, snapshot } = self;
+        (VERSION, position, anchor, outbox, departed, staging, snapshot).serialize(&mut writer)
     }
 
     /// Reads one back, and checks it.
@@ -69,8 +76,9 @@ impl Checkpoint {
         if version != VERSION {
             return Err(CheckpointError::Version(version));
         }
-        let (position, anchor, outbox, state): (Position, Arc<Anchor>, Outbox, State) =
-            borsh::from_reader(&mut reader)?;
+        let (position, anchor, outbox): (Position, Arc<Anchor>, Outbox) =
+            BorshDeserialize::deserialize_reader(&mut reader)?;
+        let (departed, staging, state): (_, Staging, State) = borsh::from_reader(&mut reader)?;
         anchor.check(genesis)?;
         if anchor.header.shard() != shard || anchor.header.state != *state.summary() {
             return Err(CheckpointError::State);
@@ -78,6 +86,7 @@ impl Checkpoint {
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
-        Ok(Chain::resume(state, position, Some(anchor), outbox))
+        let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
+        Ok(Chain::resume((state, staging), position, Some(anchor), (outbox, departed)))
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use kedge_committee::Moment;
 use kedge_ledger::{Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
 use kedge_service::{Counters, Failure, Reply, RequestId};
-use kedge_wire::{Message, ToMain, ToShard};
+use kedge_wire::{Message, Moving, ToMain, ToShard};
 
 use crate::{Action, Settings};
 
@@ -43,6 +43,15 @@ impl Context {
     /// Tells the whole committee, this member included.
     pub(crate) fn tell_all(&mut self, message: &ToShard) {
         Seat::ALL.into_iter().for_each(|seat| self.tell(seat, message.clone()));
+    }
+
+    pub(crate) fn tell_member(&mut self, (shard, seat): (ShardId, Seat), message: Moving) {
+        self.send(NodeId::Shard(shard, seat), ToShard::Moving(message));
+    }
+
+    /// Tells every member of another shard, so that it does not matter which of them leads.
+    pub(crate) fn tell_shard(&mut self, shard: ShardId, message: &Moving) {
+        Seat::ALL.into_iter().for_each(|seat| self.tell_member((shard, seat), message.clone()));
     }
 
     /// Tells every main member, so that it does not matter which of them leads, now or next.

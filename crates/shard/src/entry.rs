@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
-    Anchor, Channel, Checked, Evidence, Format, Genesis, Input, Piece, at_most, check_pieces,
-    formats,
+    Anchor, Channel, Checked, Evidence, Format, Genesis, Input, Parcel, Piece, at_most,
+    check_pieces, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -19,15 +19,17 @@ pub enum Entry<I = Input> {
     Anchors(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Anchor>),
     /// Another shard has credited so many of our receipts, for good.
     Settled(Box<Evidence<Channel>>),
+    /// Accounts of buckets that are on their way here.
+    Parcels(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
 }
 
 formats!(Entry = "shard-entry");
 
 impl Entry<Checked> {
-    /// Whether `payload` is a piece or a settlement, going by its tag. Those only change the state,
-    /// and give a follower nothing to do.
+    /// Whether `payload` is a piece, a settlement or parcels, going by its tag. Those only change
+    /// the state, and give a follower nothing to do.
     pub(crate) fn can_wait(payload: &[u8]) -> bool {
-        matches!(payload, [_version, 0 | 3, ..])
+        matches!(payload, [_version, 0 | 3 | 4, ..])
     }
 
     /// The encoding of the same entry unchecked, which is how the other members will read it.
@@ -58,6 +60,7 @@ impl Entry<Checked> {
                 Ok(Entry::Settled(evidence)) => {
                     evidence.check(genesis).is_ok().then_some(Self::Settled(evidence))
                 }
+                Ok(Entry::Parcels(parcels)) => Some(Self::Parcels(parcels)),
                 Err(_) => None,
             };
             entries.push(entry);

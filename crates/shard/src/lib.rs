@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `backlog` | committed entries, on their way through the signature check |
 //! | `chain` | the state, the blocks that are not yet archived, and the `outbox` |
+//! | `departed` | the accounts of buckets that are handed over, until their adoption is final |
 //! | `sealing` | hashing each block once it is closed |
 //! | `endorsements` | the members' signatures over headers |
 //! | `prover` | the blocks that it is this member's turn to prove and have verified |
@@ -23,6 +24,9 @@
 //! | `anchoring` | getting proved blocks anchored, and their anchors into the log |
 //! | `inbox` | pulling receipts from other shards |
 //! | `channels` | which destinations are busy |
+//! | `departures` | the operator's moves |
+//! | `arrivals` | fetching the accounts of buckets that are coming |
+//! | `homes` | telling and hearing where buckets live |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -31,6 +35,7 @@ mod backlog;
 mod chain;
 mod checkpoint;
 mod context;
+mod departed;
 mod endorsements;
 mod entry;
 mod hearing;

@@ -4,12 +4,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{self as committee, Committee, LogIndex, Moment};
 use kedge_ledger::{
-    Checked, Genesis, Height, NodeId, OrderId, Roster, RosterEvidence, Seat, SecretKey, ShardId,
-    Ticket, Timestamp, Verdict,
+    Checked, Epoch, Genesis, Height, Home, NodeId, OrderId, Roster, RosterEvidence, Seat,
+    SecretKey, ShardId, Ticket, Timestamp, Verdict,
 };
 use kedge_proof::Cost;
 use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
-use kedge_wire::{Pulse, ToShard};
+use kedge_wire::{Moving, Pulse, ToShard};
 
 use crate::{
     Action, Chain, CheckedEntries, Hashed, Proved, Recall, Settings,
@@ -17,7 +17,7 @@ use crate::{
     chain::{Diverged, Lookup},
     context::Context,
     endorsements::Endorsements,
-    leader::{Leader, Log},
+    leader::{Homes, Leader, Log},
     prover::Prover,
     pulls::Pulls,
     settings::millis,
@@ -129,7 +129,11 @@ impl Member {
                 self.pulls.hold(&self.context, (shard, seat), &pull);
                 if let Some(leader) = &mut self.leader {
                     leader.channels.handle_pull(&self.context, &self.chain, shard, pull);
+                    leader.homes.handle_pull(&mut self.context, (shard, seat));
                 }
+            }
+            (NodeId::Shard(shard, seat), ToShard::Moving(message)) => {
+                self.handle_moving((shard, seat), message);
             }
             (NodeId::Shard(shard, seat), ToShard::Receipts(receipts)) => {
                 if let Some(leader) = &mut self.leader {
@@ -166,7 +170,7 @@ impl Member {
         }
     }
 
-    /// Takes orders or openings from a client.
+    /// Takes orders, openings or a move from a client.
     pub fn submit(&mut self, committee: &Committee, id: RequestId, input: Checked) {
         match &mut self.leader {
             Some(leader) => leader.submit(&mut self.context, &self.chain, id, input),
@@ -188,8 +192,10 @@ impl Member {
     /// Answers with what took a nonce. The caller sees to it that the read is linearizable.
     pub fn read_order(&mut self, id: RequestId, order: OrderId) {
         let payer = self.chain.account(order.payer);
+        let has_moved = self.chain.map().home(order.payer.bucket()).epoch > Epoch(0);
+        let recall = if has_moved { Recall::MovedOrder(order) } else { Recall::Order(order) };
         match payer.and_then(|payer| payer.ok_or(Refusal::NoSuchAccount(order.payer))) {
-            Ok(payer) => self.answer(id, self.chain.order(order, &payer), Recall::Order(order)),
+            Ok(payer) => self.answer(id, self.chain.order(order, &payer), recall),
             Err(refusal) => self.context.fail(id, refusal),
         }
     }
@@ -199,7 +205,8 @@ impl Member {
         if ticket.destination == self.context.shard {
             self.answer(id, self.chain.delivery(ticket), Recall::Delivery(ticket));
         } else {
-            self.context.fail(id, Refusal::Elsewhere(ticket.destination));
+            let home = Home { shard: ticket.destination, epoch: Epoch(0) };
+            self.context.fail(id, Refusal::Elsewhere(home));
         }
     }
 
@@ -341,6 +348,26 @@ impl Member {
                 }
             }
             _ => context.counters.count("messages_out_of_role"),
+        }
+    }
+
+    fn handle_moving(&mut self, from: (ShardId, Seat), message: Moving) {
+        let Self { context, chain, leader, .. } = self;
+        match (message, leader) {
+            (Moving::WantAccounts(wanted), _) => {
+                context.tell_member(from, Moving::Accounts(chain.departed().parcels(&wanted)));
+            }
+            (Moving::WantHomes(map), _) => {
+                context.tell_member(from, Moving::Homes(chain.news_for(&map)));
+            }
+            (_, None) => {}
+            (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, from, &all),
+            (Moving::Accounts(parcels), Some(it)) => it.arrivals.handle_parcels(from, parcels),
+            (Moving::Epochs(sum), Some(_)) => Homes::handle_sum(context, chain, from, sum),
+            (Moving::Homes(pages), Some(it)) => it.homes.handle_pages(context, chain, pages),
+            (Moving::Stranded(all), Some(it)) => {
+                it.homes.handle_stranded(context, chain, from.0, &all)
+            }
         }
     }
 

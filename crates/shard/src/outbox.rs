@@ -7,7 +7,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Books, Bundle, Channel, Evidence, Genesis, Input, Sequence, ShardId, check_inputs,
+    Books, Bundle, Channel, Evidence, Genesis, HandOver, Input, Sequence, ShardId, Ticket,
+    check_inputs,
 };
 
 /// Replicated state: it changes only as entries are applied.
@@ -49,6 +50,20 @@ impl Outbox {
     /// How many receipts are final at `destination`.
     pub(crate) fn settled(&self, destination: ShardId) -> Sequence {
         self.0.get(&destination).map_or(Sequence(0), Queue::start)
+    }
+
+    /// How many receipts for `destination` are anchored.
+    pub(crate) fn end(&self, destination: ShardId) -> Sequence {
+        self.0.get(&destination).map_or(Sequence(0), Queue::end)
+    }
+
+    /// Every hand-over whose adoption is not known to be final.
+    pub(crate) fn hand_overs(&self) -> impl Iterator<Item = (HandOver, Ticket)> {
+        self.0.values().flat_map(|queue| &queue.bundles).flat_map(|bundle| {
+            let (source, destination) = (bundle.anchor.header.shard(), bundle.claim.destination);
+            let ticket = move |number| Ticket { source, destination, sequence: Sequence(number) };
+            bundle.claim.hand_overs.iter().copied().zip((bundle.claim.first.0..).map(ticket))
+        })
     }
 
     /// Each destination, with how many receipts for it are anchored.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Anchor, Block, Height, MainHeight, Record, Snapshot, Stamp, formats};
+use kedge_ledger::{
+    Anchor, Block, BucketId, BucketMap, Height, MainHeight, Record, Residents, Snapshot, Stamp,
+    formats,
+};
 
 /// A final block: one record of the archive. It is the same, byte for byte, in every member.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -51,4 +54,8 @@ pub struct View {
     pub open_records: Vec<Record>,
     /// The open block's times.
     pub open_stamps: Vec<Stamp>,
+    /// The map, with the open block.
+    pub open_map: BucketMap,
+    /// The buckets that the open block has adopted, as they came.
+    pub adopted: Vec<(BucketId, Residents)>,
 }

@@ -13,8 +13,9 @@ use bytes::Bytes;
 use derive_more::{Debug, From};
 use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
-    Anchor, Bundle, Candidate, Channel, Edition, Evidence, Hash, Height, MainHeight,
-    RosterEvidence, Seat, Sequence, Signature, Verdict, at_most, formats,
+    Anchor, BUCKETS, BucketId, BucketMap, Bundle, Candidate, Channel, Edition, Epoch, Evidence,
+    HandOver, Hash, Height, MainHeight, MapPage, Parcel, RosterEvidence, Seat, Sequence, Signature,
+    Verdict, at_most, formats,
 };
 
 /// The most items in any list of a message.
@@ -111,6 +112,28 @@ pub enum ToShard {
     Receipts(Receipts),
     /// From another shard's leader: it has receipts for this shard, and no pull to answer.
     Nudge,
+    /// From another shard's member, about buckets that move.
+    Moving(Moving),
+}
+
+/// What shards tell each other about buckets. Nothing in it is believed without a check, unless it
+/// can cost only time or a decline.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Moving {
+    /// These hand-overs are committed, and not yet anchored. Their accounts can be fetched.
+    Offer(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<HandOver>),
+    /// Asks any member for the accounts of these, each from a slot on.
+    WantAccounts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<(HandOver, u32)>),
+    /// Some of those, with no more accounts together than one parcel can hold.
+    Accounts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
+    /// The sum of the epochs of the buckets that the sender held at its last anchor.
+    Epochs(u64),
+    /// Asks for the adoptions that this map has not heard of.
+    WantHomes(BucketMap),
+    /// Evidence of them.
+    Homes(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Evidence<MapPage>>),
+    /// The sender can only forward into a backlog what it gets for these buckets, at these epochs.
+    Stranded(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<(BucketId, Epoch)>),
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.

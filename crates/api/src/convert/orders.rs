@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kedge_ledger::{
-    Amount, Input, MAX_BATCH, Nonce, Opening, Openings, Order, OrderId, Orders, PublicKey,
-    Reference, Signature, Signed, Transfer,
+    Amount, Format, Input, MAX_BATCH, MoveOrder, Nonce, Opening, Openings, Order, OrderId, Orders,
+    PublicKey, Reference, Signature, Signed, Transfer,
 };
 
 use super::{Malformed, copy, exactly, list, missing, number, required};
@@ -143,7 +143,10 @@ impl TryFrom<&Input> for proto::Submission {
         let kind = match input {
             Input::Orders(signed) => submission::Kind::Orders(signed.into()),
             Input::Openings(signed) => submission::Kind::Openings(signed.into()),
-            Input::Bundle(_) => return Err(Malformed("only shards deliver receipts".into())),
+            Input::Move(order) => submission::Kind::MoveOrder(order.encode().into()),
+            Input::Bundle(_) | Input::Homes(_) => {
+                return Err(Malformed("only shards deliver evidence".into()));
+            }
         };
         Ok(Self { kind: Some(kind) })
     }
@@ -156,6 +159,7 @@ impl TryFrom<proto::Submission> for Input {
         match submission.kind.ok_or_else(|| missing("submission"))? {
             submission::Kind::Orders(signed) => signed.try_into().map(Self::Orders),
             submission::Kind::Openings(signed) => signed.try_into().map(Self::Openings),
+            submission::Kind::MoveOrder(bytes) => Ok(Self::Move(MoveOrder::decode(&bytes)?.into())),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! What has happened, and how accounts stand.
 
 use kedge_ledger::{
-    Account, Amount, Decline, Delivery, Height, MainHeight, Nonce, Place, PublicKey, Receipt,
-    Record, Sequence, Standing, Ticket, Timestamp,
+    Account, Amount, BucketSummary, Decline, Delivery, Epoch, HandOver, Hash, Height, Home,
+    MainHeight, Nonce, Place, PublicKey, Receipt, Record, Sequence, Standing, Ticket, Timestamp,
 };
-use kedge_service::Recorded;
+use kedge_service::{Cursor, Recorded};
 
 use super::{Malformed, copy, exactly, missing, number, required};
 use crate::{
@@ -12,19 +12,45 @@ use crate::{
     proto::{
         self,
         payment::State,
-        record::{Declined, Kind, Received, Sent},
+        record::{self, Declined, Kind, Received, Sent},
     },
 };
 
 impl From<Place> for proto::Place {
     fn from(place: Place) -> Self {
-        Self { height: place.height.0, index: place.index }
+        Self { height: place.height.0, index: place.index, epoch: 0 }
     }
 }
 
 impl From<proto::Place> for Place {
     fn from(place: proto::Place) -> Self {
         Self { height: Height(place.height), index: place.index }
+    }
+}
+
+impl From<Cursor> for proto::Place {
+    fn from(cursor: Cursor) -> Self {
+        Self { epoch: cursor.epoch.0, ..cursor.place.into() }
+    }
+}
+
+impl From<proto::Place> for Cursor {
+    fn from(place: proto::Place) -> Self {
+        Self { epoch: Epoch(place.epoch), place: place.into() }
+    }
+}
+
+impl From<Home> for proto::Home {
+    fn from(home: Home) -> Self {
+        Self { shard: home.shard.get() as u32, epoch: home.epoch.0 }
+    }
+}
+
+impl TryFrom<proto::Home> for Home {
+    type Error = Malformed;
+
+    fn try_from(home: proto::Home) -> Result<Self, Malformed> {
+        Ok(Self { shard: number(home.shard)?, epoch: Epoch(home.epoch) })
     }
 }
 
@@ -54,6 +80,7 @@ impl From<Recorded> for proto::Record {
     fn from(recorded: Recorded) -> Self {
         Self {
             place: Some(recorded.place.into()),
+            shard: recorded.shard.get() as u32,
             time_us: recorded.time.0,
             anchored_height: recorded.anchored.map(|height| height.0),
             kind: Some(recorded.record.into()),
@@ -68,6 +95,7 @@ impl TryFrom<proto::Record> for Recorded {
         Ok(Self {
             record: required(record.kind, "record")?,
             place: record.place.ok_or_else(|| missing("place"))?.into(),
+            shard: number(record.shard)?,
             time: Timestamp(record.time_us),
             anchored: record.anchored_height.map(MainHeight),
         })
@@ -91,6 +119,8 @@ impl From<Record> for Kind {
             Record::Sent(transfer, ticket) => {
                 Self::Sent(Sent { transfer: Some(transfer.into()), ticket: Some(ticket.into()) })
             }
+            Record::HandedOver(it, ticket) => Self::HandedOver((it, ticket).into()),
+            Record::Adopted(it, ticket) => Self::Adopted((it, ticket).into()),
             Record::Received(receipt, ticket, delivery) => {
                 let (delivery, onward) = match delivery {
                     Delivery::Credited => (proto::Delivery::Credited, None),
@@ -130,6 +160,8 @@ impl TryFrom<Kind> for Record {
             Kind::Sent(Sent { transfer, ticket }) => {
                 Self::Sent(required(transfer, "transfer")?, required(ticket, "ticket")?)
             }
+            Kind::HandedOver(it) => hand_over(it, Self::HandedOver)?,
+            Kind::Adopted(it) => hand_over(it, Self::Adopted)?,
             Kind::Received(received) => {
                 let onward = || required(received.onward, "onward");
                 let delivery = match received.delivery() {
@@ -145,6 +177,27 @@ impl TryFrom<Kind> for Record {
             }
         })
     }
+}
+
+impl From<(HandOver, Ticket)> for record::HandOver {
+    fn from((HandOver { bucket, epoch, summary }, ticket): (HandOver, Ticket)) -> Self {
+        Self {
+            bucket: bucket.get() as u32,
+            epoch: epoch.0,
+            root: copy(&summary.root.0),
+            total: summary.total.0,
+            ticket: Some(ticket.into()),
+        }
+    }
+}
+
+fn hand_over(
+    it: record::HandOver,
+    kind: fn(HandOver, Ticket) -> Record,
+) -> Result<Record, Malformed> {
+    let summary = BucketSummary { root: Hash(exactly(&it.root, "root")?), total: Amount(it.total) };
+    let hand_over = HandOver { bucket: number(it.bucket)?, epoch: Epoch(it.epoch), summary };
+    Ok(kind(hand_over, required(it.ticket, "ticket")?))
 }
 
 impl From<Account> for proto::Account {

@@ -2,18 +2,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Amount, Anchor, Balance, Edition, Evidence, Format, Height, Inclusion, MAX_BATCH, MAX_SHARDS,
-    MainHeight, RosterEvidence, formats,
+    Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Height, Home,
+    Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, formats,
 };
 use kedge_service::{
-    Answer, Counters, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
+    Answer, Counters, Cursor, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
     Readiness, Recorded, Reply, Status, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
 use crate::proto::{
     self, node_status, order_answers,
-    reply::{Anchors, Kind, MaybeAccount, Standings},
+    reply::{Anchors, Departure, Kind, Map, MaybeAccount, Standings},
     statement_page,
 };
 
@@ -40,6 +40,13 @@ impl TryFrom<Reply> for proto::Reply {
             }
             Reply::RecordEvidence(evidence) => Kind::RecordEvidence(evidence.encode().into()),
             Reply::BalanceInclusion(it) => Kind::BalanceInclusion(MaybeBalance(it).encode().into()),
+            Reply::Map { map, populations } => {
+                Kind::Map(Map { homes: each(map.0.to_vec()), populations })
+            }
+            Reply::Departure(it) => Kind::Departure(Departure {
+                height: it.map(|(height, _)| height.0),
+                destination: it.map_or(0, |(_, shard)| shard.get() as u32),
+            }),
             Reply::Cut(anchors) => {
                 let anchors = anchors.iter().map(|anchor| anchor.encode().into()).collect();
                 Kind::Cut(Anchors { anchors })
@@ -73,6 +80,19 @@ impl TryFrom<proto::Reply> for Reply {
             Kind::BalanceInclusion(bytes) => {
                 Self::BalanceInclusion(MaybeBalance::decode(&bytes)?.0)
             }
+            Kind::Map(Map { homes, populations }) => {
+                let homes = list(homes, ("homes", BUCKETS), Home::try_from)?;
+                let homes = Box::<[Home; BUCKETS]>::try_from(homes)
+                    .ok()
+                    .filter(|_| populations.len() == BUCKETS);
+                Self::Map {
+                    map: BucketMap(homes.ok_or_else(|| missing("homes"))?.into()),
+                    populations,
+                }
+            }
+            Kind::Departure(Departure { height, destination }) => {
+                Self::Departure(height.map(Height).zip(Some(number(destination)?)))
+            }
             Kind::Cut(Anchors { anchors }) => {
                 Self::Cut(list(anchors, ("anchors", MAX_SHARDS), |it| Ok(Anchor::decode(&it)?))?)
             }
@@ -86,12 +106,14 @@ impl TryFrom<proto::Reply> for Reply {
 impl From<Vec<Answer>> for proto::OrderAnswers {
     fn from(answers: Vec<Answer>) -> Self {
         let convert = |answer| {
-            let (recorded, conflict) = match answer {
-                Answer::Recorded(recorded) => (Some(recorded), false),
-                Answer::Conflict(recorded) => (Some(recorded), true),
-                Answer::Used => (None, false),
+            let (recorded, conflict, home) = match answer {
+                Answer::Recorded(recorded) => (Some(recorded), false, None),
+                Answer::Conflict(recorded) => (Some(recorded), true, None),
+                Answer::Used => (None, false, None),
+                Answer::Elsewhere(home) => (None, false, Some(home)),
             };
-            order_answers::Answer { record: recorded.map(Into::into), conflict }
+            let (record, elsewhere) = (recorded.map(Into::into), home.map(Into::into));
+            order_answers::Answer { record, conflict, elsewhere }
         };
         Self { answers: answers.into_iter().map(convert).collect() }
     }
@@ -103,7 +125,8 @@ impl TryFrom<proto::OrderAnswers> for Vec<Answer> {
     fn try_from(message: proto::OrderAnswers) -> Result<Self, Malformed> {
         list(message.answers, ("answers", MAX_BATCH), |answer| {
             let kind = if answer.conflict { Answer::Conflict } else { Answer::Recorded };
-            Ok(optional(answer.record)?.map_or(Answer::Used, kind))
+            let unrecorded = optional(answer.elsewhere)?.map_or(Answer::Used, Answer::Elsewhere);
+            Ok(optional(answer.record)?.map_or(unrecorded, kind))
         })
     }
 }
@@ -134,8 +157,8 @@ fn opened(raw: i32) -> Result<Opened, Malformed> {
     }
 }
 
-impl From<Page<Line>> for proto::StatementPage {
-    fn from(Page { items, next, more }: Page<Line>) -> Self {
+impl From<Page<Line, Cursor>> for proto::StatementPage {
+    fn from(Page { items, next, more }: Page<Line, Cursor>) -> Self {
         let convert = |line: Line| statement_page::Line {
             record: Some(line.recorded.into()),
             balance: line.balance.0,
@@ -144,7 +167,7 @@ impl From<Page<Line>> for proto::StatementPage {
     }
 }
 
-impl TryFrom<proto::StatementPage> for Page<Line> {
+impl TryFrom<proto::StatementPage> for Page<Line, Cursor> {
     type Error = Malformed;
 
     fn try_from(page: proto::StatementPage) -> Result<Self, Malformed> {

@@ -1,12 +1,15 @@
 //! Every request but a submission, which has a message of its own.
 
-use kedge_ledger::{Format, Height, MAX_SHARDS, MainHeight, Place, Sequence, Signed};
+use kedge_ledger::{Epoch, Format, Height, MAX_SHARDS, MainHeight, Sequence, Signed};
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Query, Request};
 
 use super::{Malformed, list, missing, number};
 use crate::proto::{
     self, Nothing, StatementRequest,
-    question::{AccountsAt, BalanceInclusion, Cut, Feed, InFlightAt, Kind, ProofCost, Received},
+    question::{
+        AccountsAt, BalanceInclusion, Cut, Departure, Feed, InFlightAt, Kind, Map, ProofCost,
+        Received,
+    },
 };
 
 impl TryFrom<&Request> for proto::Question {
@@ -54,6 +57,11 @@ impl From<&Query> for Kind {
                 });
                 Self::InFlightAt(InFlightAt { height: height.0, received: received.collect() })
             }
+            Query::Map(height) => Self::Map(Map { height: height.map(|it| it.0) }),
+            Query::Departure(bucket, epoch) => {
+                Self::Departure(Departure { bucket: bucket.get() as u32, epoch: epoch.0 })
+            }
+            Query::Taken(id) => Self::Taken(id.into()),
             Query::RecordEvidence(place) => Self::RecordEvidence(place.into()),
             Query::BalanceInclusion { height, account } => {
                 let (height, account) = (height.0, account.get());
@@ -67,7 +75,6 @@ impl TryFrom<proto::Question> for Request {
     type Error = Malformed;
 
     fn try_from(question: proto::Question) -> Result<Self, Malformed> {
-        let cursor = |from: Option<proto::Place>| Place::from(from.unwrap_or_default());
         Ok(match question.kind.ok_or_else(|| missing("question"))? {
             Kind::AwaitDelivery(ticket) => Self::AwaitDelivery(ticket.try_into()?),
             Kind::Account(account) => Self::Account(number(account)?),
@@ -75,11 +82,16 @@ impl TryFrom<proto::Question> for Request {
             Kind::Delivery(ticket) => Self::Delivery(ticket.try_into()?),
             Kind::Statement(StatementRequest { account, from, limit }) => {
                 let (account, limit) = (number(account)?, limit.min(MAX_PAGE));
-                Self::Query(Query::Statement { account, from: cursor(from), limit })
+                Self::Query(Query::Statement {
+                    account,
+                    from: from.unwrap_or_default().into(),
+                    limit,
+                })
             }
-            Kind::Feed(Feed { from, limit }) => {
-                Self::Query(Query::Feed { from: cursor(from), limit: limit.min(MAX_PAGE) })
-            }
+            Kind::Feed(Feed { from, limit }) => Self::Query(Query::Feed {
+                from: from.unwrap_or_default().into(),
+                limit: limit.min(MAX_PAGE),
+            }),
             Kind::AccountsAt(AccountsAt { height, accounts }) => {
                 let accounts = list(accounts, ("accounts", MAX_ACCOUNTS), number)?;
                 Self::Query(Query::AccountsAt { height: Height(height), accounts })
@@ -90,6 +102,11 @@ impl TryFrom<proto::Question> for Request {
                 let received = list(received, ("received", MAX_SHARDS), count)?;
                 Self::Query(Query::InFlightAt { height: Height(height), received })
             }
+            Kind::Map(Map { height }) => Self::Query(Query::Map(height.map(Height))),
+            Kind::Departure(it) => {
+                Self::Query(Query::Departure(number(it.bucket)?, Epoch(it.epoch)))
+            }
+            Kind::Taken(id) => Self::Query(Query::Taken(id.try_into()?)),
             Kind::RecordEvidence(place) => Self::Query(Query::RecordEvidence(place.into())),
             Kind::BalanceInclusion(BalanceInclusion { height, account }) => {
                 let (height, account) = (Height(height), number(account)?);

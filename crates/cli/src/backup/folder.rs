@@ -4,6 +4,7 @@
 //! cut.bin            every shard's header in one certified main block
 //! accounts-N.bin     shard N's books and accounts after that block
 //! receipts-N.bin     the bundles that it had sent and that had not arrived, with their evidence
+//! moving-N.bin       the accounts of the buckets that those bundles hand over
 //! ```
 
 use std::{
@@ -29,6 +30,8 @@ pub(super) enum Part {
     Accounts(ShardId),
     #[display("receipts-{_0}.bin")]
     Receipts(ShardId),
+    #[display("moving-{_0}.bin")]
+    Moving(ShardId),
 }
 
 #[derive(Clone)]

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cut};
-use kedge_ledger::{Bundle, Evidence, Genesis, MainHeight, Sequence, ShardId, State};
+use kedge_ledger::{Bundle, Evidence, Genesis, MainHeight, Residents, Sequence, ShardId, State};
 use kedge_load::Source;
 
 use self::folder::{Folder, Part};
@@ -85,5 +85,14 @@ impl Source for Copying {
     ) -> Result<Vec<Evidence<Bundle>>> {
         let bundles = self.client.in_flight(cut, shard, received).await?;
         self.folder.write(Part::Receipts(shard), &bundles).map(|()| bundles)
+    }
+
+    async fn handed_over(
+        &self,
+        shard: ShardId,
+        bundles: &[Evidence<Bundle>],
+    ) -> Result<Vec<Residents>> {
+        let accounts = self.client.handed_over(bundles).await?;
+        self.folder.write(Part::Moving(shard), &accounts).map(|()| accounts)
     }
 }

@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Cut, read_genesis, read_seed};
 use kedge_ledger::{
-    Account, AccountId, Bundle, Evidence, Genesis, Receipt, Sequence, ShardId, State, Transfer,
+    Account, AccountId, Bundle, Evidence, Genesis, Receipt, Residents, Sequence, ShardId, State,
+    Transfer,
 };
 use kedge_load::{Audit, Source};
 use serde_json::json;
@@ -146,6 +147,19 @@ impl Source for Reading {
         let bundles: Vec<Evidence<Bundle>> = self.folder.read(Part::Receipts(shard))?;
         self.contents(|it| it.receipts.extend(bundles.iter().flat_map(|it| &it.claim.receipts)));
         Ok(bundles)
+    }
+
+    async fn handed_over(
+        &self,
+        shard: ShardId,
+        bundles: &[Evidence<Bundle>],
+    ) -> Result<Vec<Residents>> {
+        let shown: Vec<Residents> = self.folder.read(Part::Moving(shard))?;
+        for (hand_over, accounts) in bundles.iter().flat_map(|it| &it.claim.hand_overs).zip(&shown)
+        {
+            self.contents(|it| it.accounts.extend(accounts.of(hand_over.bucket)));
+        }
+        Ok(shown)
     }
 }
 

@@ -92,14 +92,15 @@ impl Following {
         self.unfinal.keys().next_back().copied()
     }
 
-    /// Takes on a submission, given one answer for each of its orders.
+    /// Takes on a submission, given one answer for each of its orders, except those that belong
+    /// elsewhere.
     pub(super) fn start(&mut self, job: Job, answers: Vec<Answer>, at: Instant, out: &mut Reports) {
-        let Job { submission, sink, .. } = job;
-        for ((index, order), answer) in (0..).zip(submission.orders.body.0).zip(answers) {
+        let Job { submission, sink, .. } = &job;
+        for (index, &order) in job.open() {
             let followed = Followed {
                 sink: sink.clone(),
                 tag: submission.tag,
-                index,
+                index: index as u32,
                 until: submission.until,
                 deadline: submission.deadline,
                 is_acknowledged: false,
@@ -107,7 +108,8 @@ impl Following {
                 final_at: None,
             };
             self.next_id += 1;
-            match answer {
+            match answers[index] {
+                Answer::Elsewhere(_) => {}
                 Answer::Recorded(it) | Answer::Conflict(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
                 }
@@ -182,7 +184,9 @@ impl Following {
         let recorded = match answer {
             Answer::Recorded(recorded) => recorded,
             Answer::Conflict(other) => return it.report(EventKind::Conflict(other), at, true, out),
-            Answer::Used => return it.report(EventKind::Unknown, at, true, out),
+            Answer::Used | Answer::Elsewhere(_) => {
+                return it.report(EventKind::Unknown, at, true, out);
+            }
         };
         let is_done = it.until == Stage::Acknowledged;
         it.is_acknowledged = true;
@@ -194,7 +198,11 @@ impl Following {
             it.awaits_delivery = true;
             self.watches.push(Watch { ticket, route: self.shard, id, deadline: it.deadline });
         }
-        if recorded.anchored.is_none() && recorded.place.height > self.final_height {
+        // A record on another shard is from before a hand-over, which was final before its adoption.
+        if recorded.shard == self.shard
+            && recorded.anchored.is_none()
+            && recorded.place.height > self.final_height
+        {
             self.sweep_by(it.deadline);
             let block = self.unfinal.entry(recorded.place.height).or_default();
             if !it.awaits_delivery {

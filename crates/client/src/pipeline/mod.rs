@@ -4,15 +4,18 @@
 //! thin loop over four small machines:
 //!
 //! - `leader` keeps the stream pointed at whoever leads;
-//! - `queue` holds submissions until they are answered, and sends them again in order;
+//! - `queue` holds submissions until they are answered, and sends them again in order, except
+//!   for those in `parking`, whose bucket is yet to arrive;
 //! - `following` takes acknowledged orders on to final and credited;
 //! - `watches` waits for the receipts that other shards' routes expect here.
 //!
 //! So one search for a leader serves any number of payments, and all of an order's events come
-//! from its payer's route, in order.
+//! from its payer's route, in order. A submission follows its payers from route to route when they
+//! move, and if they have parted it visits the shard of each in turn.
 
 mod following;
 mod leader;
+mod parking;
 mod queue;
 mod route;
 mod watches;
@@ -26,8 +29,10 @@ use std::{
 };
 
 use kedge_api::{Error, Stage};
-use kedge_ledger::{Flaw, MAX_BATCH, MAX_SHARDS, Order, OrderId, Orders, ShardId, Signed};
-use kedge_service::{Recorded, Refusal};
+use kedge_ledger::{
+    BucketId, Flaw, MAX_BATCH, MAX_SHARDS, Order, OrderId, Orders, ShardId, Signed,
+};
+use kedge_service::{Answer, Recorded, Refusal};
 use tokio::{runtime::Handle, sync::mpsc};
 
 use self::route::{Message, Route};
@@ -38,7 +43,7 @@ use crate::access::Access;
 pub struct Submission {
     /// Comes back in every event.
     pub tag: u64,
-    /// Their payers must share a shard.
+    /// Their payers had best share a shard. Otherwise each shard is sent all of them.
     pub orders: Signed<Orders>,
     /// The last stage to report. Each includes those before it, so with [`Stage::Credited`] a
     /// payment within one shard is still followed until it is final.
@@ -110,18 +115,28 @@ type Sink = mpsc::UnboundedSender<Vec<Event>>;
 impl Pipeline {
     /// Queues a submission, and never blocks.
     pub fn submit(&self, submission: Submission) {
-        self.start(Job { submission, sink: self.sink.clone(), uncertain: false });
+        self.start(Job {
+            submission,
+            sink: self.sink.clone(),
+            uncertain: false,
+            answered: Vec::new(),
+        });
     }
 
     /// Queues a submission whose outcome is already unknown, so that it is never reported refused.
     pub fn resubmit(&self, submission: Submission) {
-        self.start(Job { submission, sink: self.sink.clone(), uncertain: true });
+        self.start(Job {
+            submission,
+            sink: self.sink.clone(),
+            uncertain: true,
+            answered: Vec::new(),
+        });
     }
 
     /// Brings the time to give up forward to now, for the submission whose first order this is. It
     /// does nothing to one that has no such time, or has been answered.
     pub fn recall(&self, first: OrderId) {
-        let shard = self.router.access.network.map.shard_of(first.payer);
+        let shard = self.router.access.network.home(first.payer.bucket()).shard;
         self.router.send(shard, Message::Recall(first));
     }
 
@@ -136,14 +151,12 @@ impl Pipeline {
     }
 
     fn start(&self, job: Job) {
-        match self.router.shard_for(&job.submission.orders.body) {
-            Ok(shard) => self.router.send(shard, Message::Submit(job)),
-            Err(refusal) => {
-                let mut reports = Reports::default();
-                job.fail(&refusal.into(), Instant::now(), &mut reports);
-                reports.flush();
-            }
+        if (1..=MAX_BATCH).contains(&job.orders()) {
+            return self.router.route(job);
         }
+        let mut reports = Reports::default();
+        job.fail(&Refusal::from(Flaw::BatchSize).into(), Instant::now(), &mut reports);
+        reports.flush();
     }
 }
 
@@ -185,10 +198,8 @@ impl Router {
         (Pipeline { router: self.clone(), sink }, Events { batches, _router: self.clone() })
     }
 
-    fn shard_for(&self, Orders(orders): &Orders) -> Result<ShardId, Refusal> {
-        let mut shards = orders.iter().map(|it| self.access.network.map.shard_of(it.id().payer));
-        let first = shards.next().filter(|_| orders.len() <= MAX_BATCH).ok_or(Flaw::BatchSize)?;
-        shards.find(|&shard| shard != first).map_or(Ok(first), |it| Err(Refusal::Elsewhere(it)))
+    fn route(self: &Arc<Self>, job: Job) {
+        self.send(self.access.network.home(job.bucket()).shard, Message::Submit(job));
     }
 
     fn send(self: &Arc<Self>, shard: ShardId, message: Message) {
@@ -204,17 +215,40 @@ impl Router {
 }
 
 /// A submission, and where its events go.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Job {
     submission: Submission,
     sink: Sink,
     /// Whether some attempt may have been proposed. It never goes back to false.
     uncertain: bool,
+    /// Which orders another shard has answered. It is empty until one has.
+    answered: Vec<bool>,
 }
 
 impl Job {
     fn orders(&self) -> usize {
         self.submission.orders.body.0.len()
+    }
+
+    /// The orders that have no answer yet, with their positions.
+    fn open(&self) -> impl Iterator<Item = (usize, &Order)> {
+        let orders = self.submission.orders.body.0.iter().enumerate();
+        orders.filter(|&(index, _)| self.answered.get(index) != Some(&true))
+    }
+
+    /// The bucket whose home it is sent to.
+    fn bucket(&self) -> BucketId {
+        self.open().next().expect("a job has an order that is open").1.id().payer.bucket()
+    }
+
+    /// What is left to do after `answers`, if anything. The signed orders are in a block by now, so
+    /// the rest of them can no longer be called refused.
+    fn rest(&self, answers: &[Answer]) -> Option<Self> {
+        let is_left = |&(index, _): &(usize, _)| matches!(answers[index], Answer::Elsewhere(_));
+        self.open().find(is_left)?;
+        let mut answered = vec![true; answers.len()];
+        self.open().filter(is_left).for_each(|(index, _)| answered[index] = false);
+        Some(Self { uncertain: true, answered, ..self.clone() })
     }
 
     /// Ends it without an answer. This is the one place that decides between refused and unknown.
@@ -225,7 +259,7 @@ impl Job {
     }
 
     fn report(&self, kind: &EventKind, at: Instant, reports: &mut Reports) {
-        for index in 0..self.orders() as u32 {
+        for index in self.open().map(|(index, _)| index as u32) {
             let (tag, last) = (self.submission.tag, *kind != EventKind::InDoubt);
             reports.push(&self.sink, Event { tag, index, at, last, kind: kind.clone() });
         }

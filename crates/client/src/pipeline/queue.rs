@@ -6,11 +6,11 @@ use std::{
 };
 
 use kedge_api::{Error, proto::asks};
-use kedge_ledger::{MAX_BATCH, OrderId};
+use kedge_ledger::{BucketId, MAX_BATCH, OrderId};
 use kedge_service::{Overload, Refusal};
 use rustc_hash::FxHashMap;
 
-use super::{EventKind, Job, Reports};
+use super::{EventKind, Job, Reports, parking::Parking};
 use crate::access::jittered;
 
 /// The most submissions that wait for one shard. More are refused.
@@ -42,6 +42,7 @@ pub(super) struct Queue {
     ready: BTreeSet<u64>,
     /// Those that sit out, all until the same time, so that they come back in order.
     benched: Option<(Instant, Vec<u64>)>,
+    parking: Parking,
     alarms: BTreeSet<(Instant, u64)>,
     orders_sent: usize,
     throttle: Option<Throttle>,
@@ -118,9 +119,29 @@ impl Queue {
         message
     }
 
-    /// How many orders the submission has, if an answer to it is expected.
-    pub(super) fn expected(&self, id: u64) -> Option<usize> {
-        self.entries.get(&id).filter(|entry| entry.is_sent).map(|entry| entry.job.orders())
+    /// The submission, if an answer to it is expected.
+    pub(super) fn expected(&self, id: u64) -> Option<&Job> {
+        self.entries.get(&id).filter(|entry| entry.is_sent).map(|entry| &entry.job)
+    }
+
+    /// The attempt that was on the stream came before its payers' bucket.
+    pub(super) fn park(&mut self, id: u64, now: Instant) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_sent) else { return };
+        (entry.is_sent, entry.refusal) = (false, Some(Refusal::Moving.into()));
+        self.orders_sent -= entry.job.orders();
+        self.parking.park(entry.job.bucket(), id, now);
+    }
+
+    /// `bucket` is no longer on its way here.
+    pub(super) fn unpark(&mut self, bucket: BucketId) {
+        let parked = self.parking.release(bucket);
+        self.ready.extend(parked.into_iter().filter(|id| self.entries.contains_key(id)));
+    }
+
+    /// Takes out, in order, those that are ready to be sent and that `belong_elsewhere`.
+    pub(super) fn take_strays(&mut self, belongs_elsewhere: impl Fn(&Job) -> bool) -> Vec<Job> {
+        let strays = self.ready.iter().filter(|id| belongs_elsewhere(&self.entries[id].job));
+        Vec::from_iter(strays.copied()).into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
     pub(super) fn remove(&mut self, id: u64) -> Option<Job> {
@@ -192,6 +213,7 @@ impl Queue {
         if let Some((_, ids)) = self.benched.take_if(|(until, _)| *until <= now) {
             self.ready.extend(ids.into_iter().filter(|id| self.entries.contains_key(id)));
         }
+        self.ready.extend(self.parking.scouts(now, |id| self.entries.contains_key(id)));
         while let Some(&(_, id)) = self.alarms.first().filter(|(alarm, _)| *alarm <= now) {
             self.alarms.pop_first();
             let entry = self.entries.get_mut(&id).expect("an alarm has an entry");

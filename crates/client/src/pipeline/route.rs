@@ -10,8 +10,8 @@ use kedge_api::{
     Error,
     proto::{self, answers::item::Kind},
 };
-use kedge_ledger::{Height, Order, OrderId, ShardId};
-use kedge_service::{Answer, Recorded, Reply, Request};
+use kedge_ledger::{Epoch, Height, Order, OrderId, ShardId};
+use kedge_service::{Answer, Recorded, Refusal};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{sleep, timeout_at},
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     access::{Access, jittered},
-    network::Committee,
+    homes::SILENCE,
 };
 
 /// How often deadlines and pauses are looked at, while there is work.
@@ -61,6 +61,10 @@ pub(super) struct Route {
     following: Following,
     watches: Watches,
     reports: Reports,
+    /// Submissions for other routes.
+    strays: Vec<Job>,
+    /// When to ask whether the buckets of a shard that takes nothing have moved.
+    overhear_at: Instant,
     lookups: Arc<Semaphore>,
     tick_at: Instant,
     linger_until: Instant,
@@ -79,6 +83,8 @@ impl Route {
             following: Following::new(shard),
             watches: Watches::default(),
             reports: Reports::default(),
+            strays: Vec::new(),
+            overhear_at: now + SILENCE,
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
             tick_at: now,
             linger_until: now,
@@ -142,7 +148,8 @@ impl Route {
 
     fn submission_answered(&mut self, id: u64, kind: Option<Kind>, now: Instant) {
         self.leader.answered(now);
-        let Some(orders) = self.queue.expected(id) else { return };
+        let Some(job) = self.queue.expected(id) else { return };
+        let (orders, bucket) = (job.orders(), job.bucket());
         let answers = match kind {
             Some(Kind::Orders(it)) if it.answers.len() == orders => {
                 Vec::try_from(it).map_err(|_| Error::Unknown)
@@ -150,9 +157,32 @@ impl Route {
             Some(Kind::Failure(failure)) => Err(failure.into()),
             _ => Err(Error::Unknown),
         };
+        let answers = match answers {
+            Err(Error::Refused(Refusal::Elsewhere(home))) => {
+                Ok(vec![Answer::Elsewhere(home); orders])
+            }
+            answers => answers,
+        };
         match answers {
             Ok(answers) => {
+                let mut is_all_elsewhere = true;
+                for (index, order) in job.open() {
+                    match answers[index] {
+                        Answer::Elsewhere(home) => {
+                            self.access.network.learn(order.id().payer.bucket(), home)
+                        }
+                        _ => is_all_elsewhere = false,
+                    }
+                }
+                if is_all_elsewhere && self.access.network.home(bucket).shard == self.shard {
+                    return self.queue.park(id, now);
+                }
+                self.queue.unpark(bucket);
                 let job = self.queue.remove(id).expect("it was expected");
+                if is_all_elsewhere {
+                    return self.strays.push(job);
+                }
+                self.strays.extend(job.rest(&answers));
                 self.following.start(job, answers, now, &mut self.reports);
             }
             Err(error) => {
@@ -210,6 +240,11 @@ impl Route {
             self.watches.tick(now);
         }
         let is_usable = self.leader.obstacle(now).is_none();
+        if is_usable || self.queue.is_empty() {
+            self.overhear_at = now + SILENCE;
+        } else if self.overhear_at <= now {
+            self.look_for_moves(now);
+        }
         let is_lingering = self.queue.awaits_answers() && now < self.linger_until;
         // Watches are sent long before they can be answered, so they wait for a lift or a tick.
         if is_usable && (is_tick || (self.queue.can_send(now) && !is_lingering)) {
@@ -255,18 +290,33 @@ impl Route {
         }
     }
 
+    /// A shard that is down cannot redirect, so what has been heard from others is used instead.
+    fn look_for_moves(&mut self, now: Instant) {
+        self.overhear_at = now + SILENCE / 2;
+        let (access, shard) = (self.access.clone(), self.shard);
+        let map = access.network.map.read().clone();
+        if map.lines().any(|(_, home)| home.epoch > Epoch(0)) {
+            self.strays.extend(self.queue.take_strays(|job| map.home(job.bucket()).shard != shard));
+        }
+        tokio::spawn(async move { access.overhear(Some(shard)).await });
+    }
+
     /// Hands out the work that is done elsewhere.
     fn delegate(&mut self) {
-        if self.following.watches.is_empty() && self.following.lookups.is_empty() {
+        if self.strays.is_empty()
+            && self.following.watches.is_empty()
+            && self.following.lookups.is_empty()
+        {
             return;
         }
         let Some(router) = self.router.upgrade() else { return };
+        self.strays.drain(..).for_each(|job| router.route(job));
         for watch in self.following.watches.drain(..) {
             router.send(watch.ticket.destination, Message::Watch(watch));
         }
         for (id, order, deadline) in self.following.lookups.drain(..) {
             let (shard, router) = (self.shard, self.router.clone());
-            let lookup = look_up(self.access.clone(), shard, order, self.lookups.clone());
+            let lookup = look_up(self.access.clone(), order, self.lookups.clone());
             tokio::spawn(async move {
                 let answer = timeout_at(deadline.into(), lookup).await;
                 if let (Ok(answer), Some(router)) = (answer, router.upgrade()) {
@@ -277,15 +327,14 @@ impl Route {
     }
 }
 
-/// Asks the whole committee what took the nonce of `order`, for as long as asking may help.
-async fn look_up(access: Access, shard: ShardId, order: Order, turns: Arc<Semaphore>) -> Answer {
+/// Asks the payer's homes what took the nonce of `order`, for as long as asking may help.
+async fn look_up(access: Access, order: Order, turns: Arc<Semaphore>) -> Answer {
     let _turn = turns.acquire().await;
-    let accept = |reply| if let Reply::Record(recorded) = reply { recorded } else { None };
     loop {
-        match access.read(Committee::Shard(shard), Request::Order(order.id()), accept).await {
-            Ok(recorded) => return Answer::to(&order, recorded),
+        match access.order(order.id()).await {
+            Ok(Some(recorded)) => return Answer::to(&order, recorded),
             Err(error) if error.retry_after().is_none() => return Answer::Used,
-            Err(_) => {}
+            Ok(None) | Err(_) => sleep(TICK).await,
         }
     }
 }

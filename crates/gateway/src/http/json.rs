@@ -14,10 +14,11 @@ use utoipa::{IntoParams, ToSchema};
 pub(super) struct Amount(pub(super) u64);
 
 /// Where a record is in its shard, for good: its block, and its position there. As a cursor it
-/// stays valid for ever, and `0.0` is the beginning.
+/// stays valid for ever, and `0.0` is the beginning. A statement's cursor starts with an epoch and
+/// a colon once it has followed the account to another shard.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]
-#[schema(value_type = String, pattern = r"^[0-9]{1,20}\.[0-9]{1,10}$", examples("12.3"))]
+#[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}$", examples("12.3"))]
 pub(super) struct Place(pub(super) proto::Place);
 
 /// Bytes, in hexadecimal.
@@ -49,8 +50,13 @@ impl TryFrom<String> for Place {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        let (epoch, text) = text.split_once(':').unwrap_or(("0", &text));
         let read = |(height, index)| {
-            Some(proto::Place { height: decimal(height)?, index: decimal(index)? })
+            Some(proto::Place {
+                height: decimal(height)?,
+                index: decimal(index)?,
+                epoch: decimal(epoch)?,
+            })
         };
         text.split_once('.').and_then(read).map(Self).ok_or("a cursor is of the form 12.3")
     }
@@ -58,7 +64,7 @@ impl TryFrom<String> for Place {
 
 impl From<Place> for String {
     fn from(place: Place) -> Self {
-        kedge_ledger::Place::from(place.0).to_string()
+        kedge_service::Cursor::from(place.0).to_string()
     }
 }
 

@@ -55,6 +55,8 @@ impl From<proto::Payment> for Payment {
 /// One thing that happened on a shard. It is acknowledged, and so will never be undone.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Record {
+    /// The shard that the place is in.
+    shard: u32,
     place: Place,
     /// Microseconds since 1970, by the leader's clock.
     time_us: u64,
@@ -66,8 +68,9 @@ pub(super) struct Record {
 }
 
 impl From<proto::Record> for Record {
-    fn from(proto::Record { place, time_us, anchored_height, kind }: proto::Record) -> Self {
-        Self { place: given(place), time_us, anchored_height, event: kind.map(Into::into) }
+    fn from(record: proto::Record) -> Self {
+        let proto::Record { shard, place, time_us, anchored_height, kind } = record;
+        Self { shard, place: given(place), time_us, anchored_height, event: kind.map(Into::into) }
     }
 }
 
@@ -104,6 +107,29 @@ enum Event {
         #[serde(skip_serializing_if = "Option::is_none")]
         onward: Option<Ticket>,
     },
+    /// A bucket left, with all its accounts and their money.
+    HandedOver(HandOver),
+    /// A bucket arrived.
+    Adopted(HandOver),
+}
+
+/// A whole bucket on its way between two shards.
+#[derive(Serialize, ToSchema)]
+struct HandOver {
+    bucket: u32,
+    /// The epoch that begins with its adoption.
+    epoch: u64,
+    /// The root of the tree of its accounts.
+    root: Hex,
+    /// The sum of their balances.
+    total: Amount,
+    ticket: Ticket,
+}
+
+impl From<record::HandOver> for HandOver {
+    fn from(record::HandOver { bucket, epoch, root, total, ticket }: record::HandOver) -> Self {
+        Self { bucket, epoch, root: Hex(root), total: Amount(total), ticket: given(ticket) }
+    }
 }
 
 impl From<record::Kind> for Event {
@@ -118,6 +144,8 @@ impl From<record::Kind> for Event {
             },
             Kind::Paid(transfer) => Self::Paid { transfer: transfer.into() },
             Kind::Sent(it) => Self::Sent { transfer: given(it.transfer), ticket: given(it.ticket) },
+            Kind::HandedOver(it) => Self::HandedOver(it.into()),
+            Kind::Adopted(it) => Self::Adopted(it.into()),
             Kind::Received(it) => Self::Received {
                 delivery: word(it.delivery().as_str_name()),
                 transfer: given(it.transfer),

@@ -235,7 +235,7 @@ impl World {
                 results: signed.body.0.iter().map(opened).collect(),
                 height: shard.state.summary().height,
             },
-            Input::Bundle(_) => unreachable!("the schema has no bundles"),
+            _ => unreachable!("these tests submit nothing else"),
         })
     }
 
@@ -264,7 +264,7 @@ impl World {
             Query::BalanceInclusion { height, account } => {
                 Reply::BalanceInclusion(at(height).prove_balance(account).map(Box::new))
             }
-            Query::Statement { .. } | Query::Feed { .. } => return Err(Refusal::WrongRole),
+            _ => return Err(Refusal::WrongRole),
         })
     }
 }
@@ -274,7 +274,13 @@ impl Shard {
         self.blocks.iter().flat_map(|block| {
             (0..).zip(&block.records).map(|(index, &record)| {
                 let place = Place { height: block.header.height(), index };
-                Recorded { record, place, time: Timestamp(0), anchored: None }
+                Recorded {
+                    record,
+                    shard: block.header.shard(),
+                    place,
+                    time: Timestamp(0),
+                    anchored: None,
+                }
             })
         })
     }

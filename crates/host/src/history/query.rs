@@ -1,14 +1,17 @@
 //! Answering questions about a shard's past, from a view of its memory and from its history.
 
-use std::collections::BTreeMap;
+mod moves;
+
+use std::{cell::RefCell, collections::BTreeMap};
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, Place, Record,
-    Sequence, ShardId, Snapshot, Stamp, Standing,
+    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Place,
+    Record, Sequence, ShardId, Snapshot, Stamp, Standing,
 };
-use kedge_service::{Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::{SealedBlock, View};
 
+use self::moves::Stay;
 use super::History;
 
 /// The most blocks that are read for one page.
@@ -19,23 +22,26 @@ const RECENT_BLOCKS: u64 = 256;
 type Result<T> = std::result::Result<T, Refusal>;
 
 pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Reply> {
-    let past = Past { history, view };
+    let past = Past { history, view, departures: Default::default() };
     Ok(match *query {
         Query::Statement { account, from, limit } => {
-            Reply::Statement(past.statement(past.own(account)?, from, limit)?)
+            Reply::Statement(past.statement(account, from, limit)?)
         }
         Query::Feed { from, limit } => Reply::Feed(past.feed(from, limit)?),
         Query::AccountsAt { ref accounts, .. } if accounts.len() > MAX_ACCOUNTS => {
             return Err(Refusal::TooLarge);
         }
         Query::AccountsAt { height, ref accounts } => {
-            let standing = |&account| past.standing(past.own(account)?, past.sealed(height)?);
+            let standing = |&account| past.standing(account, past.sealed(height)?);
             Reply::Standings(accounts.iter().map(standing).collect::<Result<_>>()?)
         }
         Query::SnapshotAt(height) => Reply::Snapshot(past.snapshot(height)?),
         Query::InFlightAt { height, ref received } => {
             Reply::Bundles(past.in_flight(height, &received.iter().copied().collect())?)
         }
+        Query::Map(height) => past.map(height)?,
+        Query::Departure(bucket, epoch) => Reply::Departure(past.stay(bucket, epoch)?.end),
+        Query::Taken(id) => Reply::Record(past.taken(id)?),
         Query::RecordEvidence(Place { height: Height(0), .. }) => {
             return Err(Refusal::NoSuchRecord);
         }
@@ -50,7 +56,7 @@ pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Re
             return Err(Refusal::TooOld);
         }
         Query::BalanceInclusion { height, account } => {
-            let account = past.own(account)?;
+            past.departure_after(account.bucket(), past.sealed(height)?)?;
             Reply::BalanceInclusion(past.snapshot(height)?.prove_balance(account).map(Box::new))
         }
     })
@@ -59,6 +65,7 @@ pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Re
 /// The records of one block, sealed or open.
 #[derive(Clone, Copy)]
 struct Records<'a> {
+    shard: ShardId,
     height: Height,
     records: &'a [Record],
     stamps: &'a [Stamp],
@@ -69,12 +76,19 @@ impl<'a> Records<'a> {
     fn of(sealed: &'a SealedBlock) -> Self {
         let block = &sealed.block;
         let (height, anchored) = (block.header.height(), sealed.anchored());
-        Self { height, records: &block.records, stamps: &block.stamps, anchored }
+        Self {
+            shard: block.header.shard(),
+            height,
+            records: &block.records,
+            stamps: &block.stamps,
+            anchored,
+        }
     }
 
     fn at(self, index: u32) -> Option<Recorded> {
         Some(Recorded {
             record: *self.records.get(index as usize)?,
+            shard: self.shard,
             place: Place { height: self.height, index },
             time: Stamp::time_of(self.stamps, index),
             anchored: self.anchored,
@@ -103,18 +117,29 @@ impl<'a> Records<'a> {
 struct Past<'a> {
     history: &'a History,
     view: &'a View,
+    /// The blocks that were read for the accounts that they handed over.
+    departures: RefCell<BTreeMap<Height, SealedBlock>>,
 }
 
 impl Past<'_> {
-    fn statement(&self, account: AccountId, from: Place, limit: u32) -> Result<Page<Line>> {
+    /// The part of a statement that was written during one stay of the account's bucket.
+    fn statement(
+        &self,
+        account: AccountId,
+        cursor: Cursor,
+        limit: u32,
+    ) -> Result<Page<Line, Cursor>> {
+        let Stay { start, end } = self.stay(account.bucket(), cursor.epoch)?;
+        let from = cursor.place.max(Place { height: start, index: 0 });
         let in_open_block = self.view.open_records.iter().any(|record| record.concerns(account));
-        let standing = self.view.snapshot.account(account);
-        if standing.is_none() && !in_open_block {
+        let standing = self.before_open(account);
+        if standing.is_none() && !in_open_block && end.is_none() {
             return Err(Refusal::NoSuchAccount(account));
         }
         let mut heights = self.archived_blocks_of(account, from.height, PAGE_BLOCKS + 1)?;
         let recent = self.view.blocks.iter().filter(|it| it.block.change(account).is_some());
         heights.extend(recent.map(|it| it.block.header.height()).filter(|&it| it >= from.height));
+        heights.retain(|&height| end.is_none_or(|(end, _)| height < end));
 
         let lines = |records: Records, before: Option<Standing>| -> Vec<Line> {
             let lines = records.lines(account, before.unwrap_or_default().balance);
@@ -123,8 +148,31 @@ impl Past<'_> {
         let in_block = |sealed: &SealedBlock| {
             lines(Records::of(sealed), sealed.block.change(account).and_then(|it| it.before))
         };
-        let in_open = || lines(self.open(), standing.map(|it| it.standing()));
-        self.page((from, limit), heights, in_block, in_open, |line| line.recorded.place)
+        let in_open = || match end {
+            Some(_) => Vec::new(),
+            None => lines(self.open(), standing.map(|it| it.standing())),
+        };
+        let Page { items, next, more } =
+            self.page((from, limit), heights, in_block, in_open, |line| line.recorded.place)?;
+        Ok(if more || end.is_none() {
+            Page { items, next: Cursor { place: next, ..cursor }, more }
+        } else {
+            Page {
+                items,
+                next: Cursor { epoch: cursor.epoch.next(), place: Place::default() },
+                more: true,
+            }
+        })
+    }
+
+    fn taken(&self, id: OrderId) -> Result<Option<Recorded>> {
+        let recent = self.view.blocks.iter().filter(|it| it.block.change(id.payer).is_some());
+        let mut all =
+            recent.map(Records::of).chain([self.open()]).flat_map(|it| it.from(Place::default()));
+        match all.find(|it| it.record.order().is_some_and(|order| order.id() == id)) {
+            None => self.history.taken(id, self.view.archived),
+            found => Ok(found),
+        }
     }
 
     fn feed(&self, from: Place, limit: u32) -> Result<Page<Recorded>> {
@@ -166,25 +214,34 @@ impl Past<'_> {
         Ok(Page { items, next, more })
     }
 
-    /// How `account` stood after block `height`: as the next block to look at it found it.
+    /// How `account` stood after block `height`: as the next block to look at it found it. What
+    /// this shard saw of it during another stay does not count.
     fn standing(&self, account: AccountId, height: Height) -> Result<Option<Standing>> {
-        let archived = self.view.archived;
+        let (archived, bucket) = (self.view.archived, account.bucket());
+        let end = self.departure_after(bucket, height)?;
+        let is_in_time = |it: Height| end.is_none_or(|end| it <= end);
         if height < archived {
-            if let Some((_, after)) =
+            if let Some((seen, after)) =
                 self.history.look_up(archived, |it| it.last_of(account, height))?
+                && self.shifts(Some(bucket), seen)?.first().is_none_or(|(next, _)| *next > height)
             {
                 return Ok(Some(after));
             }
-            if let Some(&next) = self.archived_blocks_of(account, height.next(), 1)?.first() {
+            let next = self.archived_blocks_of(account, height.next(), 1)?.pop();
+            if let Some(next) = next.filter(|&next| is_in_time(next)) {
                 let change = self.block(next)?.block.change(account).copied();
                 return Ok(change.ok_or(Refusal::HistoryIncomplete)?.before);
             }
         }
-        let later = self.view.blocks.iter().filter(|it| it.block.header.height() > height);
-        Ok(match later.filter_map(|it| it.block.change(account)).next() {
-            Some(change) => change.before,
-            None => self.view.snapshot.account(account).map(|account| account.standing()),
-        })
+        let blocks = self.view.blocks.iter().map(|it| &it.block);
+        let later =
+            blocks.filter(|it| it.header.height() > height && is_in_time(it.header.height()));
+        let account = match (later.filter_map(|it| it.change(account)).next(), end) {
+            (Some(change), _) => return Ok(change.before),
+            (None, Some(end)) if end <= self.top() => self.as_it_left(account, end)?,
+            (None, _) => self.view.snapshot.account(account),
+        };
+        Ok(account.map(|account| account.standing()))
     }
 
     fn snapshot(&self, height: Height) -> Result<Snapshot> {
@@ -241,7 +298,7 @@ impl Past<'_> {
 
     fn open(&self) -> Records<'_> {
         let (records, stamps) = (&self.view.open_records, &self.view.open_stamps);
-        Records { height: self.top().next(), records, stamps, anchored: None }
+        Records { shard: self.shard(), height: self.top().next(), records, stamps, anchored: None }
     }
 
     fn top(&self) -> Height {
@@ -252,10 +309,8 @@ impl Past<'_> {
         if height <= self.top() { Ok(height) } else { Err(Refusal::NotYet) }
     }
 
-    fn own(&self, account: AccountId) -> Result<AccountId> {
-        let books = self.view.snapshot.books();
-        let home = books.map.shard_of(account);
-        if home == books.shard { Ok(account) } else { Err(Refusal::Elsewhere(home)) }
+    fn shard(&self) -> ShardId {
+        self.view.snapshot.books().shard
     }
 }
 

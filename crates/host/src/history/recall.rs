@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, Stamp, Ticket};
+use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, ShardId, Stamp, Ticket};
 use kedge_service::{Answer, Recorded, Refusal, Reply};
 use kedge_shard::{Recall, SealedBlock};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ enum Key {
 }
 
 struct KeptBlock {
+    shard: ShardId,
     height: Height,
     anchored: Option<MainHeight>,
     records: Vec<Record>,
@@ -38,7 +39,7 @@ pub(super) struct Kept(Mutex<VecDeque<Arc<KeptBlock>>>);
 impl History {
     /// Finds records that are known to exist.
     pub(crate) fn recall(&self, recall: &Recall) -> Result<Reply, Refusal> {
-        reply(recall, |key| self.kept.find(key).or_else(|| self.read(key)))
+        reply(recall, |key| self.kept.find(key).or_else(|| self.read(key, Height(0)).ok()?))
     }
 
     /// The same without the disk, so it may find fewer. It tells whether it found them all.
@@ -52,26 +53,36 @@ impl History {
         (reply(recall, find), found_all)
     }
 
-    fn read(&self, key: Key) -> Option<Recorded> {
-        let height = self.look_up(Height(0), |index| match key {
+    /// What took a nonce in an archived block, if anything did by block `through`.
+    pub(super) fn taken(&self, id: OrderId, through: Height) -> Result<Option<Recorded>, Refusal> {
+        let key = Key::Order(id);
+        self.kept.find(key).map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
+    }
+
+    fn read(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
+        let height = self.look_up(through, |index| match key {
             Key::Order(id) => index.block_of_order(id),
             Key::Arrival(ticket) => index.block_of_arrival(ticket),
         });
-        let block = Arc::new(KeptBlock::new(&self.block(height.ok()??).ok()?.into()));
+        let Some(height) = height? else { return Ok(None) };
+        let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
         self.kept.add(block.clone());
-        block.find(key)
+        Ok(block.find(key))
     }
 }
 
 fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Result<Reply, Refusal> {
     let key = match recall {
         Recall::Order(id) => Key::Order(*id),
+        Recall::MovedOrder(id) => {
+            return Ok(Reply::Record(Some(find(Key::Order(*id)).ok_or(Refusal::Earlier)?)));
+        }
         Recall::Delivery(ticket) => Key::Arrival(*ticket),
         // Some of these orders may have just been applied, so this must never be a refusal.
         Recall::Orders(orders) => {
-            let answer = |(order, known): &(Order, Option<Recorded>)| {
-                let found = known.or_else(|| find(Key::Order(order.id())));
-                found.map_or(Answer::Used, |recorded| Answer::to(order, recorded))
+            let answer = |(order, known): &(Order, Option<Answer>)| {
+                let recalled = || Some(Answer::to(order, find(Key::Order(order.id()))?));
+                known.or_else(recalled).unwrap_or(Answer::Used)
             };
             return Ok(Reply::Orders(orders.iter().map(answer).collect()));
         }
@@ -107,6 +118,7 @@ impl KeptBlock {
         };
         let positions = block.records.iter().zip(0..);
         Self {
+            shard: block.header.shard(),
             height: block.header.height(),
             anchored: sealed.anchored(),
             positions: positions
@@ -121,6 +133,7 @@ impl KeptBlock {
         let index = *self.positions.get(&key)?;
         Some(Recorded {
             record: self.records[index as usize],
+            shard: self.shard,
             place: Place { height: self.height, index },
             time: Stamp::time_of(&self.stamps, index),
             anchored: self.anchored,

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `s`, a span of blocks, the last account in the row | some of that span's [visits] |
 //! | `r`, source, the number of the last receipt from there in a block | that block's height |
+//! | `m`, bucket, height | how that block changed the bucket's line of the map |
 //! | `t` | the height of the last block that is indexed |
 //!
 //! Numbers in keys are big-endian, so that they sort.
@@ -12,7 +13,7 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use borsh::BorshDeserialize;
 use kedge_ledger::{
-    AccountId, Block, Height, OrderId, Record, Sequence, ShardId, Standing, Ticket,
+    AccountId, Block, BucketId, Height, OrderId, Record, Sequence, Shift, Standing, Ticket,
 };
 use kedge_store::{Direction, Index, Result, Rows, StoreError};
 
@@ -28,7 +29,11 @@ pub(super) fn insert(index: &dyn Index, block: &Block) -> Result<()> {
     let arrivals = block.records.iter().filter_map(Record::arrival);
     let last: BTreeMap<_, _> = arrivals.map(|ticket| (ticket.source, ticket.sequence)).collect();
     for (source, sequence) in last {
-        rows.push(&receipt_key(source, sequence), &height.0.to_le_bytes());
+        rows.push(&key(b'r', source.get(), sequence.0), &height.0.to_le_bytes());
+    }
+    for shift in &block.shifts {
+        let value = borsh::to_vec(&(height, shift)).expect("writing to memory cannot fail");
+        rows.push(&key(b'm', shift.bucket.get(), height.0), &value);
     }
     rows.push(WATERMARK, &height.0.to_le_bytes());
     index.insert(rows)
@@ -77,10 +82,20 @@ impl Lookups<'_> {
         Ok(self.visits(order.payer).first_from(Height(1), is_past)?.map(|visit| visit.height))
     }
 
+    /// Every change to the lines of the map from bucket `first` to `last`, by bucket and then height.
+    pub(super) fn shifts(
+        &self,
+        (first, last): (BucketId, BucketId),
+    ) -> Result<Vec<(Height, Shift)>> {
+        let (low, high) = (key(b'm', first.get(), 0), key(b'm', last.get(), u64::MAX));
+        let rows = self.index.scan(&low, &high, Direction::Ascending, usize::MAX)?;
+        rows.iter().map(|(_, value)| decode(value)).collect()
+    }
+
     /// The block in which the receipt arrived.
     pub(super) fn block_of_arrival(&self, ticket: Ticket) -> Result<Option<Height>> {
         let [low, high] =
-            [ticket.sequence, Sequence(u64::MAX)].map(|at| receipt_key(ticket.source, at));
+            [ticket.sequence, Sequence(u64::MAX)].map(|at| key(b'r', ticket.source.get(), at.0));
         let row = self.index.scan(&low, &high, Direction::Ascending, 1)?.pop();
         row.map(|(_, value)| decode(&value)).transpose()
     }
@@ -90,10 +105,10 @@ impl Lookups<'_> {
     }
 }
 
-fn receipt_key(source: ShardId, sequence: Sequence) -> [u8; 17] {
-    let mut key = [b'r'; 17];
-    key[1..9].copy_from_slice(&source.get().to_be_bytes());
-    key[9..].copy_from_slice(&sequence.0.to_be_bytes());
+fn key(kind: u8, first: u64, second: u64) -> [u8; 17] {
+    let mut key = [kind; 17];
+    key[1..9].copy_from_slice(&first.to_be_bytes());
+    key[9..].copy_from_slice(&second.to_be_bytes());
     key
 }
 

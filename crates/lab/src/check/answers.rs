@@ -125,7 +125,9 @@ impl Judge<'_, '_> {
         let (mut shard, mut position) = start;
         let truth = loop {
             let ticket = match self.model.feed(shard)[position].fact {
-                Fact::Opened(..) | Fact::Cancelled(_) => break Outcome::Cancelled,
+                Fact::Opened(..) | Fact::Cancelled(_) | Fact::Moved { .. } => {
+                    break Outcome::Cancelled;
+                }
                 Fact::Declined(..) => break Outcome::Declined,
                 Fact::Received { is_return: true, .. } => break Outcome::Returned,
                 Fact::Sent(_, it) | Fact::Received { delivery: Delivery::Returned(it), .. } => it,

@@ -209,6 +209,7 @@ impl Step<'_> {
                 let sent = self.send(ticket, transfer, false);
                 self.debit(transfer).and(sent)
             }
+            Fact::Moved { .. } => Err(Broken(Rules, "no bucket was to move".into())),
             Fact::Received { transfer, is_return, ticket, delivery } => {
                 self.receive(ticket, transfer, is_return)?;
                 let owed = if is_return { transfer.id.payer } else { transfer.payee };
@@ -313,6 +314,7 @@ fn kind(fact: &Fact) -> &'static str {
         Fact::Paid(_) => "ledger: paid within a shard",
         Fact::Sent(..) => "ledger: sent to another shard",
         Fact::Received { delivery: Delivery::Credited, .. } => "ledger: received and credited",
+        Fact::Moved { .. } => "ledger: bucket moved",
         Fact::Received { .. } => "ledger: received and returned",
     }
 }

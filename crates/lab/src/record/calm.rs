@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, MainHeight, NodeId, Place, Seat, ShardId};
-use kedge_service::{MAX_PAGE, Query, Readiness, Reply, Request};
+use kedge_service::{Cursor, MAX_PAGE, Query, Readiness, Reply, Request};
 
 use super::{
     session::{OWN_ACCOUNTS, Route, Session},
@@ -157,7 +157,7 @@ async fn statement(
     shard: ShardId,
     account: AccountId,
 ) -> Result<()> {
-    let mut from = Place::default();
+    let mut from = Cursor::default();
     loop {
         let query = Query::Statement { account, from, limit: MAX_PAGE };
         let reply = insist(session, route, shard, query).await?;

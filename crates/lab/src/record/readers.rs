@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_client::{Error, Stage};
 use kedge_ledger::{Height, MainHeight, NodeId, Nonce, OrderId, Place, Seat, ShardId};
-use kedge_service::{MAX_PAGE, Query, Reply, Request};
+use kedge_service::{Cursor, MAX_PAGE, Query, Reply, Request};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -74,9 +74,10 @@ async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
         (3..6, _) => (shard, Request::Order(id)),
         (6, _) => (shard, Request::Order(OrderId { nonce: Nonce(id.nonce.0 + 1), ..id })),
         (7, _) => (shard, Request::Query(Query::Feed { from: place, limit })),
-        (8, _) => {
-            (shard, Request::Query(Query::Statement { account: id.payer, from: place, limit }))
-        }
+        (8, _) => (
+            shard,
+            Request::Query(Query::Statement { account: id.payer, from: place.into(), limit }),
+        ),
         (9, _) => (shard, Request::Query(Query::RecordEvidence(place))),
         (10..13, Some((ticket, _))) => (ticket.destination, Request::Delivery(ticket)),
         (13..16, _) => {
@@ -153,7 +154,7 @@ async fn follow_feed(session: Arc<Session>, shard: ShardId) {
 }
 
 async fn follow_statement(session: Arc<Session>, index: u64) {
-    let (mut dice, mut from) = (session.dice("statement", index), Place::default());
+    let (mut dice, mut from) = (session.dice("statement", index), Cursor::default());
     let account = session.account(index * index * index);
     let shard = session.client.shard_of(account);
     for seat in Seat::ALL.into_iter().cycle() {

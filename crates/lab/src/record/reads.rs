@@ -4,7 +4,7 @@ use kedge_client::{Cut, Error, Outcome as Fate};
 use kedge_ledger::{
     AccountId, Bundle, Evidence, MainHeight, NodeId, Record, ShardId, Snapshot, Ticket,
 };
-use kedge_service::{Line, Query, Reply, Request};
+use kedge_service::{Line, Page, Query, Reply, Request};
 
 use super::{
     session::{Call, Route, Session},
@@ -111,7 +111,7 @@ impl Session {
             let counts = others.map(|&shard| (shard, count(shard))).collect();
             let bundles = client.in_flight(cut, source, counts).await;
             for Evidence { claim, .. } in call.failing("receipts in flight", bundles)? {
-                let Bundle { destination, first, receipts: bundled } = claim;
+                let Bundle { destination, first, receipts: bundled, .. } = claim;
                 let numbered =
                     std::iter::successors(Some(first), |it| Some(it.next())).zip(bundled);
                 for (sequence, receipt) in numbered.filter(|it| it.0 >= count(destination)) {
@@ -172,9 +172,11 @@ impl Session {
                 Reply::Statement(page),
             ) => {
                 let line = |line: Line| (translate::entry(line.recorded), line.balance.0);
+                let page =
+                    Page { items: page.items.clone(), next: page.next.place, more: page.more };
                 Seen::Statement {
                     account: account.get(),
-                    page: translate::page((from, limit), page, line),
+                    page: translate::page((from.place, limit), &page, line),
                 }
             }
             (&Request::Query(Query::Feed { from, limit }), Reply::Feed(page)) => {

@@ -65,6 +65,13 @@ pub(super) fn fact(record: Record) -> Fact {
         Record::Declined(it, why) => Fact::Declined(transfer(it), decline(why)),
         Record::Paid(it) => Fact::Paid(transfer(it)),
         Record::Sent(it, by) => Fact::Sent(transfer(it), ticket(by)),
+        Record::HandedOver(it, by) | Record::Adopted(it, by) => Fact::Moved {
+            bucket: it.bucket.get(),
+            epoch: it.epoch.0,
+            total: it.summary.total.0,
+            ticket: ticket(by),
+            is_adoption: matches!(record, Record::Adopted(..)),
+        },
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
             is_return: matches!(receipt, Receipt::Return(_)),
@@ -79,6 +86,9 @@ pub(super) fn answer(answer: &Result<service::Answer, Error>) -> Answer {
         Ok(service::Answer::Recorded(it)) => Answer::Recorded(entry(*it)),
         Ok(service::Answer::Conflict(it)) => Answer::Conflict(entry(*it)),
         Ok(service::Answer::Used) => Answer::Used,
+        Ok(service::Answer::Elsewhere(home)) => {
+            Answer::Failed(failure(&service::Refusal::Elsewhere(*home).into()))
+        }
         Err(error) => Answer::Failed(failure(error)),
     }
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Height, MainHeight, NodeId, Place, Seat, ShardId, Snapshot};
-use kedge_service::{Query, Recorded, Reply, Request};
+use kedge_ledger::{
+    AccountId, Bundle, Epoch, Evidence, Height, MainHeight, NodeId, Place, Seat, ShardId, Snapshot,
+};
+use kedge_service::{Cursor, Query, Recorded, Reply, Request};
 
 use super::{
     agenda::millis,
@@ -11,6 +13,9 @@ use super::{
     run::{PATIENCE, Run},
     world::Committee,
 };
+
+/// More than any storm has.
+const RETRACED_ACCOUNTS: usize = 64;
 
 impl Run {
     /// The answers are kept like any others, so the oracle checks that they all agree.
@@ -23,20 +28,44 @@ impl Run {
                 feed = self.feed(member)?;
                 let statement = Query::Statement {
                     account: kedge_ledger::testing::account(shard.get()),
-                    from: Place::default(),
+                    from: Cursor::default(),
                     limit: u32::MAX,
                 };
-                if self.clients.wallets.home(kedge_ledger::testing::account(shard.get())) == shard {
+                if shard.index() < self.world.fixture.genesis.origins.len() {
                     self.insist(member, Request::Query(statement))?;
                 }
             }
             feeds.push(feed);
         }
+        self.retrace_moves()?;
         let mut snapshots = BTreeMap::new();
         for height in 0..=self.world.oracle.main_height().0 {
             self.add_up(MainHeight(height), &mut snapshots)?;
         }
         self.world.oracle.judge(feeds, &mut self.world.paths)
+    }
+
+    /// Reads the statement of each account that has moved through all its homes, and asks each of
+    /// those how it stood after every block.
+    fn retrace_moves(&mut self) -> Check {
+        for account in self.clients.wallets.accounts().into_iter().take(RETRACED_ACCOUNTS) {
+            let (bucket, last) = (account.bucket(), self.clients.home_of(account.bucket()).epoch);
+            let mut home = self.world.fixture.genesis.map().shard_of(account);
+            for epoch in (0..=last.0).map(Epoch).take_while(|_| last > Epoch(0)) {
+                let member = NodeId::Shard(home, self.dice.pick(&Seat::ALL));
+                let (from, limit) = (Cursor { epoch, place: Place::default() }, u32::MAX);
+                self.insist(member, Request::Query(Query::Statement { account, from, limit }))?;
+                for height in (0..=self.world.oracle.final_height(home).0).map(Height) {
+                    let query = Query::AccountsAt { height, accounts: vec![account] };
+                    self.call(member, Request::Query(query))?;
+                }
+                match self.insist(member, Request::Query(Query::Departure(bucket, epoch)))? {
+                    Reply::Departure(Some((_, next))) => home = next,
+                    reply => require!(epoch == last, "P3", "{member} denies a move: {reply:?}"),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Asks until the member answers. It may first have to mend some damage that this brings out.
@@ -69,6 +98,20 @@ impl Run {
         }
     }
 
+    /// The money in the buckets that `bundle` hands over, by their accounts just before.
+    fn handed_over(&mut self, member: NodeId, bundle: &Evidence<Bundle>) -> Check<u128> {
+        if bundle.claim.hand_overs.is_empty() {
+            return Ok(0);
+        }
+        self.world.paths.count("heights_audited_with_a_bucket_in_flight");
+        let query = Query::SnapshotAt(Height(bundle.anchor.header.height().0 - 1));
+        let reply = self.insist(member, Request::Query(query))?;
+        let Reply::Snapshot(before) = reply else { broken!("contract", "{reply:?} is no state") };
+        let has_left =
+            |id: AccountId| bundle.claim.hand_overs.iter().any(|it| it.bucket == id.bucket());
+        Ok(before.accounts().filter(|it| has_left(it.0)).map(|it| u128::from(it.1.balance)).sum())
+    }
+
     /// Adds up the accounts and bundles that members hand out, and trusts no total.
     fn add_up(&mut self, height: MainHeight, snapshots: &mut BTreeMap<ShardId, Snapshot>) -> Check {
         let seat = self.dice.pick(&Seat::ALL);
@@ -97,7 +140,11 @@ impl Run {
             let Reply::Bundles(bundles) = reply else {
                 broken!("contract", "{reply:?} is no bundles")
             };
-            money += bundles.iter().map(|bundle| bundle.claim.total()).sum::<u128>();
+            for bundle in bundles {
+                let receipts = bundle.claim.receipts.iter();
+                money += receipts.map(|it| u128::from(it.transfer().amount)).sum::<u128>();
+                money += self.handed_over(NodeId::Shard(shard, seat), &bundle)?;
+            }
         }
         let supply = self.world.fixture.genesis.supply;
         require!(

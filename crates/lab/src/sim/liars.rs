@@ -9,12 +9,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
-    Amount, Anchor, Candidate, Finding, Format, Hash, Header, LedgerId, NodeId, Receipt, Seat,
-    Signature, Verdict, VerifierId, testing::Keys,
+    Amount, Anchor, Candidate, Epoch, Finding, Format, Hash, Header, Home, LedgerId, NodeId,
+    Receipt, Seat, Signature, Verdict, VerifierId, testing::Keys,
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
-use kedge_wire::{CatchUp, Gossip, Message, Receipts, ToMain, ToShard, ToVerifier};
+use kedge_wire::{CatchUp, Gossip, Message, Moving, Receipts, ToMain, ToShard, ToVerifier};
 
 use super::{clients::MARK, dice::Dice};
 
@@ -98,6 +98,9 @@ impl Liars {
                 pull.settled.iter_mut().for_each(|it| it.claim.received.count.0 += 1);
                 "forged_settlement"
             }
+            Message::Shard(ToShard::Moving(
+                it @ (Moving::Offer(_) | Moving::Accounts(_) | Moving::Homes(_)),
+            )) if lies(Lie::Bundle) => self.moving(it),
             Message::Shard(ToShard::Anchors(anchors)) if lies(Lie::Anchor) => {
                 self.anchors(from, anchors)
             }
@@ -191,7 +194,12 @@ impl Liars {
         let index = self.dice.index(receipts.bundles.len());
         let original = receipts.bundles[index].clone();
         let bundle = Arc::make_mut(&mut receipts.bundles[index]);
-        let (Receipt::Credit(transfer) | Receipt::Return(transfer)) = &mut bundle.claim.receipts[0];
+        let Some(Receipt::Credit(transfer) | Receipt::Return(transfer)) =
+            bundle.claim.receipts.first_mut()
+        else {
+            self.flip_bit(&mut bundle.claim.hand_overs[0].summary.root.0);
+            return "forged_hand_over";
+        };
         match self.dice.within(0..6) {
             0 => transfer.amount = Amount(transfer.amount.0 + 1),
             1 => transfer.payee = transfer.payer,
@@ -204,6 +212,32 @@ impl Liars {
             }
         }
         "forged_bundle"
+    }
+
+    /// Accounts that are altered, repeated or lost, an offer of other ones, or a home of its own.
+    fn moving(&mut self, message: &mut Moving) -> &'static str {
+        match message {
+            Moving::Offer(all) => {
+                all.iter_mut().for_each(|it| self.flip_bit(&mut it.summary.root.0))
+            }
+            Moving::Accounts(parcels) => {
+                for accounts in
+                    parcels.iter_mut().map(|it| &mut it.accounts).filter(|it| !it.is_empty())
+                {
+                    match self.dice.within(0..3) {
+                        0 => accounts[0].1.nonce.0 ^= 1,
+                        1 => accounts.push((accounts[accounts.len() - 1].0 + 1, accounts[0].1)),
+                        _ => drop(accounts.pop()),
+                    }
+                }
+            }
+            Moving::Homes(pages) => pages.iter_mut().for_each(|page| {
+                let shard = page.anchor.header.shard();
+                page.claim.0[self.dice.index(8)] = Home { shard, epoch: Epoch(1 << 20) };
+            }),
+            _ => {}
+        }
+        "forged_move"
     }
 
     /// An anchor with one main member's signature in place of three, or for another header.

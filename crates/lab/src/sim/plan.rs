@@ -36,6 +36,8 @@ pub(super) struct Plan {
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
     pub(super) divergence: bool,
+    /// The mean time between two moves of buckets under load, if there are any.
+    pub(super) move_gap: Option<Duration>,
     /// The amendments that the operator makes, from some time in the storm on.
     pub(super) growth: Vec<Growth>,
 }
@@ -89,6 +91,7 @@ impl Plan {
             attrition: false,
             divergence: false,
             growth: Vec::new(),
+            move_gap: None,
         }
     }
 
@@ -126,6 +129,7 @@ impl Plan {
             divergence: dice.percent(8),
             attrition: dice.percent(15),
             growth: growth(dice),
+            move_gap: move_gap(&mut Dice::new(seed.rotate_right(3))),
         }
     }
 }
@@ -133,6 +137,10 @@ impl Plan {
 fn growth(dice: &mut Dice) -> Vec<Growth> {
     let kinds = [Growth::Shard, Growth::Shard, Growth::Verifier, Growth::Relocation];
     (0..dice.pick(&[0, 0, 0, 0, 1, 2, 3])).map(|_| dice.pick(&kinds)).collect()
+}
+
+fn move_gap(dice: &mut Dice) -> Option<Duration> {
+    dice.percent(40).then(|| millis(dice.pick(&[60, 300, 1000])))
 }
 
 fn block_limits(dice: &mut Dice) -> Limits {

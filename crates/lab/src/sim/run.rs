@@ -159,7 +159,7 @@ impl Run {
     fn unfinished_payment(&self, down: Option<ShardId>) -> Option<String> {
         let Self { world, clients, .. } = self;
         if let Some(errand) =
-            clients.unfinished().find(|it| !down.is_some_and(|down| it.needs(down)))
+            clients.unfinished().find(|it| !down.is_some_and(|down| clients.needs(it, down)))
         {
             return Some(format!("a client still waits for {errand:?}"));
         }

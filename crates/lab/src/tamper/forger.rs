@@ -89,6 +89,11 @@ impl<'a> Forger<'a> {
         match &input {
             Input::Orders(signed) => signed.body.0.iter().try_for_each(|&it| self.obey(it))?,
             Input::Bundle(evidence) => self.receive(source(evidence), &evidence.claim.receipts),
+            // It takes the vault's accounts as they are, so it is there that a forger lies.
+            Input::Move(_) | Input::Homes(_) => {
+                let piece = self.ledger.piece([input.clone()]);
+                self.records.extend(self.vault.execute(&self.ledger.genesis, piece)?.0);
+            }
             Input::Openings(signed) => {
                 for &opening in &signed.body.0 {
                     let account = Account::new(opening.owner, Amount::ZERO);

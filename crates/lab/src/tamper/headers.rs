@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    CommitteeKeys, Format, Hash, Header, LedgerId, MAJORITY, Quorum, SEATS, Seat, ShardId, Size,
-    testing::shard,
+    Busy, CommitteeKeys, Format, Hash, Header, LedgerId, MAJORITY, Quorum, SEATS, Seat, ShardId,
+    Size, testing::shard,
 };
 use kedge_proof::Proof;
 use rand::{RngExt, seq::IteratorRandom};
@@ -116,7 +116,7 @@ fn overfill(mut forger: Forger) -> Option<Forgery> {
     forger.finish();
     let mut filler = forger.ledger.piece([]);
     if forger.random.random() {
-        filler.busy = vec![shard(0); forger.random.random_range(200..=1000)];
+        filler.busy = vec![Busy::Shard(shard(0)); forger.random.random_range(200..=1000)];
     }
     let limits = forger.ledger.genesis.limits;
     let fits =

@@ -1,9 +1,9 @@
 //! Honest histories of small ledgers, in which everything that can happen does.
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, BUCKETS, Bundle, Charter, Checked, Evidence, Format, Genesis,
-    Hash, Input, Limits, Nonce, Order, OrderId, Piece, Record, Reference, Sealed, SecretKey,
-    ShardId, State, Timestamp, Transfer, check_pieces,
+    AccountId, Accounts, Amount, BUCKETS, Bundle, Busy, Charter, Checked, Evidence, Format,
+    Genesis, Hash, Input, Limits, Nonce, Order, OrderId, Piece, Record, Reference, Sealed,
+    SecretKey, ShardId, State, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{Proof, Trace};
@@ -132,7 +132,7 @@ impl History {
 
     fn piece(&self, state: &State, random: &mut Random) -> Piece<Checked> {
         let shards = self.ledger.genesis.registry.shards();
-        let busy = shards.filter(|_| random.random_ratio(1, 10)).collect();
+        let busy = shards.filter(|_| random.random_ratio(1, 10)).map(Busy::Shard).collect();
         let inputs: Vec<_> =
             (0..random.random_range(1..=3)).filter_map(|_| self.input(state, random)).collect();
         Piece { time: Timestamp(random.random()), busy, ..self.ledger.piece(inputs) }

@@ -166,6 +166,7 @@ fn add_counts<K: Ord>(counts: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
 fn reason(rejection: Rejection) -> String {
     match rejection {
         Rejection::UnknownShard(_) => "UnknownShard".into(),
+        Rejection::HandOver(_) => "HandOver".into(),
         Rejection::MissingAccount(_) => "MissingAccount".into(),
         Rejection::Endorsements(QuorumError::Count(_)) => "Endorsements(Count)".into(),
         other => format!("{other:?}"),
@@ -182,5 +183,7 @@ fn record_name(record: &Record) -> &'static str {
         Record::Received(_, _, Delivery::Returned(_)) => "returned",
         Record::Received(Receipt::Return(_), ..) => "credited back",
         Record::Received(..) => "credited",
+        Record::HandedOver(..) => "handed over",
+        Record::Adopted(..) => "adopted",
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, Books, BucketId, BucketSummary, BucketWitness, Channel,
-    Checked, Format, Genesis, Hash, OpenBlock, Piece, Record, ShardId, Snapshot, Summary, Witness,
+    Checked, Format, Genesis, Hash, OpenBlock, Piece, PriorState, Record, ShardId, Snapshot,
+    Summary, Witness, hand_overs,
 };
 use kedge_merkle::Tree;
 
@@ -13,11 +14,17 @@ use kedge_merkle::Tree;
 pub(super) struct Vault {
     pub(super) books: Books,
     pub(super) accounts: BTreeMap<AccountId, Account>,
+    /// The accounts of a bucket that is about to be adopted.
+    pub(super) arriving: BTreeMap<AccountId, Account>,
 }
 
 impl Vault {
     pub(super) fn copy_of(snapshot: &Snapshot) -> Self {
-        Self { books: snapshot.books().clone(), accounts: snapshot.accounts().collect() }
+        Self {
+            books: snapshot.books().clone(),
+            accounts: snapshot.accounts().collect(),
+            arriving: BTreeMap::new(),
+        }
     }
 
     /// Executes `piece` by the rules. Gives its records, and the accounts that it looked at.
@@ -29,7 +36,12 @@ impl Vault {
         let mut block = OpenBlock::after(&self.books);
         block.execute(genesis, self, piece).ok()?;
         self.books = Books { height: self.books.height, ..block.books().clone() };
+        let arrived = self.arriving.extract_if(.., |id, _| self.books.holds(id.bucket()));
+        self.accounts.extend(arrived);
         self.accounts.extend(block.touched().iter().filter_map(|it| Some((it.id, it.after?))));
+        for (hand_over, _) in hand_overs(block.records()) {
+            self.accounts.retain(|id, _| id.bucket() != hand_over.bucket);
+        }
         Some((block.records().to_vec(), block.touched().iter().map(|it| it.id).collect()))
     }
 
@@ -80,6 +92,7 @@ impl Vault {
         ids.sort_by_key(|id| id.tree_order());
         ids.dedup();
         let (mut buckets, top) = self.trees();
+        buckets.extend(bucket_trees(&self.arriving));
         let groups = || ids.chunk_by(|left, right| left.bucket() == right.bucket());
         let bucket_witness = |group: &[AccountId]| {
             let (tree, total) = buckets.remove(&group[0].bucket()).unwrap_or_default();
@@ -95,12 +108,7 @@ impl Vault {
 
     /// Each bucket's tree and total, and the tree over them.
     fn trees(&self) -> (BTreeMap<BucketId, (Tree, Amount)>, Tree) {
-        let mut buckets = BTreeMap::<BucketId, (Tree, Amount)>::new();
-        for (id, account) in &self.accounts {
-            let (tree, total) = buckets.entry(id.bucket()).or_default();
-            tree.update([(id.slot(), account.leaf())]);
-            total.0 += account.balance.0;
-        }
+        let buckets = bucket_trees(&self.accounts);
         let mut top = Tree::with_depth(BucketId::TREE_DEPTH);
         top.update(buckets.iter().map(|(id, (tree, total))| {
             (id.position(), BucketSummary { root: tree.root(), total: *total }.leaf())
@@ -111,6 +119,24 @@ impl Vault {
 
 impl Accounts for Vault {
     fn account(&self, id: AccountId) -> Option<Account> {
-        self.accounts.get(&id).copied()
+        self.accounts.get(&id).or(self.arriving.get(&id)).copied()
     }
+}
+
+impl PriorState for Vault {
+    fn bucket(&self, id: BucketId) -> BucketSummary {
+        let accounts = if self.books.holds(id) { &self.accounts } else { &self.arriving };
+        let (tree, total) = bucket_trees(accounts).remove(&id).unwrap_or_default();
+        BucketSummary { root: tree.root(), total }
+    }
+}
+
+fn bucket_trees(accounts: &BTreeMap<AccountId, Account>) -> BTreeMap<BucketId, (Tree, Amount)> {
+    let mut buckets = BTreeMap::<BucketId, (Tree, Amount)>::new();
+    for (id, account) in accounts {
+        let (tree, total) = buckets.entry(id.bucket()).or_default();
+        tree.update([(id.slot(), account.leaf())]);
+        total.0 += account.balance.0;
+    }
+    buckets
 }

@@ -6,9 +6,13 @@
 mod source;
 mod tally;
 
+use std::pin::pin;
+
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Cut, Error};
-use kedge_ledger::{Amount, Anchor, Books, MainHeight, ShardId, State};
+use kedge_ledger::{
+    Amount, Anchor, Books, Bundle, Evidence, MainHeight, Residents, ShardId, State,
+};
 use serde::Serialize;
 
 use crate::Fingerprint;
@@ -29,12 +33,14 @@ pub struct Audit {
     pub height: MainHeight,
     /// The supply, by the genesis.
     pub supply: Amount,
-    /// The sum of all accounts.
+    /// The sum of all accounts that are on a shard.
     pub balances: u128,
-    /// The sum of all undelivered receipts.
+    /// The sum of all undelivered receipts, and of the accounts that are between two shards.
     pub in_flight: u128,
     /// How many accounts that was.
     pub accounts: u64,
+    /// How many of them were between two shards.
+    pub moving: u64,
     /// How many receipts that was.
     pub receipts: u64,
     /// Stands for every account's balance and nonce.
@@ -67,24 +73,33 @@ pub async fn audit<S: Source>(
         shards.try_collect().await?;
     let accounts = sum(accounts);
 
-    let receipts = stream::iter(&books).map(async |source| {
-        let received = tally::received_from(source.shard, &books);
-        let bundles = client.in_flight(cut, source.shard, received).await?;
-        Ok::<_, S::Error>(tally::add_receipts(genesis, source, &books, &bundles))
-    });
-    let receipts = sum(receipts.buffered(SHARDS_AT_ONCE).try_collect().await?);
+    let (mut receipts, mut moving, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
+    let mut fingerprint: Fingerprint = fingerprints.into_iter().sum();
+    let mut in_flight = pin!(read_in_flight(client, cut, &books));
+    while let Some((source, bundles, shown)) = in_flight.try_next().await? {
+        receipts.push(tally::add_receipts(genesis, source, &books, &bundles));
+        buckets.extend(tally::hand_overs(&bundles).map(|it| it.bucket));
+        moving.push(tally::moving_accounts(&bundles, &shown).map(|accounts| {
+            let each = accounts.iter().map(|(id, it)| Fingerprint::of_account(*id, it.standing()));
+            fingerprint = fingerprint + each.sum();
+            accounts.iter().map(|(_, it)| Total { count: 1, amount: it.balance.into() }).sum()
+        }));
+    }
+    let (receipts, moving) = (sum(receipts), sum(moving));
+    findings.extend(tally::check_buckets(&books, &buckets).err());
 
-    let money = accounts.amount + receipts.amount;
+    let money = accounts.amount + receipts.amount + moving.amount;
     findings.extend((money != genesis.supply.into()).then_some(Finding::Supply(money)));
     Ok(Audit {
         ok: findings.is_empty(),
         height: cut.height,
         supply: genesis.supply,
         balances: accounts.amount,
-        in_flight: receipts.amount,
-        accounts: accounts.count,
+        in_flight: receipts.amount + moving.amount,
+        accounts: accounts.count + moving.count,
+        moving: moving.count,
         receipts: receipts.count,
-        fingerprint: fingerprints.into_iter().sum(),
+        fingerprint,
         findings: findings.iter().map(Finding::to_string).collect(),
     })
 }
@@ -93,10 +108,40 @@ pub async fn audit<S: Source>(
 /// called as each shard has been read.
 pub async fn export(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result<Standings, Error> {
     let list = |_, state: State| {
-        Vec::from_iter(state.sealed().accounts().map(|(id, account)| (id, account.standing())))
+        let accounts = state.sealed().accounts().map(|(id, account)| (id, account.standing()));
+        (state.sealed().books().clone(), Vec::from_iter(accounts))
     };
     let shards = read_shards(client, cut, list).inspect_ok(|_| shard_done());
-    Ok(Standings::new(shards.try_concat().await?))
+    let (books, shards): (Vec<Books>, Vec<_>) = shards.try_collect().await?;
+    let (mut accounts, mut buckets) = (Vec::from_iter(shards.into_iter().flatten()), Vec::new());
+    let bad_reply = |finding: Finding| Error::BadReply(finding.to_string());
+    if tally::check_buckets(&books, &buckets).is_err() {
+        let mut in_flight = pin!(read_in_flight(client, cut, &books));
+        while let Some((_, bundles, shown)) = in_flight.try_next().await? {
+            buckets.extend(tally::hand_overs(&bundles).map(|it| it.bucket));
+            let moving = tally::moving_accounts(&bundles, &shown).map_err(bad_reply)?;
+            accounts.extend(moving.into_iter().map(|(id, account)| (id, account.standing())));
+        }
+        tally::check_buckets(&books, &buckets).map_err(bad_reply)?;
+    }
+    Ok(Standings::new(accounts))
+}
+
+/// A shard's books, its bundles that have not arrived, and the accounts that those hand over.
+type InFlight<'a> = (&'a Books, Vec<Evidence<Bundle>>, Vec<Residents>);
+
+fn read_in_flight<'a, S: Source>(
+    client: &S,
+    cut: &Cut,
+    books: &'a [Books],
+) -> impl Stream<Item = Result<InFlight<'a>, S::Error>> {
+    let read = move |source: &'a Books| async move {
+        let received = tally::received_from(source.shard, books);
+        let bundles = client.in_flight(cut, source.shard, received).await?;
+        let accounts = client.handed_over(source.shard, &bundles).await?;
+        Ok((source, bundles, accounts))
+    };
+    stream::iter(books).map(read).buffered(SHARDS_AT_ONCE)
 }
 
 /// What `digest` makes of each shard's state, in order of shard. Each runs as a task of its own.

@@ -1,7 +1,7 @@
 //! Where an audit gets what it checks: a running ledger, or a backup of one.
 
 use kedge_client::{Client, Cut, Error};
-use kedge_ledger::{Bundle, Evidence, Genesis, Sequence, ShardId, State};
+use kedge_ledger::{Bundle, Evidence, Genesis, Residents, Sequence, ShardId, State};
 
 /// A ledger's accounts and receipts at a cut. Only its genesis is believed.
 pub trait Source: Clone + Send + Sync + 'static {
@@ -25,6 +25,13 @@ pub trait Source: Clone + Send + Sync + 'static {
         shard: ShardId,
         received: Vec<(ShardId, Sequence)>,
     ) -> impl Future<Output = Result<Vec<Evidence<Bundle>>, Self::Error>>;
+
+    /// As [`Client::handed_over`], for all the bundles of `shard` that are in flight.
+    fn handed_over(
+        &self,
+        shard: ShardId,
+        bundles: &[Evidence<Bundle>],
+    ) -> impl Future<Output = Result<Vec<Residents>, Self::Error>>;
 }
 
 impl Source for Client {
@@ -45,5 +52,13 @@ impl Source for Client {
         received: Vec<(ShardId, Sequence)>,
     ) -> Result<Vec<Evidence<Bundle>>, Error> {
         Client::in_flight(self, cut, shard, received).await
+    }
+
+    async fn handed_over(
+        &self,
+        _: ShardId,
+        bundles: &[Evidence<Bundle>],
+    ) -> Result<Vec<Residents>, Error> {
+        Client::handed_over(self, bundles).await
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Anchor, Books, Bundle, Channel, Evidence, EvidenceError, Genesis, MainHeight, Sequence,
-    ShardId, State,
+    Account, AccountId, Anchor, BUCKETS, Books, BucketId, Bundle, Channel, Evidence, EvidenceError,
+    Genesis, HandOver, MainHeight, Residents, Sequence, ShardId, State,
 };
 
 /// Something that an audit found to be wrong.
@@ -22,6 +22,12 @@ pub enum Finding {
     /// The receipts that were shown are not exactly those between the two ends' counts.
     #[error("the receipts in flight from shard {0} to shard {1} are not what the two ends count")]
     Channel(ShardId, ShardId),
+    /// The accounts that were shown for a bucket in flight are not those that its hand-over names.
+    #[error("the accounts of bucket {0}, which is in flight, are not those that were handed over")]
+    HandOver(BucketId),
+    /// A bucket is nowhere, or in two places.
+    #[error("bucket {0} is not in exactly one shard or hand-over")]
+    Bucket(BucketId),
     /// Money was made or lost.
     #[error("balances and receipts in flight add up to {0}, which is not the supply")]
     Supply(u128),
@@ -64,7 +70,8 @@ pub(crate) fn received_from(source: ShardId, books: &[Books]) -> Vec<(ShardId, S
 }
 
 /// Adds up the receipts of `source` that are in flight. They must fill, one by one, the gap between
-/// what it has sent and what each destination has received.
+/// what it has sent and what each destination has received. Hand-overs fill it too, but are added up
+/// apart, from their accounts.
 pub(crate) fn add_receipts(
     genesis: &Genesis,
     source: &Books,
@@ -85,7 +92,11 @@ pub(crate) fn add_receipts(
         }
         tally.count = bundle.end();
         tally.amount += bundle.total();
-        total = total + Total { count: bundle.receipts.len() as u64, amount: bundle.total() };
+        let each = bundle
+            .receipts
+            .iter()
+            .map(|it| Total { count: 1, amount: it.transfer().amount.into() });
+        total = total + each.sum();
     }
     for (destination, tally) in reached {
         let Channel { sent, .. } = source.channel(destination);
@@ -94,6 +105,33 @@ pub(crate) fn add_receipts(
         }
     }
     Ok(total)
+}
+
+/// The accounts of the buckets that `bundles` hand over, given some that are said to be those.
+pub(crate) fn moving_accounts(
+    bundles: &[Evidence<Bundle>],
+    shown: &[Residents],
+) -> Result<Vec<(AccountId, Account)>, Finding> {
+    let mut accounts = Vec::new();
+    for (index, HandOver { bucket, summary, .. }) in hand_overs(bundles).enumerate() {
+        let residents = shown.get(index).filter(|it| it.make(summary));
+        accounts.extend(residents.ok_or(Finding::HandOver(bucket))?.of(bucket));
+    }
+    Ok(accounts)
+}
+
+/// Checks that every bucket is held by one shard, or is `moving`.
+pub(crate) fn check_buckets(books: &[Books], moving: &[BucketId]) -> Result<(), Finding> {
+    let mut places = vec![0; BUCKETS];
+    let held = books.iter().flat_map(|it| BucketId::first(BUCKETS).filter(|&id| it.holds(id)));
+    held.chain(moving.iter().copied()).for_each(|bucket| places[bucket.index()] += 1);
+    BucketId::first(BUCKETS)
+        .find(|it| places[it.index()] != 1)
+        .map_or(Ok(()), |it| Err(Finding::Bucket(it)))
+}
+
+pub(crate) fn hand_overs(bundles: &[Evidence<Bundle>]) -> impl Iterator<Item = HandOver> {
+    bundles.iter().flat_map(|bundle| &bundle.claim.hand_overs).copied()
 }
 
 #[cfg(test)]

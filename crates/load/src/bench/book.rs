@@ -61,6 +61,8 @@ struct Entry {
     /// Its latest submission.
     tag: Option<u64>,
     /// Whether its next submission is to wait until it is due, and to count as lag if later.
+    /// Whether it left its shard, or would have by the map of the start.
+    crosses: bool,
     is_paced: bool,
     finished: bool,
 }
@@ -112,6 +114,8 @@ impl Book {
         let row = Row::unsent(payment);
         self.open.push_back(Entry {
             row,
+            crosses: self.rules.map.shard_of(payment.payer)
+                != self.rules.map.shard_of(payment.payee),
             nonce: Nonce(0),
             tag: None,
             is_paced: true,
@@ -158,20 +162,25 @@ impl Book {
         match event.kind {
             EventKind::Acknowledged(recorded) => {
                 row.acked_us = Some(at_us);
+                entry.crosses = match recorded.record {
+                    Record::Paid(_) => false,
+                    Record::Sent(..) => true,
+                    _ => entry.crosses,
+                };
                 row.outcome = outcome_of(&recorded.record);
                 row.credited_us = (row.outcome == Outcome::Credited).then_some(at_us);
                 self.nonces.used(payer, nonce);
                 self.measurements.note_ack(shard, at_us);
-                self.note_effect(shard, &recorded);
+                self.note_effect(&recorded);
             }
             EventKind::Final => row.final_us = Some(at_us),
             EventKind::Credited(recorded) => {
                 (row.outcome, row.credited_us) = (Outcome::Credited, Some(at_us));
-                self.note_effect(shard, &recorded);
+                self.note_effect(&recorded);
             }
             EventKind::Returned(recorded) => {
                 row.outcome = Outcome::Returned;
-                self.note_effect(shard, &recorded);
+                self.note_effect(&recorded);
             }
             EventKind::Conflict(_) => {
                 (row.outcome, entry.finished) = (Outcome::Refused, false);
@@ -229,8 +238,11 @@ impl Book {
     /// stand.
     pub(super) fn take_rows(&mut self, all: bool) -> Vec<Row> {
         let count = self.open.iter().take_while(|entry| all || entry.finished).count();
-        let rows: Vec<_> = self.open.drain(..count).map(|entry| entry.row).collect();
-        rows.iter().for_each(|row| self.measurements.record(row, &self.rules.map));
+        let record = |Entry { row, crosses, .. }| {
+            self.measurements.record(&row, self.rules.map.shard_of(row.payment.payer), crosses);
+            row
+        };
+        let rows: Vec<_> = self.open.drain(..count).map(record).collect();
         self.closed += count as u64;
         rows
     }
@@ -277,11 +289,9 @@ impl Book {
     }
 
     /// A record is written on the payer's `shard`, unless it is a receipt's arrival.
-    fn note_effect(&mut self, shard: ShardId, recorded: &Recorded) {
-        let shard = recorded.record.arrival().map_or(shard, |ticket| ticket.destination);
-        if let Some(height) = self.heights.get_mut(shard.index()) {
-            *height = recorded.place.height.max(*height);
-        }
+    fn note_effect(&mut self, &Recorded { shard, place, .. }: &Recorded) {
+        self.heights.resize(self.heights.len().max(shard.index() + 1), Height(0));
+        self.heights[shard.index()] = place.height.max(self.heights[shard.index()]);
     }
 
     fn entry(&mut self, number: Number) -> &mut Entry {

@@ -50,7 +50,9 @@ fn tell(book: &mut Book, draft: &Draft, at_us: u64, kind: EventKind, last: bool)
 
 fn at_height(height: u64, record: Record) -> Recorded {
     let place = Place { height: Height(height), index: 0 };
-    Recorded { record, place, time: Timestamp(0), anchored: None }
+    let shard =
+        record.arrival().map_or(kedge_ledger::testing::shard(0), |ticket| ticket.destination);
+    Recorded { record, shard, place, time: Timestamp(0), anchored: None }
 }
 
 fn ids(drafts: &[Draft]) -> Vec<String> {

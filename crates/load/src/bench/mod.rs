@@ -138,15 +138,17 @@ impl Bench {
         let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
 
         let rules = Rules {
-            map: client.genesis().map(),
+            map: prepared.map,
             clock,
             bulk: plan.is_bulk(),
             give_up_us: options.give_up.map(|wait| wait.as_micros() as u64),
             deadline_us: clock.at_us(deadline),
             salt: rand::random(),
         };
-        let measurements =
-            Measurements::new(describe(&client, &plan, &options, start_at), options.part);
+        let measurements = Measurements::new(
+            describe(&client, rules.map.shards(), &plan, &options, start_at),
+            options.part,
+        );
         let (pipeline, events) = client.pipeline();
         let (rows, unwritten) = flume::bounded(MAX_UNWRITTEN);
         let writer = thread::spawn(move || write_rows(&unwritten, BufWriter::new(outcomes)));
@@ -193,11 +195,17 @@ fn set_clock(options: &Options, lead: Duration) -> Result<(Clock, SystemTime), B
     Ok((Clock { start }, start_at))
 }
 
-fn describe(client: &Client, plan: &Plan, options: &Options, start_at: SystemTime) -> Run {
+fn describe(
+    client: &Client,
+    shards: usize,
+    plan: &Plan,
+    options: &Options,
+    start_at: SystemTime,
+) -> Run {
     let in_ms = |time: Duration| time.as_millis() as u64;
     Run {
         ledger: client.genesis().id().to_string(),
-        shards: client.genesis().origins.len(),
+        shards,
         recipe: plan.recipe(),
         give_up_ms: options.give_up.map(in_ms),
         start_unix_ms: start_at.duration_since(UNIX_EPOCH).map_or(0, in_ms),

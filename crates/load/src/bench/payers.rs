@@ -4,11 +4,11 @@
 //! that have been acknowledged since. A shard that is down does not stop a run: its nonces are
 //! learned when it comes back, and until then its payments are held.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kedge_client::{Client, Cut, Error};
-use kedge_ledger::{AccountId, Nonce, OrderId, Place, ShardId, Standing};
+use kedge_ledger::{AccountId, BucketMap, Nonce, OrderId, Place, Record, ShardId, Standing};
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Refusal};
 use tokio::task::JoinSet;
 
@@ -33,10 +33,14 @@ pub(super) struct Learning {
 }
 
 /// Learns the nonce of each account that `pays`, by account number.
-pub(super) async fn learn(client: &Client, pays: &[bool]) -> Result<Learning, Error> {
-    let mut payers = vec![Vec::new(); client.genesis().origins.len()];
+pub(super) async fn learn(
+    client: &Client,
+    map: &BucketMap,
+    pays: &[bool],
+) -> Result<Learning, Error> {
+    let mut payers = vec![Vec::new(); map.shards()];
     for payer in AccountId::first(pays.len()).filter(|payer| pays[payer.index()]) {
-        payers[client.shard_of(payer).index()].push(payer);
+        payers[map.shard_of(payer).index()].push(payer);
     }
     let shards = ShardId::first(payers.len()).zip(payers).filter(|(_, it)| !it.is_empty());
 
@@ -101,16 +105,27 @@ async fn in_bulk(
     let mut learned = payers.iter().zip(standings).map(next).collect::<Result<Vec<_>, _>>()?;
 
     let mut from = Place { height: cut.anchors[shard.index()].header.height().next(), index: 0 };
+    let mut moved = BTreeSet::new();
     loop {
         let page = client.feed(shard, from, MAX_PAGE).await?;
         let used = page.items.iter().filter_map(|it| Some(it.record.order()?.id()));
         let used = used.filter(|id| payers.binary_search(&id.payer).is_ok());
         learned.extend(used.map(|id| OrderId { nonce: id.nonce.next(), ..id }));
+        for recorded in &page.items {
+            if let Record::HandedOver(hand_over, _) | Record::Adopted(hand_over, _) =
+                recorded.record
+            {
+                moved.insert(hand_over.bucket);
+            }
+        }
         if !page.more {
-            return Ok(learned);
+            break;
         }
         from = page.next;
     }
+    let has_moved = |it: &AccountId| moved.contains(&it.bucket()) || client.shard_of(*it) != shard;
+    learned.extend(one_by_one(client, payers.iter().copied().filter(has_moved).collect()).await?);
+    Ok(learned)
 }
 
 /// It is slow, and needs no main shard.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use kedge_client::{Client, Trial};
-use kedge_ledger::{AccountId, Amount};
+use kedge_ledger::{AccountId, Amount, BucketMap};
 
 use super::{
     BenchError,
@@ -29,6 +29,8 @@ pub(super) struct Prepared {
     /// How long the whole plan goes on sending.
     pub(super) length_us: u64,
     pub(super) learning: Learning,
+    /// Where the buckets were. Payments are drawn by it, and reported by its shards, to the end.
+    pub(super) map: BucketMap,
 }
 
 impl Plan {
@@ -50,18 +52,20 @@ impl Plan {
         trial: Trial,
         part: Part,
     ) -> Result<Prepared, BenchError> {
-        let (map, shards) = (client.genesis().map(), client.genesis().origins.len());
+        let map = client.refresh_map().await;
+        let shards = map.shards();
         let [survey, payments]: [Payments; 2] = match self {
             Self::Trace(path) => {
                 let open = || Trace::open(path, trial.accounts).map(Box::new);
                 [open()?, open()?]
             }
             Self::Workload(recipe) => {
-                let traffic = traffic(client, trial, *recipe).await?.for_part(part);
+                let traffic = traffic(client, &map, trial, *recipe).await?.for_part(part);
                 [Box::new(traffic.clone().map(Ok)), Box::new(traffic.map(Ok))]
             }
         };
-        let is_ours = move |it: &Payment| part.owns(it.payer, map.shard_of(it.payer), shards);
+        let homes = map.clone();
+        let is_ours = move |it: &Payment| part.owns(it.payer, homes.shard_of(it.payer), shards);
 
         let mut pays = vec![false; trial.accounts as usize + 1];
         let (mut count, mut last_due_us) = (0, 0);
@@ -77,13 +81,19 @@ impl Plan {
             payments: Box::new(payments.filter(move |it| it.as_ref().map_or(true, &is_ours))),
             count,
             length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
-            learning: payers::learn(client, &pays).await?,
+            learning: payers::learn(client, &map, &pays).await?,
+            map,
         })
     }
 }
 
 /// Fits a recipe to the money that the accounts have.
-async fn traffic(client: &Client, trial: Trial, recipe: Recipe) -> Result<Traffic, BenchError> {
+async fn traffic(
+    client: &Client,
+    map: &BucketMap,
+    trial: Trial,
+    recipe: Recipe,
+) -> Result<Traffic, BenchError> {
     if recipe.workload == Workload::Bulk && !trial.custodial {
         return Err(BenchError::NotCustodial);
     }
@@ -92,15 +102,15 @@ async fn traffic(client: &Client, trial: Trial, recipe: Recipe) -> Result<Traffi
             payers::if_up(client.with_timeout(payers::DOWN_AFTER).account(account).await)?;
         Ok::<_, BenchError>(account.flatten().map(|account| account.balance.0))
     };
-    let (genesis, map) = (client.genesis(), client.genesis().map());
+    let genesis = client.genesis();
     // With the treasury's shard down, the least amounts are the safe ones.
     let reserve = balance(AccountId::TREASURY).await?.unwrap_or(genesis.supply.0);
     let mean = genesis.supply.0.saturating_sub(reserve) / trial.accounts.max(1);
-    let mut traffic = Traffic::new(recipe, &map, trial.accounts, Amount(mean))?;
+    let mut traffic = Traffic::new(recipe, map, trial.accounts, Amount(mean))?;
     if let Some((payer, needed)) = traffic.hot_payer()
         && balance(payer).await?.is_some_and(|balance| balance / 2 < needed.0)
     {
-        traffic.pay_from_treasury(&map);
+        traffic.pay_from_treasury(map);
     }
     Ok(traffic)
 }

@@ -81,7 +81,7 @@ impl Watch {
         let ask = |shard, seat| async move {
             (shard, client.node(NodeId::Shard(shard, seat)).status().await, Instant::now())
         };
-        let shards = client.genesis().registry.shards();
+        let shards = ShardId::first(client.map().shards());
         let asks = shards.flat_map(|shard| Seat::ALL.map(|seat| ask(shard, seat)));
         let mut answers = FuturesUnordered::from_iter(asks);
         let mut sealed = BTreeMap::new();

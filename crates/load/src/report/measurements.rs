@@ -1,6 +1,6 @@
 //! All that one generator measured, in a form that adds up over several.
 
-use kedge_ledger::{BucketMap, ShardId};
+use kedge_ledger::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::Waits;
@@ -159,9 +159,8 @@ impl Measurements {
     }
 
     /// Adds a payment of which nothing more will be heard.
-    pub(crate) fn record(&mut self, row: &Row, map: &BucketMap) {
-        let (due_us, shard) = (row.payment.due_us, map.shard_of(row.payment.payer));
-        let crosses = shard != map.shard_of(row.payment.payee);
+    pub(crate) fn record(&mut self, row: &Row, shard: ShardId, crosses: bool) {
+        let due_us = row.payment.due_us;
         let applied_final_us = row.final_us.filter(|_| row.was_applied());
         self.counts.count(row, crosses);
         self.effect = self.effect + Fingerprint::of_payment(row);

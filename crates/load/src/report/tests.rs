@@ -17,7 +17,10 @@ fn measure<'a>(part: &str, rows: impl IntoIterator<Item = &'a Row>) -> Measureme
     };
     let mut measurements = Measurements::new(run, part.parse().unwrap());
     let map = BucketMap::dealt(2);
-    rows.into_iter().for_each(|row| measurements.record(row, &map));
+    for row in rows {
+        let [from, to] = [row.payment.payer, row.payment.payee].map(|it| map.shard_of(it));
+        measurements.record(row, from, from != to);
+    }
     measurements
 }
 
@@ -75,7 +78,7 @@ fn a_gap_in_acknowledgements_counts_even_if_it_never_ends() {
     for (number, at_ms) in [(0, 10), (1, 10), (0, 20), (0, 320), (0, 330)] {
         measurements.note_ack(shard(number), at_ms * 1000);
     }
-    measurements.record(&row(5010, (1, 0), Outcome::Refused, [0; 3]), &BucketMap::dealt(2));
+    measurements.record(&row(5010, (1, 0), Outcome::Refused, [0; 3]), shard(1), true);
     assert_eq!(measurements.report().longest_ack_gap_ms, [300.0, 5000.0]);
 }
 

@@ -114,7 +114,7 @@ impl Traffic {
             return Err(WorkloadError::Range);
         }
         let mut random = ChaCha8Rng::seed_from_u64(recipe.seed);
-        let count = map.0.iter().map(|home| home.shard.index() + 1).max().unwrap_or(1);
+        let count = map.shards();
         let populate = |shard| {
             let population = Population::of(shard, map, accounts, &mut random);
             population.ok_or(WorkloadError::TooFewAccounts(shard))

@@ -92,7 +92,7 @@ fn a_block_has_room_for_so_many_operations_and_no_more() {
 
 #[test]
 fn a_block_has_room_for_so_many_bytes_and_no_more() {
-    let busy = vec![shard(1); kedge_ledger::MAX_SHARDS];
+    let busy = vec![kedge_ledger::Busy::Shard(shard(1)); kedge_ledger::MAX_SHARDS];
     let mut evidence = crate::evidence::bundle(&mut ledger());
     evidence.path.siblings = vec![JUNK; 32];
     let bulky: Piece<Input> = Piece { time: Timestamp(0), busy, inputs: vec![evidence.into()] };

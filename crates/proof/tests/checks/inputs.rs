@@ -132,7 +132,7 @@ fn a_bundle_needs_evidence() {
 /// A bundle from shard 1 that the main shard anchors, whatever is in it.
 fn anchored(ledger: &mut Fixture, destination: u64, first: u64, transfer: Transfer) -> Input {
     let receipts = vec![Receipt::Credit(transfer)];
-    let claim = Bundle { destination: shard(destination), first: Sequence(first), receipts };
+    let claim = Bundle::new(shard(destination), Sequence(first), receipts);
     let outbox = Tree::from_iter([claim.leaf()]);
     let header = Header { outbox: outbox.root(), ..bundle(ledger).anchor.header };
     Inclusion { claim, path: outbox.path(0) }.anchored(ledger.anchor_one(header)).into()

@@ -7,6 +7,7 @@ mod candidate;
 mod evidence;
 mod header;
 mod inputs;
+mod moves;
 mod witness;
 
 use kedge_ledger::{

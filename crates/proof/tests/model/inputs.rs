@@ -1,16 +1,19 @@
 //! Turns a script's plans into real inputs, each with what it means to the model.
 
+use std::sync::Arc;
+
 use kedge_ledger::{
-    AccountId, Bundle, Evidence, EvidenceError, Flaw, Format, Header, Input, Opening, Openings,
-    Order, Orders, PublicKey, QuorumError, Receipt, Ticket, Transfer,
-    testing::{account, transfer},
+    AccountId, BucketId, Bundle, Epoch, Evidence, EvidenceError, Flaw, Format, Header, Input, Move,
+    MoveOrder, Opening, Openings, Order, Orders, PublicKey, QuorumError, Receipt, SecretKey,
+    ShardId, Ticket, Transfer,
+    testing::{account, shard, transfer},
 };
 use kedge_merkle::Tree;
 
 use crate::{
-    naive::{self, Meaning},
+    naive::{self, Item, Meaning},
     script::{AmountPlan, Junk, OrderPlan, Payer, Plan},
-    world::World,
+    world::{Page, World},
 };
 
 impl World {
@@ -43,6 +46,17 @@ impl World {
                 Some(delivery(channel.get(index.checked_add_signed(offset)?)?))
             }
             Plan::Replay { bundle } => self.mail.get(bundle % self.mail.len().max(1)).map(delivery),
+            Plan::Move { ref accounts, to } => {
+                let to = self.shards[to % self.shards.len()].model.id;
+                let order = self.move_order(at, accounts, to, &self.ledger.keys.operator());
+                self.moves.push(order.clone());
+                Some(order)
+            }
+            Plan::MoveAgain { order } => self.moves.get(order % self.moves.len().max(1)).cloned(),
+            Plan::Homes { holder, age } => {
+                let (evidence, homes) = self.homes(holder, age)?;
+                Some((Input::Homes(Arc::new(evidence)), Meaning::Homes(homes)))
+            }
             Plan::Junk(junk) => self.junk(at, junk),
         }
     }
@@ -54,6 +68,23 @@ impl World {
             first.destination == shard.id && first.sequence == shard.next_from(first.source)
         };
         (0..self.mail.len()).filter(|&index| is_due(self.mail[index].1.first)).collect()
+    }
+
+    fn move_order(
+        &self,
+        at: usize,
+        accounts: &[u64],
+        to: ShardId,
+        key: &SecretKey,
+    ) -> (Input, Meaning) {
+        let with_epoch = |id: BucketId| (id, self.shards[at].model.homes[id.index()].epoch);
+        let buckets: Vec<_> = accounts.iter().map(|&it| with_epoch(account(it).bucket())).collect();
+        let signed = self.ledger.sign(Move { destination: to, buckets: buckets.clone() }, key);
+        (Input::Move(Arc::new(MoveOrder { signed, enrolment: None })), Meaning::Move(to, buckets))
+    }
+
+    fn homes(&self, holder: usize, age: usize) -> Option<Page> {
+        self.shards[holder % self.shards.len()].pages.iter().rev().nth(age).cloned()
     }
 
     fn payer(&self, at: usize, payer: Payer) -> Option<AccountId> {
@@ -111,9 +142,24 @@ impl World {
                 (opened(self.owner(ghost), keys.owner(ghost)), Flaw::NotOperator)
             }
             Junk::WeakOwner => (opened(PublicKey([0; 32]), keys.operator()), Flaw::WeakKey),
+            Junk::MovedByStranger => (
+                self.move_order(at, &[at as u64], shard(0), &keys.owner(ghost)).0,
+                Flaw::NotOperator,
+            ),
+            Junk::MovedToNowhere => {
+                (self.move_order(at, &[at as u64], shard(4), &keys.operator()).0, Flaw::NoSuchShard)
+            }
+            Junk::AlteredHomes => {
+                let (mut evidence, _) = self.homes(at + 1, 0)?;
+                evidence.claim.0[at].epoch = Epoch(1000);
+                (Input::Homes(Arc::new(evidence)), EvidenceError::NotInBlock.into())
+            }
             Junk::AlteredBundle => {
                 let mut evidence = next_bundle()?;
-                evidence.claim.receipts.push(evidence.claim.receipts[0]);
+                match evidence.claim.hand_overs.first_mut() {
+                    Some(hand_over) => hand_over.summary.total.0 ^= 1,
+                    None => evidence.claim.receipts.push(evidence.claim.receipts[0]),
+                }
                 (evidence.into(), EvidenceError::NotInBlock.into())
             }
             Junk::UncertifiedBundle => {
@@ -139,12 +185,12 @@ impl World {
         let source = origin.shard();
         let first = Ticket { source, destination: model.id, sequence: model.next_from(source) };
         let receipts = transfers.map(Receipt::Credit).to_vec();
-        let claim =
-            Bundle { destination: model.id, first: first.sequence, receipts: receipts.clone() };
+        let items = receipts.iter().copied().map(Item::Receipt).collect();
+        let claim = Bundle::new(model.id, first.sequence, receipts);
         let outbox = Tree::from_iter([claim.leaf()]);
         let anchor = self.ledger.anchor_one(Header { outbox: outbox.root(), ..origin });
         let evidence = Evidence { claim, path: outbox.path(0), anchor };
-        delivery(&(evidence, naive::Bundle { first, receipts }))
+        delivery(&(evidence, naive::Bundle { first, items }))
     }
 }
 

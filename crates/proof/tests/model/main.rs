@@ -37,6 +37,8 @@ fn the_scripts_reach_every_outcome() {
         "Record::Cancelled",
         "Record::Paid",
         "Record::Sent",
+        "Record::HandedOver",
+        "Record::Adopted",
         "Decline::InsufficientFunds",
         "Decline::NoSuchPayee",
         "Decline::DestinationBusy",
@@ -54,6 +56,10 @@ fn the_scripts_reach_every_outcome() {
         "Void::AlreadyOpen",
         "Void::OutOfSequence",
         "Void::Impossible",
+        "Void::StaleMove",
+        "Void::LateMove",
+        "Void::OldNews",
+        "Flaw::NoSuchShard",
         "Flaw::BatchSize",
         "Flaw::Signature",
         "Flaw::NotOperator",
@@ -61,6 +67,9 @@ fn the_scripts_reach_every_outcome() {
         "Flaw::Evidence",
         "a self-payment",
         "the most sent",
+        "an adoption with no accounts at hand",
+        "a bucket back where it began",
+        "a map that has heard of a move",
         "a block exactly full",
         "a piece that fits no block",
         "sealed by operations",
@@ -81,7 +90,8 @@ fn the_whole_supply_can_bounce_between_shards_until_the_totals_outgrow_it() {
         let (from, to) = (number % 3, (number + 1) % 3);
         let amount = AmountPlan::BalancePlus(0);
         let orders = vec![OrderPlan { nonce_offset: 0, payee: Some(to as u64), amount }];
-        let execute = |shard, plan| Step::Execute { shard, busy: None, inputs: vec![plan] };
+        let execute =
+            |shard, plan| Step::Execute { shard, busy: None, stages: true, inputs: vec![plan] };
         [
             execute(from, Plan::Orders { payer: Payer::Richest, orders }),
             Step::Seal { shard: from },

@@ -16,7 +16,10 @@ pub(crate) enum Step {
     /// A shard executes a piece. Shards are counted round, as is everything else here.
     Execute {
         shard: usize,
+        /// That shard is busy, and so is the bucket of that one of the accounts.
         busy: Option<usize>,
+        /// Whether it first fetches the accounts of all buckets that are on their way to it.
+        stages: bool,
         inputs: Vec<Plan>,
     },
     Seal {
@@ -26,7 +29,7 @@ pub(crate) enum Step {
     Restart {
         shard: usize,
     },
-    /// An account's bucket moves, and only the two shards concerned know of it.
+    /// An account's bucket is handed over by whoever holds it, at the start of a block.
     Move {
         account: u64,
         to: usize,
@@ -55,6 +58,20 @@ pub(crate) enum Plan {
     /// Any bundle that was ever sent, whoever it is for.
     Replay {
         bundle: usize,
+    },
+    /// An order to move these accounts' buckets, wherever they are.
+    Move {
+        accounts: Vec<u64>,
+        to: usize,
+    },
+    /// Any order to move that was ever signed.
+    MoveAgain {
+        order: usize,
+    },
+    /// The first page of the map that a shard had some blocks ago.
+    Homes {
+        holder: usize,
+        age: usize,
     },
     Junk(Junk),
 }
@@ -86,6 +103,9 @@ pub(crate) enum Junk {
     AlteredOrder,
     OpenedByStranger,
     WeakOwner,
+    MovedByStranger,
+    MovedToNowhere,
+    AlteredHomes,
     AlteredBundle,
     UncertifiedBundle,
     /// Anchored with the main shard's own keys, and holding more than any supply.
@@ -111,11 +131,11 @@ pub(crate) fn steps() -> impl Strategy<Value = Vec<Step>> {
     let shard = || 0..12usize;
     let busy = proptest::option::weighted(0.15, shard());
     let step = prop_oneof![
-        24 => (shard(), busy, vec(plan(), 0..5))
-            .prop_map(|(shard, busy, inputs)| Step::Execute { shard, busy, inputs }),
+        24 => (shard(), busy, proptest::bool::weighted(0.8), vec(plan(), 0..5))
+            .prop_map(|(shard, busy, stages, inputs)| Step::Execute { shard, busy, stages, inputs }),
         4 => shard().prop_map(|shard| Step::Seal { shard }),
         1 => shard().prop_map(|shard| Step::Restart { shard }),
-        2 => (account(), shard()).prop_map(|(account, to)| Step::Move { account, to }),
+        3 => (account(), shard()).prop_map(|(account, to)| Step::Move { account, to }),
     ];
     vec(step, 0..100)
 }
@@ -134,6 +154,9 @@ fn plan() -> impl Strategy<Value = Plan> {
         Junk::AlteredOrder,
         Junk::OpenedByStranger,
         Junk::WeakOwner,
+        Junk::MovedByStranger,
+        Junk::MovedToNowhere,
+        Junk::AlteredHomes,
         Junk::AlteredBundle,
         Junk::UncertifiedBundle,
         Junk::MintedBundle,
@@ -147,6 +170,9 @@ fn plan() -> impl Strategy<Value = Plan> {
         8 => (0..12usize, mostly_zero())
             .prop_map(|(source, offset)| Plan::Deliver { source, offset: offset as isize }),
         1 => any::<usize>().prop_map(|bundle| Plan::Replay { bundle }),
+        1 => (vec(account(), 1..4), 0..12usize).prop_map(|(accounts, to)| Plan::Move { accounts, to }),
+        1 => any::<usize>().prop_map(|order| Plan::MoveAgain { order }),
+        1 => (0..12usize, 0..3usize).prop_map(|(holder, age)| Plan::Homes { holder, age }),
         2 => junk.prop_map(Plan::Junk),
     ]
 }

@@ -1,24 +1,29 @@
 //! Real shards beside their models, and everything that must hold between the two.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    Accounts, Amount, Anchor, Block, BlockFull, Books, Bundle, Evidence, Format, Input, Piece,
-    Receipt, Record, Sealed, ShardId, Size, State, Tally, Timestamp, Void, check_inputs,
+    Accounts, Amount, Anchor, Block, BlockFull, BucketId, Bundle, Busy, Change, Epoch, Evidence,
+    Format, HandOver, Home, Input, LeftOut, MapPage, Piece, Receipt, Record, Residents, Sealed,
+    ShardId, Size, State, Tally, Timestamp, Void, check_inputs,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{Proof, Trace, verify};
 
 use crate::{
-    naive::{self, Meaning, total},
+    naive::{self, Item, Meaning, total, unhashed},
     script::{ACCOUNTS, Plan, Step},
 };
+
+pub(crate) type Page = (Evidence<MapPage>, Vec<(BucketId, Home)>);
 
 pub(crate) struct World {
     pub(crate) ledger: Fixture,
     pub(crate) shards: Vec<Shard>,
     /// Every bundle that was ever sent.
     pub(crate) mail: Vec<(Evidence<Bundle>, naive::Bundle)>,
+    /// Every order to move that was ever signed.
+    pub(crate) moves: Vec<(Input, Meaning)>,
     /// The names of the kinds of thing that have happened.
     pub(crate) seen: BTreeSet<String>,
 }
@@ -28,8 +33,11 @@ pub(crate) struct Shard {
     pub(crate) model: naive::Shard,
     /// The open block's, counted here.
     size: Size,
-    /// Since a bucket last came or went.
     blocks: Vec<Block>,
+    /// The first page of each map that it has had with an adopted bucket there, and those buckets.
+    pub(crate) pages: Vec<Page>,
+    /// The buckets that were ever handed over to it, and whether it has fetched their accounts.
+    coming: BTreeMap<(BucketId, Epoch), (HandOver, Residents, bool)>,
 }
 
 impl World {
@@ -45,25 +53,49 @@ impl World {
             let model = naive::Shard {
                 id,
                 supply: setup.balances.iter().map(|it| u128::from(it.1)).sum(),
-                homes: ids().cycle().take(4096).collect(),
+                homes: ids()
+                    .cycle()
+                    .take(4096)
+                    .map(|shard| Home { shard, epoch: Epoch(0) })
+                    .collect(),
                 accounts: accounts.collect(),
                 sent: Default::default(),
                 received: Default::default(),
                 records: Vec::new(),
                 outbox: Vec::new(),
             };
-            Shard { state: ledger.origin(id), model, size: Size::default(), blocks: Vec::new() }
+            Shard {
+                state: ledger.origin(id),
+                model,
+                size: Size::default(),
+                blocks: Vec::new(),
+                pages: Vec::new(),
+                coming: BTreeMap::new(),
+            }
         };
-        Self { shards: ids().map(shard).collect(), ledger, mail: Vec::new(), seen: BTreeSet::new() }
+        Self {
+            shards: ids().map(shard).collect(),
+            ledger,
+            mail: Vec::new(),
+            moves: Vec::new(),
+            seen: BTreeSet::new(),
+        }
     }
 
     pub(crate) fn step(&mut self, step: &Step) {
         let count = self.shards.len();
         match *step {
-            Step::Execute { shard, busy, ref inputs } => {
-                let busy = busy.map(|busy| self.shards[busy % count].model.id);
+            Step::Execute { shard, busy, stages, ref inputs } => {
+                let busy = busy.into_iter().flat_map(|busy| {
+                    let bucket = account(ACCOUNTS[busy]).bucket();
+                    [Busy::Shard(self.shards[busy % count].model.id), Busy::Bucket(bucket)]
+                });
+                let busy = Vec::from_iter(busy);
+                if stages {
+                    self.shards[shard % count].stage();
+                }
                 let inputs = inputs.iter().filter_map(|it| self.input(shard % count, it)).collect();
-                self.execute(shard % count, Vec::from_iter(busy), inputs);
+                self.execute(shard % count, busy, inputs);
             }
             Step::Seal { shard } => self.seal(shard % count),
             Step::Restart { shard } => self.restart(shard % count),
@@ -71,6 +103,7 @@ impl World {
         }
         self.shards.iter().for_each(Shard::check_against_model);
         self.check_money();
+        self.check_maps();
     }
 
     /// Delivers all that is in flight, after which the balances alone must make up the supply.
@@ -80,7 +113,7 @@ impl World {
             (0..count).for_each(|at| self.seal(at));
             let Some(shard) = (0..count).find(|&at| !self.due(at).is_empty()) else { break };
             let (due, deliver) = (self.due(shard), Plan::Deliver { source: 0, offset: 0 });
-            self.step(&Step::Execute { shard, busy: None, inputs: vec![deliver] });
+            self.step(&Step::Execute { shard, busy: None, stages: true, inputs: vec![deliver] });
             assert_ne!(self.due(shard), due, "a bundle that is due is always taken");
         }
         let balances = self.shards.iter().map(|shard| shard.state.summary().balances.0);
@@ -88,7 +121,7 @@ impl World {
         self.shards.iter_mut().for_each(Shard::check_undoing);
     }
 
-    fn execute(&mut self, at: usize, busy: Vec<ShardId>, inputs: Vec<(Input, Meaning)>) {
+    fn execute(&mut self, at: usize, busy: Vec<Busy>, inputs: Vec<(Input, Meaning)>) {
         let (inputs, meanings): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let genesis = &self.ledger.genesis;
         let operations = inputs.iter().map(operations).sum::<u64>().max(1);
@@ -99,12 +132,18 @@ impl World {
         let too_many = |size: Size| size.operations > limits.block_operations;
         let too_long = |size: Size| size.bytes > limits.block_bytes;
 
+        let (has_move, together) = (piece.has_move(), shard.size + size);
         let executed = shard.state.execute(genesis, piece);
-        if too_many(size) || too_long(size) {
-            assert_eq!(executed.err(), Some(BlockFull));
+        if let Some(bucket) = meanings.iter().find_map(|it| shard.lacks(it)) {
+            assert_eq!(executed.err(), Some(LeftOut::NotStaged(bucket)));
+            return self.see("an adoption with no accounts at hand");
+        }
+        let must_fit = if has_move { together } else { size };
+        if too_many(must_fit) || too_long(must_fit) {
+            assert_eq!(executed.err(), Some(BlockFull.into()));
             return self.see("a piece that fits no block");
         }
-        let (executed, together) = (executed.unwrap(), shard.size + size);
+        let executed = executed.unwrap();
         assert_eq!(executed.sealed.is_some(), too_many(together) || too_long(together));
         if let Some(sealed) = executed.sealed {
             self.see(if too_many(together) { "sealed by operations" } else { "sealed by bytes" });
@@ -142,7 +181,7 @@ impl World {
 
         let (limits, shard) = (genesis.limits, &mut self.shards[at]);
         let (records, bundles) = shard.model.seal(limits.bundle_receipts as usize);
-        assert_eq!(block.records, records);
+        assert_eq!(unhashed(&block.records), records);
         if std::mem::take(&mut shard.size).operations == limits.block_operations {
             self.see("a block exactly full");
         }
@@ -151,12 +190,28 @@ impl World {
         let anchor = self.ledger.anchor_one(header);
         self.check_evidence(at, &block, &anchor);
         let evidence = self.ledger.bundles(&block, &anchor);
-        let real =
-            evidence.iter().map(|it| (it.claim.destination, it.claim.first, &it.claim.receipts));
-        let naive =
-            bundles.iter().map(|it| (it.first.destination, it.first.sequence, &it.receipts));
-        assert_eq!(Vec::from_iter(real), Vec::from_iter(naive));
+        let sent = |it: &Evidence<Bundle>| {
+            let moved = it.claim.hand_overs.iter().map(|it| Err((it.bucket, it.summary.total)));
+            let items = moved.chain(it.claim.receipts.iter().copied().map(Ok));
+            (it.claim.destination, it.claim.first, Vec::from_iter(items))
+        };
+        let meant = |it: &naive::Bundle| {
+            let items = it.items.iter().map(|item| match item {
+                Item::Receipt(receipt) => Ok::<Receipt, _>(*receipt),
+                Item::Bucket(it, _) => Err((it.bucket, it.summary.total)),
+            });
+            (it.first.destination, it.first.sequence, Vec::from_iter(items))
+        };
+        assert_eq!(
+            Vec::from_iter(evidence.iter().map(sent)),
+            Vec::from_iter(bundles.iter().map(meant))
+        );
         self.mail.extend(evidence.into_iter().zip(bundles));
+        for (it, ticket, accounts) in block.hand_overs() {
+            let coming = &mut self.shards[ticket.destination.index()].coming;
+            coming.insert((it.bucket, it.epoch), (it, accounts.clone(), false));
+        }
+        self.shards[at].keep_page(&self.ledger, &anchor);
         self.shards[at].blocks.push(block);
     }
 
@@ -166,7 +221,8 @@ impl World {
         if let Some(record) = block.prove_record(block.records.len() as u32 / 2) {
             assert_eq!(record.anchored(anchor.clone()).check(genesis), Ok(()));
         }
-        if let Some(change) = block.changes.last() {
+        let is_here = |change: &&Change| snapshot.books().holds(change.id.bucket());
+        if let Some(change) = block.changes.iter().rfind(is_here) {
             let balance = snapshot.prove_balance(change.id).unwrap();
             assert_eq!(balance.claim.account.standing(), change.after);
             assert_eq!(balance.anchored(anchor.clone()).check(genesis), Ok(()));
@@ -182,30 +238,35 @@ impl World {
         let restored: State = borsh::from_slice(&borsh::to_vec(state.sealed()).unwrap()).unwrap();
         assert_eq!(restored.summary(), state.summary());
         *state = restored;
+        self.shards[at].coming.values_mut().for_each(|(_, _, is_staged)| *is_staged = false);
     }
 
-    /// No input moves a bucket, so this rebuilds both states by hand.
     fn move_bucket(&mut self, number: u64, to: usize) {
         let holds = |shard: &Shard| shard.model.home(account(number)) == shard.model.id;
-        let (from, bucket) =
-            (self.shards.iter().position(holds).unwrap(), account(number).bucket());
-        [from, to].into_iter().for_each(|at| self.seal(at));
+        let Some(from) = self.shards.iter().position(holds) else { return };
+        self.seal(from);
+        let order = self.input(from, &Plan::Move { accounts: vec![number], to });
+        self.execute(from, Vec::new(), Vec::from_iter(order));
+    }
 
-        let moving = self.shards[from].model.accounts.extract_if(.., |id, _| id.bucket() == bucket);
-        let moving: Vec<_> = moving.collect();
-        self.shards[to].model.accounts.extend(moving);
-        let everyone: Vec<_> =
-            self.shards.iter().flat_map(|shard| shard.state.sealed().accounts()).collect();
-        let home = self.shards[to].model.id;
-        for at in [from, to] {
-            let shard = &mut self.shards[at];
-            shard.check_undoing();
-            shard.model.homes[bucket.index()] = home;
-            let balances = Amount(shard.model.balances() as u64);
-            let mut books = Books { balances, ..shard.state.sealed().books().clone() };
-            Arc::make_mut(&mut books.map.0)[bucket.index()].shard = home;
-            let accounts = everyone.iter().filter(|it| shard.model.accounts.contains_key(&it.0));
-            shard.state = State::restore(books, accounts.copied()).unwrap();
+    /// Whichever map a receipt follows, it comes to a later home each time, or finds its bucket on
+    /// the way ahead of it in the same channel.
+    fn check_maps(&mut self) {
+        let mut has_heard = false;
+        for bucket in ACCOUNTS.map(|number| account(number).bucket()) {
+            let home_at = |at: &Shard| at.state.open().books().map.home(bucket);
+            for shard in &self.shards {
+                let (own, home) = (shard.model.id, home_at(shard));
+                let next = &self.shards[home.shard.index()];
+                let is_it = |item: &Item| matches!(item, Item::Bucket(it, _) if (it.bucket, it.epoch) == (bucket, home.epoch));
+                let sent_it =
+                    shard.model.sent.get(&home.shard).is_some_and(|it| it.iter().any(is_it));
+                assert!(home_at(next) == home || home_at(next).epoch > home.epoch || sent_it);
+                has_heard |= home.epoch > Epoch(0) && home.shard != own && !sent_it;
+            }
+        }
+        if has_heard {
+            self.see("a map that has heard of a move");
         }
     }
 
@@ -223,6 +284,11 @@ impl World {
         self.see(match record {
             Record::Paid(transfer) if transfer.payer == transfer.payee => "a self-payment".into(),
             Record::Sent(transfer, _) if transfer.amount.0 == u64::MAX => "the most sent".into(),
+            Record::Adopted(it, by)
+                if self.ledger.genesis.map().home(it.bucket).shard == by.destination =>
+            {
+                "a bucket back where it began".into()
+            }
             Record::Declined(_, decline) => format!("Decline::{decline:?}"),
             Record::Received(receipt, _, delivery) => {
                 format!("{}, {}", variant(receipt), variant(delivery))
@@ -237,6 +303,38 @@ impl World {
 }
 
 impl Shard {
+    /// Fetches what is coming, one account at a time.
+    fn stage(&mut self) {
+        for (hand_over, accounts, is_staged) in self.coming.values_mut() {
+            let after = accounts.from(0).map(|(slot, _)| slot + 1);
+            for first in std::iter::once(0).chain(after) {
+                assert_eq!(self.state.stage(&accounts.parcel(*hand_over, first, 1)), Ok(()));
+            }
+            *is_staged = true;
+        }
+    }
+
+    /// A bucket that `input` might bring, and whose accounts have not been fetched.
+    fn lacks(&self, input: &Meaning) -> Option<BucketId> {
+        let Meaning::Bundle(naive::Bundle { first, items }) = input else { return None };
+        let is_due = first.destination == self.model.id
+            && first.sequence >= self.model.next_from(first.source);
+        items.iter().filter(|_| is_due).find_map(|item| match item {
+            Item::Bucket(it, _) => (!self.coming[&(it.bucket, it.epoch)].2).then_some(it.bucket),
+            Item::Receipt(_) => None,
+        })
+    }
+
+    fn keep_page(&mut self, ledger: &Fixture, anchor: &Anchor) {
+        let map = &self.state.sealed().books().map;
+        let mut news = map.prove_news(self.model.id, &ledger.genesis.map()).into_iter();
+        if let Some(page) = news.find(|page| page.path.position == 0) {
+            let lines = BucketId::first(MapPage::LINES).zip(self.model.homes.iter().copied());
+            let held = lines.filter(|(_, home)| home.shard == self.model.id).collect();
+            self.pages.push((page.anchored(anchor.clone()), held));
+        }
+    }
+
     fn check_against_model(&self) {
         let (open, model) = (self.state.open(), &self.model);
         for id in ACCOUNTS.map(account) {
@@ -244,9 +342,10 @@ impl Shard {
             assert_eq!(real, model.accounts.get(&id).map(|it| (it.owner, it.balance, it.nonce)));
         }
         assert_eq!(u128::from(open.books().balances), model.balances());
-        assert_eq!((open.records(), open.size()), (&model.records[..], self.size));
+        assert_eq!((unhashed(open.records()), open.size()), (model.records.clone(), self.size));
+        assert_eq!(open.books().map.0[..], model.homes);
 
-        let agree = |tally: Tally, receipts: Option<&Vec<Receipt>>| {
+        let agree = |tally: Tally, receipts: Option<&Vec<Item>>| {
             let receipts = receipts.map_or(&[][..], Vec::as_slice);
             assert_eq!((tally.count.0, tally.amount), (receipts.len() as u64, total(receipts)));
         };
@@ -272,7 +371,9 @@ fn operations(input: &Input) -> u64 {
     let items = match input {
         Input::Orders(signed) => signed.body.0.len(),
         Input::Openings(signed) => signed.body.0.len(),
-        Input::Bundle(evidence) => evidence.claim.receipts.len(),
+        Input::Bundle(evidence) => evidence.claim.receipts.len() + evidence.claim.hand_overs.len(),
+        Input::Move(order) => order.signed.body.buckets.len(),
+        Input::Homes(_) => 1,
     };
     items.max(1) as u64
 }

@@ -7,8 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Amount, Checked, Input, Nonce, Opening, Order, OrderId, Orders, ShardId, Signed,
-    Size,
+    AccountId, Amount, Busy, Checked, Input, Nonce, Opening, Order, OrderId, Orders, Signed, Size,
 };
 use kedge_service::{Answer, Failure, Opened, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
@@ -120,12 +119,12 @@ impl Admission {
         &mut self,
         context: &Context,
         room: &mut Room,
-        busy: &[ShardId],
+        busy: impl Fn(&[Checked]) -> Vec<Busy>,
         log: &mut Log,
     ) {
         while let Some(Draft { inputs, size, waiters }) = self.drafts.pop_front() {
             self.last_proposal = context.now;
-            match log.propose_piece(busy.to_vec(), inputs) {
+            match log.propose_piece(busy(&inputs), inputs) {
                 Ok(index) => {
                     room.add_orders(size);
                     self.proposed.push_back((index, waiters));
@@ -203,7 +202,7 @@ impl Admission {
             Input::Openings(signed) => {
                 (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
             }
-            Input::Bundle(_) => return Err(Refusal::WrongRole),
+            Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => return Err(Refusal::WrongRole),
         };
         let queue_is_full = self.pending >= context.settings.limits.pending_orders.max(1);
         let verdict = match novelty {
@@ -220,15 +219,23 @@ impl Admission {
         verdict.map(|()| (novelty, asked))
     }
 
-    /// Admits only orders that will take their nonces, or whose nonces are taken by then.
+    /// Admits only orders that will take their nonces, or whose nonces are taken by then. Payers who
+    /// live elsewhere are passed over: a move may have parted them since they were signed for.
     fn judge_orders(&self, chain: &Chain, signed: &Signed<Orders>) -> Result<Novelty, Refusal> {
         let (mut moved, mut all_applied) = (FxHashMap::default(), true);
+        let mut homes = signed.body.0.iter().map(|it| chain.map().home(it.id().payer.bucket()));
+        if let Some(home) = homes.next().filter(|home| home.shard != chain.books().shard)
+            && homes.all(|other| other == home)
+        {
+            return Err(Refusal::Elsewhere(home));
+        }
         for order in &signed.body.0 {
             let id = order.id();
             if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
                 return Err(Refusal::ZeroAmount);
             }
-            let payer = chain.account(id.payer)?.ok_or(Refusal::NoSuchAccount(id.payer))?;
+            let Ok(payer) = chain.account(id.payer) else { continue };
+            let payer = payer.ok_or(Refusal::NoSuchAccount(id.payer))?;
             if payer.owner != signed.signer {
                 return Err(Refusal::NotOwner(id.payer));
             }
@@ -312,18 +319,26 @@ impl Waiter {
         let account = |id| chain.account(id).ok().flatten();
         let action = match self.asked {
             Asked::Orders(orders) => {
-                let look_up =
-                    |order: Order| match chain.order(order.id(), &account(order.id().payer)?) {
-                        Lookup::NotYet => None,
-                        Lookup::Found(recorded) => Some((order, Some(recorded))),
-                        Lookup::Archived => Some((order, None)),
+                let look_up = |order: Order| {
+                    let payer = match chain.account(order.id().payer) {
+                        Err(Refusal::Elsewhere(home)) => {
+                            return Some((order, Some(Answer::Elsewhere(home))));
+                        }
+                        payer => payer.ok()??,
                     };
-                orders.into_iter().map(look_up).collect::<Option<Vec<_>>>().map(|found| {
-                    let answer = |(order, it): &(Order, Option<_>)| Some(Answer::to(order, (*it)?));
-                    match found.iter().map(answer).collect() {
-                        Some(answers) => Action::Answer(self.id, Ok(Reply::Orders(answers))),
-                        None => Action::Recall(self.id, Recall::Orders(found)),
+                    match chain.order(order.id(), &payer) {
+                        Lookup::NotYet => None,
+                        Lookup::Found(it) => Some((order, Some(Answer::to(&order, it)))),
+                        Lookup::Archived => Some((order, None)),
                     }
+                };
+                orders.into_iter().map(look_up).collect::<Option<Vec<_>>>().map(|found| match found
+                    .iter()
+                    .map(|&(_, answer)| answer)
+                    .collect()
+                {
+                    Some(answers) => Action::Answer(self.id, Ok(Reply::Orders(answers))),
+                    None => Action::Recall(self.id, Recall::Orders(found)),
                 })
             }
             Asked::Openings(openings) => {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Channel, Evidence, Sequence, ShardId};
+use kedge_ledger::{Busy, Channel, Evidence, Sequence, ShardId};
 use kedge_wire::Pull;
 
 use super::Log;
@@ -56,13 +56,13 @@ impl Channels {
     }
 
     /// The destinations whose backlog is at its limit.
-    pub(crate) fn busy(&self, context: &Context, chain: &Chain) -> Vec<ShardId> {
+    pub(crate) fn busy(&self, context: &Context, chain: &Chain) -> Vec<Busy> {
         let is_busy = |&(destination, backlog): &(ShardId, u64)| {
             let unheard = !self.credited.contains_key(&destination);
             let factor = if unheard && context.now < self.grace_until { GRACE_FACTOR } else { 1 };
             backlog >= context.settings.limits.channel_receipts.max(1).saturating_mul(factor)
         };
-        self.backlogs(chain).filter(is_busy).map(|(destination, _)| destination).collect()
+        self.backlogs(chain).filter(is_busy).map(|(shard, _)| Busy::Shard(shard)).collect()
     }
 
     pub(crate) fn longest(&self, chain: &Chain) -> u64 {

@@ -9,7 +9,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size, check_inputs};
 use kedge_wire::{Pull, Receipts, ToShard};
 
-use super::{Log, room::Room};
+use super::{Log, arrivals::Arrivals, room::Room};
 use crate::{
     Chain,
     context::Context,
@@ -124,11 +124,12 @@ impl Inbox {
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        room: &mut Room,
+        (room, arrivals): (&mut Room, &mut Arrivals),
         drafted: Size,
         log: &mut Log,
     ) {
-        while let Some((bundles, size)) = self.next_piece(context, room, drafted) {
+        while let Some((bundles, size)) = self.next_piece(context, chain, (room, arrivals), drafted)
+        {
             if log.propose_piece(Vec::new(), bundles).is_err() {
                 // Leadership is being handed over. Should it stay, they are fetched again.
                 return self.refetch(chain);
@@ -148,13 +149,16 @@ impl Inbox {
     fn next_piece(
         &mut self,
         context: &Context,
-        room: &Room,
+        chain: &Chain,
+        (room, arrivals): (&Room, &mut Arrivals),
         drafted: Size,
     ) -> Option<(Vec<Checked>, Size)> {
         let (mut bundles, mut size, mut idle) = (Vec::new(), Size::default(), 0);
         while idle < self.sources.len() && size.bytes < PIECE_BYTES {
-            let fetched = &mut self.sources[self.turn].fetched;
-            if let Some(next) = fetched.front() {
+            let Source { shard, seat, fetched, .. } = &mut self.sources[self.turn];
+            if let Some(next) =
+                fetched.front().filter(|it| arrivals.admits(chain, (*shard, *seat), it))
+            {
                 let with_next = size + next.as_ref().size();
                 if !room.admits_credits(context, drafted, with_next) {
                     break;

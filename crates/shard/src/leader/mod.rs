@@ -2,22 +2,26 @@
 
 mod admission;
 mod anchoring;
+mod arrivals;
 mod channels;
 mod deliveries;
+mod departures;
 mod early;
 mod form;
+mod homes;
 mod inbox;
 mod room;
 mod turns;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
-use kedge_ledger::{Checked, MAJORITY, Piece, Seat, ShardId, Timestamp};
+use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
 use kedge_service::{Gauges, Refusal, RequestId};
 use kedge_wire::Pulse;
 
+pub(crate) use self::homes::Homes;
 use self::{
-    admission::Admission, anchoring::Anchoring, channels::Channels, deliveries::Deliveries,
-    inbox::Inbox, room::Room, turns::Turns,
+    admission::Admission, anchoring::Anchoring, arrivals::Arrivals, channels::Channels,
+    deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, turns::Turns,
 };
 use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
 
@@ -37,7 +41,7 @@ impl Log<'_> {
     /// Proposes a piece, or hands its inputs back.
     fn propose_piece(
         &mut self,
-        busy: Vec<ShardId>,
+        busy: Vec<Busy>,
         inputs: Vec<Checked>,
     ) -> Result<LogIndex, Vec<Checked>> {
         let entry = Entry::Piece(Piece { time: self.wall, busy, inputs });
@@ -58,6 +62,9 @@ pub(crate) struct Leader {
     pub(crate) inbox: Inbox,
     pub(crate) channels: Channels,
     pub(crate) deliveries: Deliveries,
+    departures: Departures,
+    pub(crate) arrivals: Arrivals,
+    pub(crate) homes: Homes,
     /// The earliest time for the next seal, and where the last one was proposed.
     next_seal: Moment,
     last_seal: LogIndex,
@@ -79,6 +86,9 @@ impl Leader {
             inbox: Inbox::new(context, chain),
             channels: Channels::new(context),
             deliveries: Deliveries::default(),
+            departures: Departures::default(),
+            arrivals: Arrivals::default(),
+            homes: Homes::default(),
             next_seal: chain.unanchored().last().map_or(context.now, |it| it.sealed_at + interval),
             last_seal: LogIndex::default(),
             has_majority: true,
@@ -97,7 +107,10 @@ impl Leader {
             context.counters.count("refused_no_majority");
             return context.fail(id, Refusal::NoMajority);
         }
-        self.admission.submit(context, chain, &self.room, id, it);
+        match it.sound() {
+            Ok(Input::Move(order)) => self.departures.submit(context, id, order.clone(), it),
+            _ => self.admission.submit(context, chain, &self.room, id, it),
+        }
     }
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
@@ -122,7 +135,12 @@ impl Leader {
         self.anchoring.advance(context, chain, prover, log);
         self.channels.advance(log);
         self.room.look_around(context, chain, self.turns.are_starved(context));
-        self.inbox.advance(context, chain, &mut self.room, self.admission.drafted(), log);
+        let drafted = self.admission.drafted();
+        self.inbox.advance(context, chain, (&mut self.room, &mut self.arrivals), drafted, log);
+        self.arrivals.advance(context, chain, log);
+        self.departures.advance(context, chain);
+        self.homes.advance(context, chain, &self.channels);
+        self.homes.propose(context, &mut self.room, drafted, log);
 
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
         self.has_majority = followers.len() + 1 >= MAJORITY;
@@ -133,7 +151,9 @@ impl Leader {
         let sealing = self.may_seal(context, chain, &followers);
         if sealing || self.admission.is_due(context) {
             let busy = self.channels.busy(context, chain);
-            self.admission.propose(context, &mut self.room, &busy, log);
+            let busy =
+                |it: &[Checked]| busy.iter().copied().chain(self.homes.busy(chain, it)).collect();
+            self.admission.propose(context, &mut self.room, busy, log);
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
@@ -141,11 +161,14 @@ impl Leader {
             self.last_seal = index;
             self.next_seal = context.now + self.turns.pace(context, cost, &followers);
         }
+        if self.is_block_empty() {
+            self.departures.begin_block(context, chain, &mut self.room, log);
+        }
     }
 
     /// The times that must be kept to the millisecond. Some may be past.
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        self.admission.deadlines(context).chain([self.next_seal])
+        self.admission.deadlines(context).chain(self.arrivals.deadlines()).chain([self.next_seal])
     }
 
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
@@ -166,6 +189,7 @@ impl Leader {
     pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
         tracing::info!(term = %self.term, "no longer leading");
         self.admission.resign(context, refusal);
+        self.departures.resign(context, refusal);
         self.deliveries.resign(context, refusal);
     }
 
@@ -177,10 +201,14 @@ impl Leader {
         }
     }
 
+    fn is_block_empty(&self) -> bool {
+        self.room.is_empty() && self.admission.drafted().operations == 0
+    }
+
     /// When provers are busy the open block stays open, and grows, instead of joining a queue.
     fn may_seal(&self, context: &Context, chain: &Chain, followers: &[Seat]) -> bool {
         context.now >= self.next_seal
-            && !(self.room.is_empty() && self.admission.drafted().operations == 0)
+            && !self.is_block_empty()
             && chain.applied().index >= self.last_seal
             && !chain.is_hashing()
             && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)

@@ -135,7 +135,7 @@ impl Room {
     }
 }
 
-fn share(context: &Context) -> Size {
+pub(super) fn share(context: &Context) -> Size {
     let Size { operations, bytes } = context.genesis.limits.block();
     Size { operations: operations * SHARE_QUARTERS / 4, bytes: bytes * SHARE_QUARTERS / 4 }
 }

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Fate, Outcome, Progress, Stage};
 use kedge_ledger::{
-    Account, AccountId, Nonce, Order, Orders, Place, Receipt, Record, Reference, SecretKey, Signed,
+    Account, AccountId, Nonce, Order, Orders, Receipt, Record, Reference, SecretKey, Signed,
     Transfer,
 };
+use kedge_service::Cursor;
 use kedge_service::{MAX_PAGE, Recorded};
 
 use crate::pay::Request;
@@ -21,7 +22,7 @@ pub(super) struct Payer {
     /// Every order below this nonce has been seen, and is in `paid` if it belongs there.
     next: Nonce,
     /// Where to go on reading the statement.
-    cursor: Place,
+    cursor: Cursor,
     /// How many of its orders the statement does not show, because they came before a restore.
     pub(super) unseen: u64,
 }

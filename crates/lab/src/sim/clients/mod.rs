@@ -1,14 +1,18 @@
 //! The clients. Each submission is pursued until it has a definite answer, and each receipt until
 //! it has arrived. Reads are asked once, of any member, since the oracle judges every answer.
 
+mod moves;
 mod reads;
 mod wallets;
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Checked, Height, Input, MAX_SHARDS, NodeId, Seat, ShardId, Ticket};
-use kedge_service::{Answer, Failure, Recorded, Refusal, Reply, Request, RequestId};
+use kedge_ledger::{
+    AccountId, Checked, Height, Input, MAX_SHARDS, NodeId, Record, Seat, ShardId, Ticket,
+};
+use kedge_service::{Answer, Failure, Query, Recorded, Refusal, Reply, Request, RequestId};
 
+use self::moves::Mover;
 pub(super) use self::wallets::{MARK, Wallets};
 use super::{
     agenda::{Agenda, Time},
@@ -25,19 +29,23 @@ const MAX_UNFINISHED: u64 = 80;
 /// Something that a client will not rest until it has.
 #[derive(Clone, Debug)]
 pub(super) enum Errand {
-    /// The flag says that every attempt so far was refused, so the orders can be given up.
-    Submit(ShardId, Checked, bool),
+    /// The flag says that every attempt so far was refused, so the orders can be given up. The list is
+    /// of those that no shard has answered yet.
+    Submit(ShardId, Checked, bool, Vec<usize>),
     Follow(Ticket),
+    Ask(ShardId, Query),
 }
 
 enum Due {
     Burst,
     Read,
+    Move,
     Attempt(Errand),
 }
 
 pub(super) struct Clients {
     pub(super) wallets: Wallets,
+    mover: Mover,
     load: Load,
     load_until: Time,
     max_unfinished: u64,
@@ -56,6 +64,7 @@ impl Clients {
     pub(super) fn new(plan: &Plan, world: &World, mut dice: Dice) -> Self {
         Self {
             wallets: Wallets::new(plan, &world.fixture, dice.split()),
+            mover: Mover::new(plan, world),
             load: plan.load,
             load_until: Time::ZERO,
             max_unfinished: MAX_UNFINISHED.min(4 * plan.setup.limits.block_operations),
@@ -74,19 +83,34 @@ impl Clients {
         self.load_until = until;
         self.agenda.add(now, Due::Burst);
         self.agenda.add(now, Due::Read);
+        if self.mover.gap.is_some() {
+            self.agenda.add(now, Due::Move);
+        }
     }
 
     /// Sees a submission through, starting at `at`.
     pub(super) fn submit(&mut self, at: Time, (shard, input): (ShardId, Checked)) {
-        self.agenda.add(at, Due::Attempt(Errand::Submit(shard, input, self.load_until > at)));
+        let all = (0..input.as_ref().size().operations as usize).collect();
+        let errand = Errand::Submit(shard, input, self.load_until > at, all);
+        self.agenda.add(at, Due::Attempt(errand));
     }
 
     pub(super) fn unfinished(&self) -> impl Iterator<Item = &Errand> {
         let waiting = self.agenda.items().filter_map(|due| match due {
             Due::Attempt(errand) => Some(errand),
-            Due::Burst | Due::Read => None,
+            Due::Burst | Due::Read | Due::Move => None,
         });
         waiting.chain(self.attempts.values())
+    }
+
+    /// Whether `errand` may have to wait for `shard`. If that has a part in some move, it may hold
+    /// the bucket, an old outcome, an earlier nonce of a batch, or the word of where a payer went.
+    pub(super) fn needs(&self, errand: &Errand, shard: ShardId) -> bool {
+        errand.shard() == shard
+            || match errand {
+                Errand::Follow(ticket) => ticket.source == shard,
+                Errand::Submit(..) | Errand::Ask(..) => self.mover.concerns(shard),
+            }
     }
 
     pub(super) fn is_loading(&self, now: Time) -> bool {
@@ -116,6 +140,7 @@ impl Clients {
                 self.read(world);
                 self.agenda.add(now + self.dice.up_to(2 * self.load.read_gap), Due::Read);
             }
+            Some(Due::Move) if now < self.load_until => self.order_move(world),
             _ => {}
         }
     }
@@ -129,8 +154,22 @@ impl Clients {
         let Some(mut errand) = self.attempts.remove(&id) else { return Ok(()) };
         let shard = errand.shard();
         match response {
-            Some(Ok(Reply::Record(None))) => {}
-            Some(Ok(Reply::Orders(answers))) if answers.contains(&Answer::Used) => errand.commit(),
+            Some(Ok(Reply::Record(None))) => {
+                if let Errand::Ask(shard, _) = &mut errand {
+                    *shard = self.dice.pick(&world.shards());
+                }
+            }
+            Some(Ok(Reply::Orders(answers)))
+                if answers.contains(&Answer::Used)
+                    && matches!(&errand, Errand::Submit(_, input, ..) if !self.has_moved(input)) =>
+            {
+                errand.commit();
+            }
+            Some(Err(Failure::Refused(Refusal::Elsewhere(home))))
+                if let Some(it) = errand.account() =>
+            {
+                self.wallets.learn(it.bucket(), *home);
+            }
             Some(Ok(reply)) => {
                 self.finish(world, errand, reply);
                 return Ok(());
@@ -151,7 +190,7 @@ impl Clients {
             }
         }
         // Orders that were only ever refused are certainly not in the ledger, so their nonces are free.
-        if let Errand::Submit(_, input, true) = &mut errand
+        if let Errand::Submit(_, input, true, _) = &mut errand
             && world.now < self.load_until
             && self.dice.percent(3)
         {
@@ -198,7 +237,10 @@ impl Clients {
         }
     }
 
-    fn attempt(&mut self, world: &mut World, errand: Errand) {
+    fn attempt(&mut self, world: &mut World, mut errand: Errand) {
+        if let (Some(account), Errand::Submit(shard, ..)) = (errand.account(), &mut errand) {
+            *shard = self.wallets.home(account);
+        }
         let (shard, astray) = (errand.shard(), self.dice.percent(5));
         let seat = if astray { self.dice.pick(&Seat::ALL) } else { self.leaders[shard.index()] };
         let (node, request) = (NodeId::Shard(shard, seat), errand.request());
@@ -211,6 +253,7 @@ impl Clients {
     }
 
     fn finish(&mut self, world: &mut World, errand: Errand, reply: &Reply) {
+        self.follow_moves(world, &errand, reply);
         let shard = errand.shard();
         let acknowledged = &mut self.acknowledged[shard.index()];
         if let Reply::Openings { height, .. } = reply {
@@ -220,14 +263,18 @@ impl Clients {
             let acknowledged = &mut self.acknowledged[shard.index()];
             *acknowledged = (*acknowledged).max(recorded.place.height);
             self.records.push((shard, recorded));
-            if let Some((ticket, _)) = recorded.record.departure() {
+            let ticket = match recorded.record {
+                Record::HandedOver(_, ticket) => Some(ticket),
+                record => record.departure().map(|(ticket, _)| ticket),
+            };
+            if let Some(ticket) = ticket {
                 self.agenda.add(world.now, Due::Attempt(Errand::Follow(ticket)));
             }
         }
         if let Some(last) = records_in(reply).pop().filter(|_| self.dice.percent(40)) {
             self.read_back(world, shard, last);
         }
-        if let Errand::Submit(_, input, _) = errand {
+        if let (Some(_), Errand::Submit(_, input, ..)) = (errand.account(), errand) {
             if let (Input::Openings(signed), Reply::Openings { results, .. }) =
                 (input.as_ref(), reply)
             {
@@ -245,32 +292,39 @@ impl Clients {
 impl Errand {
     pub(super) fn shard(&self) -> ShardId {
         match self {
-            Self::Submit(shard, ..) => *shard,
+            Self::Submit(shard, ..) | Self::Ask(shard, _) => *shard,
             Self::Follow(ticket) => ticket.destination,
         }
     }
 
-    pub(super) fn needs(&self, shard: ShardId) -> bool {
-        self.shard() == shard || matches!(self, Self::Follow(ticket) if ticket.source == shard)
+    /// The account whose home it goes to, if it is one that follows its bucket.
+    fn account(&self) -> Option<AccountId> {
+        let Self::Submit(_, input, _, open) = self else { return None };
+        match input.as_ref() {
+            Input::Orders(signed) => Some(signed.body.0[open[0]].id().payer),
+            Input::Openings(signed) => Some(signed.body.0[0].account),
+            _ => None,
+        }
     }
 
     fn request(&self) -> Request {
         match self {
-            Self::Submit(_, input, _) => Request::Submit(input.clone()),
+            Self::Submit(_, input, ..) => Request::Submit(input.clone()),
             Self::Follow(ticket) => Request::AwaitDelivery(*ticket),
+            Self::Ask(_, query) => Request::Query(query.clone()),
         }
     }
 
     fn operations(&self) -> u64 {
         match self {
-            Self::Submit(_, input, _) => input.as_ref().size().operations,
-            Self::Follow(_) => 1,
+            Self::Submit(_, input, ..) => input.as_ref().size().operations,
+            Self::Follow(_) | Self::Ask(..) => 1,
         }
     }
 
     /// An attempt may have had its effect, so there is no giving up any more.
     fn commit(&mut self) {
-        if let Self::Submit(.., may_give_up) = self {
+        if let Self::Submit(_, _, may_give_up, _) = self {
             *may_give_up = false;
         }
     }

@@ -3,7 +3,7 @@
 use kedge_ledger::{
     Height, MainHeight, NodeId, Nonce, OrderId, Place, Seat, Sequence, ShardId, Ticket,
 };
-use kedge_service::{Query, Recorded, Request};
+use kedge_service::{Cursor, Query, Recorded, Request};
 
 use super::Clients;
 use crate::sim::world::World;
@@ -35,7 +35,7 @@ impl Clients {
             0..3 => Request::Account(account),
             3 => Request::Order(OrderId { payer: account, nonce: Nonce(dice.within(0..12)) }),
             4 => Request::Delivery(Ticket { source: peer, destination: shard, sequence }),
-            5 => Request::Query(Query::Statement { account, from, limit }),
+            5 => Request::Query(Query::Statement { account, from: from.into(), limit }),
             6 => Request::Query(Query::Feed { from, limit }),
             7 => {
                 Request::Query(Query::AccountsAt { height: place.height, accounts: vec![account] })
@@ -45,6 +45,8 @@ impl Clients {
             10 => Request::Query(Query::RecordEvidence(place)),
             _ => Request::Query(Query::BalanceInclusion { height, account }),
         };
+        let request = self.read_of_moves(account, place, request);
+        let dice = &mut self.dice;
         let is_flood =
             matches!(request, Request::Query(Query::AccountsAt { .. })) && dice.percent(1);
         for _ in 0..if is_flood { FLOOD_READS } else { 1 } {
@@ -62,7 +64,8 @@ impl Clients {
             record.arrival().map(Request::Delivery),
             account.map(Request::Account),
             account.map(|account| {
-                Request::Query(Query::Statement { account, from: place, limit: 40 })
+                let from = Cursor { epoch: self.home_of(account.bucket()).epoch, place };
+                Request::Query(Query::Statement { account, from, limit: 40 })
             }),
             Some(Request::Query(Query::Feed { from: place, limit: 40 })),
         ];

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Amount, BUCKETS, BucketMap, Checked, Genesis, Input, Nonce, Opening, Openings,
-    Order, OrderId, Orders, PublicKey, Reference, SecretKey, ShardId, Signed, Transfer,
+    AccountId, Amount, BUCKETS, BucketId, BucketMap, Checked, Genesis, Home, Input, Nonce, Opening,
+    Openings, Order, OrderId, Orders, PublicKey, Reference, SecretKey, ShardId, Signed, Transfer,
     check_inputs,
     testing::{Fixture, account},
 };
@@ -64,6 +64,15 @@ impl Wallets {
 
     pub(crate) fn home(&self, account: AccountId) -> ShardId {
         self.map.shard_of(account)
+    }
+
+    pub(super) fn learn(&mut self, bucket: BucketId, home: Home) {
+        self.map.learn(bucket, home);
+    }
+
+    /// Every account that is known to exist.
+    pub(crate) fn accounts(&self) -> Vec<AccountId> {
+        self.wallets.iter().map(|it| it.account).collect()
     }
 
     /// An account that may or may not exist.

@@ -7,17 +7,17 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Anchor, Bundle, Checked, Claim, Evidence, Height, Input, Order, Place, Sequence,
-    ShardId, Snapshot, State,
+    AccountId, Anchor, Bundle, Checked, Claim, Epoch, Evidence, Height, Input, Move, Order, Place,
+    Sequence, ShardId, Snapshot, State,
 };
 use kedge_merkle::Path;
 use kedge_service::{
-    Answer, Failure, Line, MAX_PAGE, Opened, Page, Query, Recorded, Refusal, Reply, Request,
+    Answer, Failure, MAX_PAGE, Opened, Page, Query, Recorded, Refusal, Reply, Request,
 };
 
 use super::{
     Anchors, Check, Model, Question, broken,
-    model::{Instant, Shard},
+    model::{Cargo, Instant, Shard},
     records_in, require, shard_of,
 };
 
@@ -33,7 +33,7 @@ pub(super) fn check(
         let shown = shown.entry(shard).or_default();
         let earlier = &shown[..shown.partition_point(|it| it.0 < question.after)];
         let floor = earlier.last().map_or(0, |it| it.1);
-        let judge = Judge { shard: model.shard(shard), anchors, question, floor };
+        let judge = Judge { model, shard: model.shard(shard), anchors, question, floor };
         let Some(instant) = judge.instant(answer) else {
             let was_once_true = Judge { floor: 0, ..judge }.instant(answer).is_some();
             require!(!was_once_true, "P7", "{question:?} gets the stale answer {answer:?}");
@@ -48,11 +48,12 @@ pub(super) fn check(
 
 /// Each method gives the earliest instant that an answer needs, or `None` if it is not true.
 #[derive(Clone, Copy)]
-struct Judge<'a> {
-    shard: &'a Shard,
-    anchors: &'a Anchors,
-    question: &'a Question,
-    floor: Instant,
+pub(super) struct Judge<'a> {
+    pub(super) model: &'a Model,
+    pub(super) shard: &'a Shard,
+    pub(super) anchors: &'a Anchors,
+    pub(super) question: &'a Question,
+    pub(super) floor: Instant,
 }
 
 impl Judge<'_> {
@@ -69,12 +70,13 @@ impl Judge<'_> {
         let needed = match (&self.question.request, reply) {
             (Request::Submit(input), reply) => self.submission(input, reply),
             (&Request::Account(id), &Reply::Account(account)) => {
-                let changes = self.shard.timelines.get(&id).into_iter().flatten().map(|it| it.0);
-                let mut instants =
-                    [self.floor].into_iter().chain(changes.filter(|&it| it > self.floor));
-                instants.find(|&instant| self.shard.account_at(id, instant) == account)
+                let is_here = |instant| self.shard.holds_at(id.bucket(), instant);
+                self.when(id, |at| is_here(at) && self.shard.account_at(id, at) == account)
             }
-            (Request::Order(id), Reply::Record(found)) => {
+            (Request::Order(id), Reply::Record(None)) => self.when(id.payer, |instant| {
+                self.shard.account_at(id.payer, instant).is_some_and(|it| it.nonce <= id.nonce)
+            }),
+            (Request::Order(id) | Request::Query(Query::Taken(id)), Reply::Record(found)) => {
                 self.lookup(self.shard.orders.get(id), *found)
             }
             (Request::AwaitDelivery(_), Reply::Record(None)) => Some(0),
@@ -95,14 +97,20 @@ impl Judge<'_> {
     /// Some refusals state a fact.
     fn refusal(&self, refusal: Refusal) -> Option<Instant> {
         holds(match (refusal, &self.question.request) {
-            (Refusal::NoSuchAccount(id), _) => self.shard.account_at(id, self.floor).is_none(),
+            (Refusal::NoSuchAccount(id), _) => {
+                let is_here = |instant| self.shard.holds_at(id.bucket(), instant);
+                return self.when(id, |at| is_here(at) && self.shard.account_at(id, at).is_none());
+            }
+            (Refusal::Elsewhere(home), _) => return self.redirect(home),
+            (Refusal::Moving | Refusal::Earlier, _) => self.disowned(refusal),
             (Refusal::NotYet, Request::Query(query)) => match *query {
                 Query::AccountsAt { height, .. }
                 | Query::SnapshotAt(height)
+                | Query::Map(Some(height))
                 | Query::InFlightAt { height, .. }
                 | Query::RecordEvidence(Place { height, .. })
                 | Query::BalanceInclusion { height, .. } => height > self.question.final_height,
-                Query::Statement { .. } | Query::Feed { .. } => false,
+                _ => false,
             },
             (Refusal::NoSuchRecord, &Request::Query(Query::RecordEvidence(place))) => {
                 self.shard.block(place.height).len() <= place.index as usize
@@ -132,15 +140,26 @@ impl Judge<'_> {
 
     fn submission(&self, input: &Checked, reply: &Reply) -> Option<Instant> {
         let order = |(order, answer): (&Order, &Answer)| {
-            let taken = *self.shard.orders.get(&order.id())?;
-            let winner = self.shard.feed[taken - 1];
-            let has_won = winner.record.order() == Some(*order);
-            let is_true = match answer {
-                Answer::Recorded(shown) => has_won && shown.place == winner.place,
-                Answer::Conflict(shown) => !has_won && shown.place == winner.place,
-                Answer::Used => true,
+            let id = order.id();
+            let (shown, has_won) = match answer {
+                Answer::Recorded(shown) => (shown, true),
+                Answer::Conflict(shown) => (shown, false),
+                Answer::Used => {
+                    return self
+                        .model
+                        .taken(id)
+                        .map(|_| self.shard.orders.get(&id).map_or(0, |it| *it));
+                }
+                Answer::Elsewhere(home) => {
+                    return holds(
+                        self.model.home(id.payer.bucket(), home.epoch) == Some(home.shard),
+                    );
+                }
             };
-            is_true.then_some(taken)
+            let taken = *self.shard.orders.get(&id)?;
+            let winner = self.shard.feed[taken - 1];
+            let is_true = has_won == (winner.record.order() == Some(*order));
+            (is_true && shown.place == winner.place).then_some(taken)
         };
         let instants: Option<Vec<_>> = match (input.sound().ok()?, reply) {
             (Input::Orders(signed), Reply::Orders(answers))
@@ -157,6 +176,15 @@ impl Judge<'_> {
                     (is_true && opened <= self.shard.end_of(*height)).then_some(opened)
                 };
                 signed.body.0.iter().zip(results).map(opening).collect()
+            }
+            (Input::Move(order), Reply::Done) => {
+                let Move { destination, buckets } = &order.signed.body;
+                let has_left =
+                    |&(bucket, epoch): &(_, Epoch)| match self.shard.stay(bucket, epoch)? {
+                        (start, _) if *destination == self.shard.id => Some(start),
+                        (_, end) => end,
+                    };
+                buckets.iter().map(has_left).collect()
             }
             _ => None,
         };
@@ -176,19 +204,18 @@ impl Judge<'_> {
                 )
             }
             (&Query::Statement { account, from, limit }, Reply::Statement(page)) => {
-                let lines = shard.timelines.get(&account)?.iter().filter(|it| it.0 > 0);
-                let all = lines.map(|(after, it)| (shard.feed[after - 1].place, it.balance));
-                self.page(
-                    (from, limit),
-                    page,
-                    |line: &Line| (line.recorded.place, line.balance),
-                    all,
-                )
+                self.statement((account, from, limit), page)
+            }
+            (&Query::Map(height), Reply::Map { map, .. }) => self.map(height, map),
+            (&Query::Departure(bucket, epoch), &Reply::Departure(shown)) => {
+                self.departure((bucket, epoch), shown)
             }
             (Query::AccountsAt { height, accounts }, Reply::Standings(standings)) => {
                 let instant = shard.end_of(*height);
                 let truth = |&id: &AccountId| Some(shard.account_at(id, instant)?.standing());
-                accounts.iter().map(truth).eq(standings.iter().copied()).then_some(instant)
+                let are_here = accounts.iter().all(|id| shard.holds_at(id.bucket(), instant));
+                (are_here && accounts.iter().map(truth).eq(standings.iter().copied()))
+                    .then_some(instant)
             }
             (&Query::SnapshotAt(height), Reply::Snapshot(snapshot)) => {
                 self.snapshot(height, snapshot)
@@ -202,7 +229,9 @@ impl Judge<'_> {
             }
             (&Query::BalanceInclusion { height, account }, Reply::BalanceInclusion(found)) => {
                 let truth = shard.account_at(account, shard.end_of(height));
-                holds(found.as_ref().map_or(truth.is_none(), |it| {
+                let is_absent =
+                    truth.is_none() && shard.holds_at(account.bucket(), shard.end_of(height));
+                holds(found.as_ref().map_or(is_absent, |it| {
                     (it.claim.id, Some(it.claim.account)) == (account, truth)
                         && self.leads_to_header(&it.claim, &it.path, height)
                 }))
@@ -212,7 +241,7 @@ impl Judge<'_> {
     }
 
     /// A page holds all items from `from` to its `next`. If it is the last, no more were known.
-    fn page<T, V: PartialEq>(
+    pub(super) fn page<T, V: PartialEq>(
         &self,
         (from, limit): (Place, u32),
         page: &Page<T>,
@@ -251,9 +280,9 @@ impl Judge<'_> {
             sent.map(move |(sequence, it)| (peer, sequence, it.0))
         });
         let shown = bundles.iter().flat_map(|Evidence { claim, .. }| {
-            (claim.first.0..)
-                .zip(&claim.receipts)
-                .map(|(sequence, it)| (claim.destination, sequence, *it))
+            let buckets = claim.hand_overs.iter().copied().map(Cargo::Bucket);
+            let all = buckets.chain(claim.receipts.iter().copied().map(Cargo::Receipt));
+            (claim.first.0..).zip(all).map(|(sequence, it)| (claim.destination, sequence, it))
         });
         let are_proved = bundles.iter().all(|it| self.proves(it, it.anchor.header.height()));
         holds(are_proved && shown.filter(is_in_flight).eq(truth.filter(is_in_flight)))
@@ -273,6 +302,6 @@ impl Judge<'_> {
 }
 
 /// For an answer that, if it is true, is true at any instant.
-fn holds(is_true: bool) -> Option<Instant> {
+pub(super) fn holds(is_true: bool) -> Option<Instant> {
     is_true.then_some(0)
 }

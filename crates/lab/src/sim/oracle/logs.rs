@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kedge_committee::{Entry, Position};
 use kedge_ledger::{
-    Account, AccountId, Anchor, Format, Hash, Height, Input, MAJORITY, NodeId, OrderId, Record,
-    Sequence, ShardId, Ticket,
+    Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, MAJORITY, NodeId,
+    OrderId, Record, Sequence, ShardId, Ticket,
 };
 use kedge_service::Request;
 
@@ -20,6 +20,8 @@ enum Item {
     Opening(AccountId),
     Receipt(Ticket),
     Header(Hash),
+    /// The move that begins this epoch.
+    Move(BucketId, Epoch),
 }
 
 #[derive(Default)]
@@ -72,7 +74,8 @@ impl Logs {
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
                 Item::Order(it.id())
             }
-            Record::Received(_, ticket, _) => Item::Receipt(ticket),
+            Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
+            Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
         };
         self.check_item(shard, item)
     }
@@ -86,8 +89,19 @@ impl Logs {
         let Request::Submit(input) = &question.request else { return Ok(()) };
         let Input::Openings(signed) = input.as_ref() else { return Ok(()) };
         let accounts = signed.body.0.iter().map(|opening| opening.account);
-        let mut new = accounts.filter(|account| !origins[shard.index()].contains_key(account));
-        new.try_for_each(|account| self.check_item(shard, Item::Opening(account)))
+        let mut new = accounts.filter(|account| origins.iter().all(|it| !it.contains_key(account)));
+        new.try_for_each(|account| {
+            // It may have been opened before its bucket first moved, or since.
+            let (item, first_move) =
+                (Item::Opening(account), Item::Move(account.bucket(), Epoch(1)));
+            let has = |shard, item| self.copies(Committee::Shard(shard), item) >= MAJORITY;
+            let anywhere = |item| ShardId::first(origins.len()).any(|shard| has(shard, item));
+            if anywhere(first_move) && anywhere(item) {
+                Ok(())
+            } else {
+                self.check_item(shard, item)
+            }
+        })
     }
 
     pub(super) fn is_in_main_log(&self, header: Hash) -> bool {
@@ -132,6 +146,14 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
         Input::Openings(signed) => {
             signed.body.0.iter().map(|it| Item::Opening(it.account)).collect()
         }
+        Input::Move(order) => order
+            .signed
+            .body
+            .buckets
+            .iter()
+            .map(|&(it, epoch)| Item::Move(it, epoch.next()))
+            .collect(),
+        Input::Homes(_) => Vec::new(),
         Input::Bundle(bundle) => {
             let source = bundle.anchor.header.shard();
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };

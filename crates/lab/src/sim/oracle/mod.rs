@@ -13,12 +13,13 @@
 //!
 //! - `model`: the feeds obey the rules, replayed naively (P4, P5, P6).
 //! - `answers`: every answer that any client ever got is true of those feeds, at an instant between
-//!   its question and itself (P3, P7, P8).
+//!   its question and itself (P3, P7, P8). `moves` has those about buckets that move.
 
 mod anchors;
 mod answers;
 mod logs;
 mod model;
+mod moves;
 mod rosters;
 
 use std::{
@@ -192,7 +193,9 @@ impl Oracle {
             && let Ok(Input::Orders(signed)) = input.sound()
             && !matches!(response, Some(Err(Failure::Refused(_))))
         {
-            self.unrefused.extend(signed.body.0.iter().map(|it| order_key(it, signed.signer)));
+            let is_passed_over = |at: usize| matches!(response, Some(Ok(Reply::Orders(all))) if matches!(all.get(at), Some(Answer::Elsewhere(_))));
+            let orders = signed.body.0.iter().enumerate().filter(|(at, _)| !is_passed_over(*at));
+            self.unrefused.extend(orders.map(|(_, it)| order_key(it, signed.signer)));
         }
         let Some(answer) = response else { return Ok(()) };
         count(answer, paths);
@@ -266,7 +269,7 @@ impl Oracle {
 pub(super) fn records_in(reply: &Reply) -> Vec<Recorded> {
     let recorded = |answer: &Answer| match *answer {
         Answer::Recorded(recorded) | Answer::Conflict(recorded) => Some(recorded),
-        Answer::Used => None,
+        Answer::Used | Answer::Elsewhere(_) => None,
     };
     match reply {
         Reply::Orders(answers) => answers.iter().filter_map(recorded).collect(),
@@ -294,7 +297,10 @@ fn count(answer: &Result<Reply, Failure>, paths: &mut Counters) {
     paths.count(match answer {
         _ if any(|it| matches!(it, Answer::Conflict(_))) => "answers_conflict",
         _ if any(|it| matches!(it, Answer::Used)) => "answers_used",
+        _ if any(|it| matches!(it, Answer::Elsewhere(_))) => "answers_partly_elsewhere",
         Ok(_) => "answers",
+        Err(Failure::Refused(Refusal::Elsewhere(_))) => "answers_elsewhere",
+        Err(Failure::Refused(Refusal::Earlier)) => "answers_earlier",
         Err(Failure::Unknown) => "answers_unknown",
         Err(Failure::Refused(Refusal::CatchingUp)) => "answers_catching_up",
         Err(Failure::Refused(Refusal::HistoryIncomplete)) => "answers_history_incomplete",

@@ -1,11 +1,11 @@
 //! The rules once more, as naively as can be: they are replayed over each shard's feed, and must
 //! give exactly the records that it holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kedge_ledger::{
-    Account, AccountId, Amount, BUCKETS, Decline, Delivery, Genesis, Height, Order, OrderId, Place,
-    Receipt, Record, Sequence, ShardId, Ticket, Transfer,
+    Account, AccountId, Amount, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height,
+    Home, Order, OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, Transfer,
 };
 use kedge_service::{Counters, Recorded};
 
@@ -14,17 +14,29 @@ use super::{Check, Logs, broken, order_key, require};
 /// A point in a shard's history: how many records there are before it.
 pub(super) type Instant = usize;
 
-/// A receipt, with the block that sent or received it.
-type Passage = (Receipt, Height);
+/// What takes a number in a channel.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Cargo {
+    Receipt(Receipt),
+    Bucket(HandOver),
+}
 
-pub(super) struct Model(Vec<Shard>);
+/// That, with the block that sent or received it.
+type Passage = (Cargo, Height);
+
+/// Each hand-over's destination and accounts, by bucket and new epoch.
+type Departures = BTreeMap<(BucketId, Epoch), (ShardId, Vec<(AccountId, Account)>)>;
+
+pub(super) struct Model(Vec<Shard>, Departures);
 
 pub(super) struct Shard {
     pub(super) id: ShardId,
     shards: u64,
     pub(super) feed: Vec<Recorded>,
-    /// Each account from the instant that it appeared, and again after each line of its statement.
+    /// Each account from each instant that it appeared, and again after each line of its statement.
     pub(super) timelines: BTreeMap<AccountId, Vec<(Instant, Account)>>,
+    /// The instant just after each hand-over and adoption, and the home that it gave its bucket.
+    pub(super) moves: BTreeMap<BucketId, Vec<(Instant, Home)>>,
     /// The instant just after each order and each receipt took effect.
     pub(super) orders: BTreeMap<OrderId, Instant>,
     pub(super) arrivals: BTreeMap<Ticket, Instant>,
@@ -40,9 +52,10 @@ impl Model {
         unrefused: &BTreeSet<Vec<u8>>,
         paths: &mut Counters,
     ) -> Check<Self> {
-        let mut shards = Vec::new();
-        for ((id, origin), feed) in ShardId::first(origins.len()).zip(origins).zip(feeds) {
-            let mut shard = Shard {
+        let (mut shards, mut departures) = (Vec::new(), Departures::new());
+        for (id, origin) in ShardId::first(origins.len()).zip(origins) {
+            shards.push(Shard {
+                moves: BTreeMap::new(),
                 id,
                 shards: genesis.origins.len() as u64,
                 feed: Vec::new(),
@@ -51,14 +64,38 @@ impl Model {
                 arrivals: BTreeMap::new(),
                 sent: BTreeMap::new(),
                 received: BTreeMap::new(),
-            };
-            for recorded in feed {
-                paths.count(name(&recorded.record));
-                shard.replay(recorded, unrefused)?;
-            }
-            shards.push(shard);
+            });
         }
-        Ok(Self(shards))
+        // A shard is replayed until it adopts a bucket whose hand-over has not been replayed yet.
+        let mut feeds: Vec<_> = feeds.into_iter().map(VecDeque::from).collect();
+        while let Some(stuck) = feeds.iter().find_map(|feed| feed.front().copied()) {
+            let left: usize = feeds.iter().map(VecDeque::len).sum();
+            for (shard, feed) in shards.iter_mut().zip(&mut feeds) {
+                while let Some(recorded) = feed.pop_front_if(|it| match it.record {
+                    Record::Adopted(it, _) => departures.contains_key(&(it.bucket, it.epoch)),
+                    _ => true,
+                }) {
+                    paths.count(name(&recorded.record));
+                    shard.replay(recorded, unrefused, &mut departures)?;
+                }
+            }
+            let is_less = feeds.iter().map(VecDeque::len).sum::<usize>() < left;
+            require!(is_less, "P5", "{stuck:?} adopts a bucket that was not handed over");
+        }
+        Ok(Self(shards, departures))
+    }
+
+    /// The shard that had `bucket` in `epoch`, if it got that far.
+    pub(super) fn home(&self, bucket: BucketId, epoch: Epoch) -> Option<ShardId> {
+        match epoch {
+            Epoch(0) => Some(self.0[0].home_at(bucket, 0).shard),
+            _ => self.1.get(&(bucket, epoch)).map(|it| it.0),
+        }
+    }
+
+    /// What took a nonce, on any shard.
+    pub(super) fn taken(&self, id: OrderId) -> Option<Recorded> {
+        self.0.iter().find_map(|shard| Some(shard.feed[shard.orders.get(&id)? - 1]))
     }
 
     pub(super) fn shard(&self, shard: ShardId) -> &Shard {
@@ -92,7 +129,11 @@ impl Model {
             let sent_count = sent.partition_point(|it| it.1 <= height(source));
             let received_count = received.partition_point(|it| it.1 <= height(destination));
             let in_flight = sent.get(received_count..sent_count)?;
-            money += in_flight.iter().map(|it| u128::from(it.0.transfer().amount)).sum::<u128>();
+            let amount = |(cargo, _): &Passage| match cargo {
+                Cargo::Receipt(receipt) => u128::from(receipt.transfer().amount),
+                Cargo::Bucket(hand_over) => hand_over.summary.total.into(),
+            };
+            money += in_flight.iter().map(amount).sum::<u128>();
         }
         Some(money)
     }
@@ -121,19 +162,49 @@ impl Shard {
     }
 
     pub(super) fn account_at(&self, id: AccountId, instant: Instant) -> Option<Account> {
-        self.timelines.get(&id)?.iter().rfind(|it| it.0 <= instant).map(|it| it.1)
+        let last = self.timelines.get(&id)?.iter().rfind(|it| it.0 <= instant);
+        last.filter(|_| self.holds_at(id.bucket(), instant)).map(|it| it.1)
     }
 
     pub(super) fn accounts_at(&self, instant: Instant) -> BTreeMap<AccountId, Account> {
         self.timelines.keys().filter_map(|&id| Some((id, self.account_at(id, instant)?))).collect()
     }
 
-    pub(super) fn home(&self, id: AccountId) -> ShardId {
-        ShardId::new(id.get() % BUCKETS as u64 % self.shards).expect("it is below a shard's number")
+    pub(super) fn holds_at(&self, bucket: BucketId, instant: Instant) -> bool {
+        self.home_at(bucket, instant).shard == self.id
     }
 
-    fn replay(&mut self, recorded: Recorded, unrefused: &BTreeSet<Vec<u8>>) -> Check {
-        let Recorded { record, place, .. } = recorded;
+    /// The instants just after `bucket` came here for `epoch`, and just after it left again.
+    pub(super) fn stay(
+        &self,
+        bucket: BucketId,
+        epoch: Epoch,
+    ) -> Option<(Instant, Option<Instant>)> {
+        let moves = self.moves.get(&bucket).into_iter().flatten().copied();
+        let mut homes = [(0, self.home_at(bucket, 0))].into_iter().chain(moves);
+        let (start, _) = homes.find(|it| it.1 == Home { shard: self.id, epoch })?;
+        Some((start, homes.next().map(|it| it.0)))
+    }
+
+    /// By its own moves. What it hears of others' is in no feed.
+    fn home_at(&self, bucket: BucketId, instant: Instant) -> Home {
+        let last = self.moves.get(&bucket).and_then(|all| all.iter().rfind(|it| it.0 <= instant));
+        let first = ShardId::new(bucket.get() % self.shards).expect("it is below a shard's number");
+        last.map_or(Home { shard: first, epoch: Epoch(0) }, |it| it.1)
+    }
+
+    fn holds(&self, id: AccountId) -> bool {
+        self.holds_at(id.bucket(), self.feed.len())
+    }
+
+    fn replay(
+        &mut self,
+        recorded: Recorded,
+        unrefused: &BTreeSet<Vec<u8>>,
+        departures: &mut Departures,
+    ) -> Check {
+        let Recorded { record, place, shard, .. } = recorded;
+        require!(shard == self.id, "contract", "{recorded:?} is in the feed of shard {}", self.id);
         let follows = match self.feed.last().map(|last| last.place) {
             Some(last) if last.height == place.height => place.index == last.index + 1,
             last => place.index == 0 && last < Some(place),
@@ -144,7 +215,7 @@ impl Shard {
         let expected = match record {
             Record::Opened(opening) => {
                 let is_new = self.account(opening.account).is_none();
-                require!(is_new && self.home(opening.account) == self.id, "rules", "{record:?}");
+                require!(is_new && self.holds(opening.account), "rules", "{record:?}");
                 self.set(opening.account, Account::new(opening.owner, Amount(0)));
                 record
             }
@@ -154,10 +225,21 @@ impl Shard {
             }
             Record::Declined(transfer, _) | Record::Paid(transfer) | Record::Sent(transfer, _) => {
                 self.take_nonce(Order::Pay(transfer), unrefused)?;
-                let is_busy = matches!(record, Record::Declined(_, Decline::DestinationBusy));
-                self.pay(transfer, is_busy, place.height)
+                self.pay(transfer, record.departure().map(|it| it.0.destination), place.height)
             }
-            Record::Received(receipt, ticket, _) => self.receive(receipt, ticket, place.height)?,
+            Record::Received(receipt, ticket, _) => {
+                let onward = record.departure().map_or(self.id, |it| it.0.destination);
+                self.receive((receipt, ticket), onward, place.height)?
+            }
+            Record::HandedOver(it, ticket) => {
+                self.hand_over((it, ticket), place.height, departures)?
+            }
+            Record::Adopted(it, ticket) => {
+                self.arrive(Cargo::Bucket(it), ticket, place.height)?;
+                self.note_move(it, self.id);
+                departures[&(it.bucket, it.epoch)].1.iter().for_each(|&(id, it)| self.set(id, it));
+                record
+            }
         };
         require!(record == expected, "rules", "{record:?} should be {expected:?}");
         Ok(())
@@ -174,34 +256,67 @@ impl Shard {
         Ok(())
     }
 
-    /// Only the leader can tell whether a destination is busy, so its word is taken for that.
-    fn pay(&mut self, transfer: Transfer, is_busy: bool, height: Height) -> Record {
+    /// Only the leader can tell whether a destination is busy, so its word is taken for that. So is
+    /// its choice of destination: a shard that has never had the payee's bucket will not take the receipt.
+    fn pay(&mut self, transfer: Transfer, to: Option<ShardId>, height: Height) -> Record {
         let Transfer { payer, payee, amount, .. } = transfer;
-        let is_local = self.home(payee) == self.id;
+        let is_local = self.holds(payee);
         if self.account(payer).is_none_or(|account| account.balance < amount) {
             return Record::Declined(transfer, Decline::InsufficientFunds);
         }
         if is_local && self.account(payee).is_none() {
             return Record::Declined(transfer, Decline::NoSuchPayee);
         }
-        if !is_local && is_busy {
+        let Some(to) = to.or(is_local.then_some(self.id)) else {
             return Record::Declined(transfer, Decline::DestinationBusy);
-        }
+        };
         self.change_balance(payer, |balance| balance - amount.0);
         if is_local {
             self.change_balance(payee, |balance| balance + amount.0);
             return Record::Paid(transfer);
         }
-        Record::Sent(transfer, self.send(self.home(payee), Receipt::Credit(transfer), height))
+        Record::Sent(transfer, self.send(to, Cargo::Receipt(Receipt::Credit(transfer)), height))
     }
 
-    fn receive(&mut self, receipt: Receipt, ticket: Ticket, height: Height) -> Check<Record> {
+    fn hand_over(
+        &mut self,
+        (claimed, ticket): (HandOver, Ticket),
+        height: Height,
+        departures: &mut Departures,
+    ) -> Check<Record> {
+        let HandOver { bucket, epoch, summary } = claimed;
+        let (home, to) = (self.home_at(bucket, self.feed.len()), ticket.destination);
+        let mut accounts = Vec::from_iter(self.accounts_at(self.feed.len()));
+        accounts.retain(|it| it.0.bucket() == bucket);
+        let residents: Residents = accounts.iter().map(|&(id, it)| (id.slot(), it)).collect();
+        let is_next = (home.shard, home.epoch.next()) == (self.id, epoch) && to != self.id;
+        require!(is_next && residents.make(summary), "rules", "{claimed:?} is not of {accounts:?}");
+        departures.insert((bucket, epoch), (to, accounts));
+        self.note_move(claimed, to);
+        Ok(Record::HandedOver(claimed, self.send(to, Cargo::Bucket(claimed), height)))
+    }
+
+    fn note_move(&mut self, HandOver { bucket, epoch, .. }: HandOver, shard: ShardId) {
+        self.moves.entry(bucket).or_default().push((self.feed.len(), Home { shard, epoch }));
+    }
+
+    fn arrive(&mut self, cargo: Cargo, ticket: Ticket, height: Height) -> Check {
         let channel = self.received.entry(ticket.source).or_default();
         let is_next = ticket.destination == self.id && ticket.sequence.0 == channel.len() as u64;
         require!(is_next, "P5", "{ticket} arrives after {} others", channel.len());
-        channel.push((receipt, height));
+        channel.push((cargo, height));
         self.arrivals.insert(ticket, self.feed.len());
+        Ok(())
+    }
 
+    /// Anything that goes on is taken to go `onward`, where it must not come before its bucket.
+    fn receive(
+        &mut self,
+        (receipt, ticket): (Receipt, Ticket),
+        onward: ShardId,
+        height: Height,
+    ) -> Check<Record> {
+        self.arrive(Cargo::Receipt(receipt), ticket, height)?;
         let (transfer, owed) = match receipt {
             Receipt::Credit(transfer) => (transfer, transfer.payee),
             Receipt::Return(transfer) => (transfer, transfer.payer),
@@ -209,15 +324,22 @@ impl Shard {
         let delivery = if self.account(owed).is_some() {
             self.change_balance(owed, |balance| balance + transfer.amount.0);
             Delivery::Credited
+        } else if !self.holds(owed) {
+            let has_left = self.moves.contains_key(&owed.bucket());
+            require!(has_left, "P5", "{ticket} comes to a shard that has never had account {owed}");
+            Delivery::Forwarded(self.send(onward, Cargo::Receipt(receipt), height))
+        } else if self.holds(transfer.payer) {
+            self.change_balance(transfer.payer, |balance| balance + transfer.amount.0);
+            Delivery::Refunded
         } else {
-            Delivery::Returned(self.send(ticket.source, Receipt::Return(transfer), height))
+            Delivery::Returned(self.send(onward, Cargo::Receipt(Receipt::Return(transfer)), height))
         };
         Ok(Record::Received(receipt, ticket, delivery))
     }
 
-    fn send(&mut self, destination: ShardId, receipt: Receipt, height: Height) -> Ticket {
+    fn send(&mut self, destination: ShardId, cargo: Cargo, height: Height) -> Ticket {
         let channel = self.sent.entry(destination).or_default();
-        channel.push((receipt, height));
+        channel.push((cargo, height));
         Ticket { source: self.id, destination, sequence: Sequence(channel.len() as u64 - 1) }
     }
 
@@ -247,6 +369,10 @@ fn name(record: &Record) -> &'static str {
         Record::Paid(_) => "records_paid",
         Record::Sent(..) => "records_sent",
         Record::Received(.., Delivery::Credited) => "records_credited",
-        Record::Received(..) => "records_returned",
+        Record::Received(.., Delivery::Returned(_)) => "records_returned",
+        Record::Received(.., Delivery::Refunded) => "records_refunded",
+        Record::Received(.., Delivery::Forwarded(_)) => "records_forwarded",
+        Record::HandedOver(..) => "records_handed_over",
+        Record::Adopted(..) => "records_adopted",
     }
 }

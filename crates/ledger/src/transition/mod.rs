@@ -1,22 +1,33 @@
 //! The transition function. Members and verifiers run this same code.
 //!
-//! It is total: whatever the input, it either has an effect and leaves a [`Record`], or it is
-//! [`Void`] and has none. An acknowledged block cannot be rebuilt, so one input that made this
-//! panic, or one block that could not be proved, would stop its shard for good.
+//! It is total: whatever the input, it either has an effect or it is [`Void`] and has none. Every
+//! effect on accounts leaves a [`Record`].
+//!
+//! An acknowledged block cannot be rebuilt, so one input that made this panic, or one block that
+//! could not be proved, would stop its shard for good.
 //!
 //! Arithmetic is safe because of one invariant: the balances add up to `Books::balances`, which is
 //! within the supply. Every step keeps it, and a verifier checks it of a witness before executing.
 
+mod moving;
+
 use crate::{
-    Account, AccountId, Amount, Books, Bundle, Checked, Decline, Delivery, Evidence, Flaw, Genesis,
-    Input, Nonce, Opening, Order, Piece, PublicKey, Receipt, Record, ShardId, Size, Stamp, Ticket,
-    Touched, Transfer, overlay::Overlay,
+    Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Bundle, Busy, Checked,
+    Decline, Delivery, Evidence, Flaw, Genesis, Input, Nonce, Opening, Order, Piece, PublicKey,
+    Receipt, Record, ShardId, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
 };
 
-/// The accounts as they were before a block: the full state, or a witness.
+/// Some accounts.
 pub trait Accounts {
     /// The account, if it exists on this shard.
     fn account(&self, id: AccountId) -> Option<Account>;
+}
+
+/// The accounts as they were before a block: the full state, or a witness. Those of a bucket that
+/// the block adopts are as they were handed over.
+pub trait PriorState: Accounts {
+    /// The root and total of the bucket's accounts.
+    fn bucket(&self, id: BucketId) -> BucketSummary;
 }
 
 /// Why an input, or one order or opening in it, had no effect and used no nonce.
@@ -46,9 +57,22 @@ pub enum Void {
     /// The bundle is not the next in its channel.
     #[error("the bundle is not the next in its channel")]
     OutOfSequence,
-    /// No valid block can have sent this bundle, so three main members' keys must be stolen.
-    #[error("the bundle holds more than the supply, or is from a payer who never existed")]
+    /// No valid block can have given this evidence, so three main members' keys must be stolen.
+    #[error("it makes money, or names a payer who never existed or a bucket that is not there")]
     Impossible,
+    /// The bucket is not on this shard at that epoch, or has nowhere else to go.
+    #[error("the bucket is not there to be moved")]
+    StaleMove,
+    /// Something other than hand-overs has already happened in the block.
+    #[error("a move must come first in its block")]
+    LateMove,
+    /// The map knows all that the page says.
+    #[error("the homes are known already")]
+    OldNews,
+    /// The accounts at hand are not those that were handed over. A member leaves such a piece out
+    /// of its block, so a verifier rejects a block that has one.
+    #[error("the accounts of bucket {0} are not those that were handed over")]
+    OtherAccounts(BucketId),
 }
 
 /// The piece does not fit in what is left of the block. Nothing was done.
@@ -64,6 +88,7 @@ pub struct OpenBlock {
     pub(crate) pieces: Vec<Piece>,
     pub(crate) records: Vec<Record>,
     pub(crate) stamps: Vec<Stamp>,
+    prior_map: BucketMap,
     size: Size,
 }
 
@@ -76,6 +101,7 @@ impl OpenBlock {
             pieces: Vec::new(),
             records: Vec::new(),
             stamps: Vec::new(),
+            prior_map: prior.map.clone(),
             size: Size::default(),
         }
     }
@@ -84,7 +110,7 @@ impl OpenBlock {
     pub fn execute(
         &mut self,
         genesis: &Genesis,
-        prior: &impl Accounts,
+        prior: &impl PriorState,
         piece: Piece<Checked>,
     ) -> Result<Vec<Void>, BlockFull> {
         let size = self.size + piece.size();
@@ -108,6 +134,11 @@ impl OpenBlock {
                     voids.extend(signed.body.0.iter().filter_map(|it| step.open(it).err()));
                 }
                 Ok(Input::Bundle(evidence)) => voids.extend(step.receive(evidence).err()),
+                Ok(Input::Move(order)) => {
+                    let (buckets, to) = (&order.signed.body.buckets, order.signed.body.destination);
+                    voids.extend(buckets.iter().filter_map(|&it| step.hand_over(it, to).err()));
+                }
+                Ok(Input::Homes(evidence)) => voids.extend(step.hear(evidence).err()),
             }
         }
         let inputs = inputs.into_iter().map(Checked::into_input).collect();
@@ -146,11 +177,11 @@ impl OpenBlock {
 struct Step<'a, A> {
     block: &'a mut OpenBlock,
     prior: &'a A,
-    busy: &'a [ShardId],
+    busy: &'a [Busy],
     supply: Amount,
 }
 
-impl<A: Accounts> Step<'_, A> {
+impl<A: PriorState> Step<'_, A> {
     fn open(&mut self, opening: &Opening) -> Result<(), Void> {
         if self.elsewhere(opening.account).is_some() {
             return Err(Void::Elsewhere);
@@ -197,8 +228,12 @@ impl<A: Accounts> Step<'_, A> {
         if funds < transfer.amount {
             return Err(Decline::InsufficientFunds);
         }
+        let is_busy = |shard| {
+            let places = [Busy::Shard(shard), Busy::Bucket(transfer.payee.bucket())];
+            self.busy.iter().any(|busy| places.contains(busy))
+        };
         match self.elsewhere(transfer.payee) {
-            Some(shard) if self.busy.contains(&shard) => Err(Decline::DestinationBusy),
+            Some(shard) if is_busy(shard) => Err(Decline::DestinationBusy),
             Some(shard) => {
                 self.debit(transfer.payer, transfer.amount);
                 Ok(Record::Sent(transfer, self.send(shard, Receipt::Credit(transfer))))
@@ -225,13 +260,19 @@ impl<A: Accounts> Step<'_, A> {
         if u128::from(self.block.books.balances) + bundle.total() > self.supply.into() {
             return Err(Void::Impossible);
         }
+        match (&bundle.hand_overs[..], &bundle.receipts[..]) {
+            ([], _) => {}
+            (hand_overs, []) => return self.adopt(source, hand_overs),
+            _ => return Err(Void::Impossible),
+        }
         let mut payers = bundle.receipts.iter().map(|receipt| receipt.transfer().payer);
         if payers.any(|payer| self.elsewhere(payer).is_none() && self.slot(payer).is_none()) {
             return Err(Void::Impossible);
         }
 
         for &receipt in &bundle.receipts {
-            let sequence = self.block.books.channel_mut(source).received.add(&receipt);
+            let channel = self.block.books.channel_mut(source);
+            let sequence = channel.received.add(receipt.transfer().amount);
             let delivery = self.deliver(receipt);
             let ticket = Ticket { source, destination, sequence };
             self.block.records.push(Record::Received(receipt, ticket, delivery));
@@ -257,7 +298,8 @@ impl<A: Accounts> Step<'_, A> {
     }
 
     fn send(&mut self, destination: ShardId, receipt: Receipt) -> Ticket {
-        let sequence = self.block.books.channel_mut(destination).sent.add(&receipt);
+        let sequence =
+            self.block.books.channel_mut(destination).sent.add(receipt.transfer().amount);
         Ticket { source: self.block.books.shard, destination, sequence }
     }
 

@@ -1,0 +1,249 @@
+//! Finding a bucket: where it lives now, where it has lived, and where it was at a cut.
+//!
+//! The client's map is only a guess. It goes to whichever home has the higher epoch, so no shard
+//! that is behind can send the client back.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    pin::pin,
+    time::Duration,
+};
+
+use futures_util::future::join_all;
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{
+    BucketId, BucketMap, Epoch, Hash, Height, Home, Input, Move, MoveOrder, OrderId, SecretKey,
+    ShardId, Signed,
+};
+use kedge_service::{Query, Recorded, Refusal, Reply, Request};
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Client, Cut, Member,
+    access::{Access, Errand},
+    network::Committee,
+};
+
+/// How often a home is asked whether a bucket has arrived.
+pub(crate) const ARRIVAL_POLL: Duration = Duration::from_millis(100);
+/// How long a shard may be silent before another is asked whether its buckets have moved, and how
+/// long that one has to answer.
+pub(crate) const SILENCE: Duration = Duration::from_secs(1);
+
+/// What one shard says of the buckets.
+#[derive(Clone, Debug)]
+pub struct Holdings {
+    /// It is certain only of those that it holds.
+    pub map: BucketMap,
+    /// How many accounts it has in each, by bucket.
+    pub populations: Vec<u32>,
+}
+
+impl Client {
+    /// Where this client takes the buckets to be. It asks nobody.
+    pub fn map(&self) -> BucketMap {
+        self.access.network.map.read().clone()
+    }
+
+    /// Hears every shard that answers within a second, and gives the map then.
+    pub async fn refresh_map(&self) -> BucketMap {
+        let access = self.access.within(SILENCE);
+        let shards = access.network.shards();
+        join_all(shards.map(|shard| access.holdings(shard, None))).await;
+        self.map()
+    }
+
+    /// Hears one shard, chosen at random, unless that was done a moment ago. Every shard learns of
+    /// a move within seconds, so this is the cheap way to a map that is nearly new.
+    pub async fn recent_map(&self) -> BucketMap {
+        self.access.overhear(None).await;
+        self.map()
+    }
+
+    /// What `shard` says of the buckets now.
+    pub async fn holdings(&self, shard: ShardId) -> Result<Holdings, Error> {
+        self.access.holdings(shard, None).await
+    }
+
+    /// Has `source` hand buckets over, and returns once that is acknowledged or they have gone
+    /// already. The rest happens by itself. Calling again is harmless.
+    pub async fn hand_over(
+        &self,
+        operator: &SecretKey,
+        source: ShardId,
+        order: Move,
+    ) -> Result<(), Error> {
+        let enrolment = self.enrolment(order.destination).await?;
+        let signed = Signed::new(self.genesis().id(), order, operator);
+        let input = &Input::Move(MoveOrder { signed, enrolment }.into());
+        let attempt = |member: Member| async move { member.submit(input).await.map(drop) };
+        self.access.persist(Committee::Shard(source), Errand::Write, attempt).await
+    }
+}
+
+impl Access {
+    /// Asks the shard that holds `bucket`, following it if it moves.
+    pub(crate) async fn read_at_home<T>(
+        &self,
+        bucket: BucketId,
+        request: Request,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let (home, left) = (self.network.home(bucket), deadline.duration_since(Instant::now()));
+            let access = self.within(left);
+            let mut read =
+                pin!(access.read(Committee::Shard(home.shard), request.clone(), &accept));
+            let answer = tokio::select! {
+                biased;
+                answer = &mut read => answer,
+                () = self.hear_of_move(bucket, home) => continue,
+            };
+            let Err(Error::Refused(Refusal::Elsewhere(told))) = answer else { return answer };
+            self.network.learn(bucket, told);
+            if self.network.home(bucket) == home {
+                if Instant::now() + 2 * ARRIVAL_POLL >= deadline {
+                    return Err(Refusal::Moving.into());
+                }
+                sleep(ARRIVAL_POLL).await;
+            }
+        }
+    }
+
+    /// What took a nonce, if anything has, in whichever of the payer's homes.
+    pub(crate) async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
+        let (bucket, deadline) = (id.payer.bucket(), Instant::now() + self.timeout);
+        let left = || self.within(deadline.duration_since(Instant::now()));
+        let accept = |reply| if let Reply::Record(it) = reply { Some(it) } else { None };
+        match self.read_at_home(bucket, Request::Order(id), accept).await {
+            Err(Error::Refused(Refusal::Earlier)) => {}
+            answer => return answer,
+        }
+        let mut home = Some(self.network.first_home(bucket));
+        while let Some(at) = home {
+            let request = Request::Query(Query::Taken(id));
+            if let Some(found) = left().read(Committee::Shard(at.shard), request, accept).await? {
+                return Ok(Some(found));
+            }
+            home = left().departure(bucket, at).await?.map(|(_, next)| next);
+        }
+        Err(Refusal::HistoryIncomplete.into())
+    }
+
+    /// The shard that is, or was, `bucket`'s home in `epoch`.
+    pub(crate) async fn home_in(&self, bucket: BucketId, epoch: Epoch) -> Result<ShardId, Error> {
+        let known = self.network.home(bucket);
+        let mut home = if known.epoch <= epoch { known } else { self.network.first_home(bucket) };
+        while home.epoch < epoch {
+            let never = || Malformed(format!("bucket {bucket} has had no epoch {epoch}"));
+            home = self.departure(bucket, home).await?.ok_or_else(never)?.1;
+        }
+        Ok(home.shard)
+    }
+
+    /// Asks for a map, and learns what it can from it.
+    pub(crate) async fn holdings(
+        &self,
+        shard: ShardId,
+        at: Option<Height>,
+    ) -> Result<Holdings, Error> {
+        let accept = |reply| {
+            let Reply::Map { map, populations } = reply else { return None };
+            Some(Holdings { map, populations })
+        };
+        let holdings =
+            self.read(Committee::Shard(shard), Request::Query(Query::Map(at)), accept).await?;
+        let mut known = self.network.map.write();
+        holdings.map.lines().for_each(|(bucket, home)| _ = known.learn(bucket, home));
+        Ok(holdings)
+    }
+
+    /// Hears any shard but the `silent` one, so that a former home need not be up to redirect.
+    pub(crate) async fn overhear(&self, silent: Option<ShardId>) {
+        let others = self.network.shards().filter(|&shard| Some(shard) != silent);
+        let other = others.choose(&mut rand::rng());
+        if let Some(other) = other.filter(|_| self.network.may_overhear(SILENCE / 2)) {
+            // Whoever wanted it goes on waiting, and so asks again.
+            drop(self.within(SILENCE).holdings(other, None).await);
+        }
+    }
+
+    async fn hear_of_move(&self, bucket: BucketId, home: Home) {
+        while self.network.home(bucket) == home {
+            sleep(SILENCE).await;
+            self.overhear(Some(home.shard)).await;
+        }
+    }
+
+    /// The block in which `bucket` left `home`, and its next home, if it has left.
+    async fn departure(
+        &self,
+        bucket: BucketId,
+        home: Home,
+    ) -> Result<Option<(Height, Home)>, Error> {
+        let request = Request::Query(Query::Departure(bucket, home.epoch));
+        let accept = |reply| if let Reply::Departure(it) = reply { Some(it) } else { None };
+        let departure = self.read(Committee::Shard(home.shard), request, accept).await?;
+        let next =
+            departure.map(|(height, shard)| (height, Home { shard, epoch: home.epoch.next() }));
+        next.inspect(|&(_, next)| self.network.learn(bucket, next));
+        Ok(next)
+    }
+}
+
+/// Finds buckets at one cut, by maps that are checked against its headers.
+pub(crate) struct Locator<'a> {
+    access: &'a Access,
+    cut: &'a Cut,
+    /// By root. Shards that have heard of every move have the same map, and so has the client.
+    maps: BTreeMap<Hash, BucketMap>,
+}
+
+impl<'a> Locator<'a> {
+    pub(crate) fn new(access: &'a Access, cut: &'a Cut) -> Self {
+        let known = [access.network.genesis.map(), access.network.map.read().clone()];
+        Self { access, cut, maps: known.map(|map| (map.root(), map)).into() }
+    }
+
+    /// The block after which `bucket` stood as it does at the cut. For one that is in flight there,
+    /// it is the last before its hand-over.
+    pub(crate) async fn locate(&mut self, bucket: BucketId) -> Result<(ShardId, Height), Error> {
+        let network = &self.access.network;
+        let guess = Some(network.home(bucket)).filter(|it| self.cut.anchor(it.shard).is_ok());
+        let mut shard = guess.unwrap_or_else(|| network.first_home(bucket)).shard;
+        let mut home = self.map(shard).await?.home(bucket);
+        while home.shard != shard {
+            let next = self.map(home.shard).await?.home(bucket);
+            // Others hear of a home only once it has the bucket, so this shard is the one that sent it.
+            if next.epoch < home.epoch {
+                let left = Home { shard, epoch: Epoch(home.epoch.0 - 1) };
+                let departure = self.access.departure(bucket, left).await?;
+                let before = departure.and_then(|(height, _)| height.0.checked_sub(1));
+                let denial =
+                    || Error::BadReply(format!("shard {shard} denies sending bucket {bucket}"));
+                return Ok((shard, Height(before.ok_or_else(denial)?)));
+            }
+            (shard, home) = (home.shard, next);
+        }
+        Ok((shard, self.cut.anchor(shard)?.header.height()))
+    }
+
+    async fn map(&mut self, shard: ShardId) -> Result<&BucketMap, Error> {
+        let header = &self.cut.anchor(shard)?.header;
+        match self.maps.entry(header.state.map) {
+            Entry::Occupied(known) => Ok(known.into_mut()),
+            Entry::Vacant(unknown) => {
+                let Holdings { map, .. } =
+                    self.access.holdings(shard, Some(header.height())).await?;
+                if map.root() != header.state.map {
+                    return Err(Error::BadReply(format!(
+                        "shard {shard}'s map is not the anchored one"
+                    )));
+                }
+                Ok(unknown.insert(map))
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Where buckets were, by this shard's own past. None of it reads the disk for one that has never
+//! moved.
+
+use std::collections::btree_map::Entry;
+
+use kedge_ledger::{
+    Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, ShardId, Shift,
+};
+use kedge_service::{Refusal, Reply};
+
+use super::{Past, Result};
+
+/// The time that a bucket spent on this shard in one epoch.
+pub(super) struct Stay {
+    /// The block that adopted it, or 0.
+    pub(super) start: Height,
+    /// The block that handed it over, and to whom.
+    pub(super) end: Option<(Height, ShardId)>,
+}
+
+impl Past<'_> {
+    pub(super) fn map(&self, height: Option<Height>) -> Result<Reply> {
+        let mut map = self.view.open_map.clone();
+        if let Some(height) = height {
+            self.shifts(None, self.sealed(height)?)?.iter().rev().for_each(|it| map.undo(&it.1));
+        }
+        let populations = BucketId::first(BUCKETS).map(|id| self.view.snapshot.population(id));
+        Ok(Reply::Map { map, populations: populations.collect() })
+    }
+
+    pub(super) fn stay(&self, bucket: BucketId, epoch: Epoch) -> Result<Stay> {
+        let (here, now) = (Home { shard: self.shard(), epoch }, self.view.open_map.home(bucket));
+        let shifts = self.shifts(Some(bucket), Height(0))?;
+        let start = shifts.iter().find(|it| it.1.after == here).map_or(Height(0), |it| it.0);
+        match shifts.iter().find(|it| it.1.before == here) {
+            Some(&(height, shift)) => Ok(Stay { start, end: Some((height, shift.after.shard)) }),
+            None if now == here => Ok(Stay { start, end: None }),
+            None if now.epoch < epoch => Err(Refusal::Moving),
+            None if now.epoch == epoch => Err(Refusal::Elsewhere(now)),
+            None => Err(Refusal::Earlier),
+        }
+    }
+
+    /// The next block to hand `bucket` over, which must have been here after block `height`.
+    pub(super) fn departure_after(
+        &self,
+        bucket: BucketId,
+        height: Height,
+    ) -> Result<Option<Height>> {
+        let next = self.shifts(Some(bucket), height)?.first().copied();
+        let home = next.map_or(self.view.open_map.home(bucket), |(_, shift)| shift.before);
+        if home.shard == self.shard() {
+            Ok(next.map(|it| it.0))
+        } else {
+            Err(Refusal::Elsewhere(home))
+        }
+    }
+
+    /// An account whose bucket was handed over by block `height`.
+    pub(super) fn as_it_left(&self, account: AccountId, height: Height) -> Result<Option<Account>> {
+        let mut read = self.departures.borrow_mut();
+        let sealed = match read.entry(height) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.block(height)?),
+        };
+        let departed = sealed.block.hand_overs().find(|it| it.0.bucket == account.bucket());
+        Ok(departed.ok_or(Refusal::HistoryIncomplete)?.2.get(account.slot()))
+    }
+
+    /// An account as the open block found it.
+    pub(super) fn before_open(&self, account: AccountId) -> Option<Account> {
+        match self.view.adopted.iter().find(|(bucket, _)| *bucket == account.bucket()) {
+            Some((_, accounts)) => accounts.get(account.slot()),
+            None => self.view.snapshot.account(account),
+        }
+    }
+
+    /// What the blocks after `height` did to one line of the map, or to all. Each bucket's are in order.
+    pub(super) fn shifts(
+        &self,
+        bucket: Option<BucketId>,
+        height: Height,
+    ) -> Result<Vec<(Height, Shift)>> {
+        let (view, archived) = (self.view, self.view.archived);
+        let lines = match bucket {
+            Some(bucket) => bucket.index()..bucket.index() + 1,
+            None => 0..BUCKETS,
+        };
+        let is_moved = |index: &usize| view.open_map.0[*index].epoch > Epoch(0);
+        let moved: Vec<_> =
+            lines.filter(is_moved).flat_map(|it| BucketId::new(it as u64)).collect();
+        let Some((&first, &last)) = moved.first().zip(moved.last()) else { return Ok(Vec::new()) };
+
+        let mut shifts = Vec::new();
+        if height < archived {
+            shifts = self.history.look_up(archived, |index| index.shifts((first, last)))?;
+            shifts.retain(|&(at, _)| at <= archived);
+        }
+        for block in view.blocks.iter().map(|it| &it.block) {
+            let own = block.shifts.iter().filter(|it| (first..=last).contains(&it.bucket));
+            shifts.extend(own.map(|&shift| (block.header.height(), shift)));
+        }
+        let (sealed, open) = (&view.snapshot.books().map, &view.open_map);
+        let in_open =
+            |bucket| Shift { bucket, before: sealed.home(bucket), after: open.home(bucket) };
+        let in_open = moved.into_iter().map(in_open).filter(|shift| shift.before != shift.after);
+        shifts.extend(in_open.map(|shift| (self.top().next(), shift)));
+        shifts.retain(|&(at, _)| at > height);
+        Ok(shifts)
+    }
+}

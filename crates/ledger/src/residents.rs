@@ -1,0 +1,228 @@
+//! The accounts of one bucket, and how they get from one shard to another.
+//!
+//! They are no input of any block: a verifier needs only the root and the total in the hand-over.
+//! The adopting shard gathers them beforehand, parcel by parcel, and hashes them as they come.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_merkle::{Paged, Tree};
+
+use crate::{
+    Account, AccountId, Amount, BUCKETS, BucketId, BucketSummary, Format, HandOver, at_most,
+};
+
+/// The accounts of one bucket, by slot. Copies share memory until one of them changes.
+#[derive(Clone, Default, derive_more::Debug)]
+#[debug("{count} accounts")]
+pub struct Residents {
+    slots: Paged<Option<Account>>,
+    count: u32,
+}
+
+impl Residents {
+    /// How many there are.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The one at `slot`.
+    pub fn get(&self, slot: u32) -> Option<Account> {
+        self.slots.get(slot)
+    }
+
+    /// Those from the slot `first` on, in order.
+    pub fn from(&self, first: u32) -> impl Iterator<Item = (u32, Account)> {
+        self.slots.iter_from(first).filter_map(|(slot, account)| Some((slot, account?)))
+    }
+
+    /// All of them with their ids, given their bucket.
+    pub fn of(&self, bucket: BucketId) -> impl Iterator<Item = (AccountId, Account)> {
+        self.from(0).filter_map(move |(slot, account)| Some((bucket.account(slot).ok()?, account)))
+    }
+
+    /// Whether they hash and add up to `summary`.
+    pub fn make(&self, summary: BucketSummary) -> bool {
+        self.total() == Some(summary.total) && self.tree().root() == summary.root
+    }
+
+    /// Up to `most` of them, from the slot `first` on.
+    pub fn parcel(&self, hand_over: HandOver, first: u32, most: usize) -> Parcel {
+        let mut rest = self.from(first);
+        let accounts = rest.by_ref().take(most.min(Parcel::MAX)).collect();
+        Parcel { hand_over, first, accounts, is_last: rest.next().is_none() }
+    }
+
+    pub(crate) fn set(&mut self, slot: u32, account: Option<Account>) {
+        let before = self.slots.set(slot, account);
+        self.count = self.count + u32::from(account.is_some()) - u32::from(before.is_some());
+    }
+
+    pub(crate) fn total(&self) -> Option<Amount> {
+        self.from(0).try_fold(Amount::ZERO, |sum, (_, account)| sum.checked_add(account.balance))
+    }
+
+    pub(crate) fn tree(&self) -> Tree {
+        let mut tree = Tree::default();
+        tree.update(self.from(0).map(|(slot, account)| (slot, account.leaf())));
+        tree
+    }
+}
+
+impl FromIterator<(u32, Account)> for Residents {
+    fn from_iter<I: IntoIterator<Item = (u32, Account)>>(accounts: I) -> Self {
+        let mut residents = Self::default();
+        accounts.into_iter().for_each(|(slot, account)| residents.set(slot, Some(account)));
+        residents
+    }
+}
+
+impl PartialEq for Residents {
+    fn eq(&self, other: &Self) -> bool {
+        self.from(0).eq(other.from(0))
+    }
+}
+
+impl Eq for Residents {}
+
+/// How many, and then each with its slot.
+impl BorshSerialize for Residents {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        self.from(0).try_for_each(|entry| entry.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Residents {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut residents, mut next) = (Self::default(), 0);
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (slot, account) = <(u32, Account)>::deserialize_reader(reader)?;
+            if !(next..BucketId::SLOTS).contains(&slot) {
+                return Err(io::Error::other("a slot is out of order, or out of range"));
+            }
+            residents.set(slot, Some(account));
+            next = slot + 1;
+        }
+        Ok(residents)
+    }
+}
+
+/// Some accounts of a bucket that has been handed over.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    /// What all of them together must match.
+    pub hand_over: HandOver,
+    /// The slot after the last one in the parcel before. The first parcel has 0.
+    pub first: u32,
+    /// The next accounts, by slot.
+    #[borsh(deserialize_with = "at_most::<{ Parcel::MAX }, _>")]
+    pub accounts: Vec<(u32, Account)>,
+    /// Whether there are no more.
+    pub is_last: bool,
+}
+
+impl Parcel {
+    /// The most accounts in one. Hashing so many takes about a millisecond.
+    pub const MAX: usize = 4096;
+}
+
+/// The accounts were not the ones that were handed over. All that had come is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the accounts of bucket {0} do not match its hand-over")]
+pub struct Spoiled(pub BucketId);
+
+/// The buckets whose accounts have come, or are coming, ahead of their adoption.
+#[derive(Clone, Debug, Default)]
+pub struct Staging(BTreeMap<BucketId, Arc<Staged>>);
+
+#[derive(Clone, derive_more::Debug)]
+pub(crate) struct Staged {
+    pub(crate) hand_over: HandOver,
+    pub(crate) residents: Residents,
+    #[debug(skip)]
+    pub(crate) tree: Tree,
+    total: u128,
+    next: u32,
+    /// The root vouches for every account and every empty slot, so nothing else need be checked.
+    is_whole: bool,
+}
+
+impl Staged {
+    fn new(hand_over: HandOver) -> Self {
+        let (residents, tree) = Default::default();
+        Self { hand_over, residents, tree, total: 0, next: 0, is_whole: false }
+    }
+
+    /// Gives whether the slots were in order.
+    fn add(&mut self, accounts: &[(u32, Account)]) -> bool {
+        for &(slot, account) in accounts {
+            if !(self.next..BucketId::SLOTS).contains(&slot) {
+                return false;
+            }
+            self.residents.set(slot, Some(account));
+            self.total += u128::from(account.balance);
+            self.next = slot + 1;
+        }
+        self.tree.update(accounts.iter().map(|(slot, account)| (*slot, account.leaf())));
+        let BucketSummary { root, total } = self.hand_over.summary;
+        self.is_whole = self.tree.root() == root && self.total == total.into();
+        true
+    }
+}
+
+impl Staging {
+    /// The slot that the next parcel of `hand_over` must start from, unless its accounts are whole.
+    pub fn wanted(&self, hand_over: &HandOver) -> Option<u32> {
+        match self.get(hand_over.bucket).filter(|staged| staged.hand_over == *hand_over) {
+            Some(staged) => (!staged.is_whole).then_some(staged.next),
+            None => Some(0),
+        }
+    }
+
+    /// Takes the parcel if it is the one that is wanted. Any other has no effect.
+    pub(crate) fn add(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
+        let Parcel { hand_over, first, ref accounts, is_last } = *parcel;
+        if self.wanted(&hand_over) != Some(first) {
+            return Ok(());
+        }
+        let earlier = self.0.remove(&hand_over.bucket).filter(|it| it.hand_over == hand_over);
+        let mut staged = earlier.map_or_else(|| Staged::new(hand_over), Arc::unwrap_or_clone);
+        if !staged.add(accounts) || (is_last && !staged.is_whole) {
+            return Err(Spoiled(hand_over.bucket));
+        }
+        self.0.insert(hand_over.bucket, Arc::new(staged));
+        Ok(())
+    }
+
+    pub(crate) fn get(&self, bucket: BucketId) -> Option<&Staged> {
+        self.0.get(&bucket).map(Arc::as_ref)
+    }
+
+    pub(crate) fn take(&mut self, bucket: BucketId) -> Option<Arc<Staged>> {
+        self.0.remove(&bucket)
+    }
+}
+
+/// No hash is written, so what is read back counts as whole only if it is.
+impl BorshSerialize for Staging {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let all: Vec<_> = self.0.values().map(|it| (it.hand_over, &it.residents)).collect();
+        all.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Staging {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let all = at_most::<BUCKETS, (HandOver, Residents)>(reader)?;
+        if !all.is_sorted_by(|left, right| left.0.bucket < right.0.bucket) {
+            return Err(io::Error::other("the staged buckets are not in order"));
+        }
+        let stage = |(hand_over, residents): (HandOver, Residents)| {
+            let mut staged = Staged::new(hand_over);
+            staged.add(&Vec::from_iter(residents.from(0)));
+            (hand_over.bucket, Arc::new(staged))
+        };
+        Ok(Self(all.into_iter().map(stage).collect()))
+    }
+}

@@ -1,0 +1,151 @@
+//! A bucket moves only on the operator's word, and arrives only as it left.
+
+use std::sync::Arc;
+
+use kedge_ledger::{
+    Account, AccountId, Accounts, Amount, Block, BucketId, Bundle, Epoch, Evidence, Flaw, Format,
+    Header, Home, Input, LeftOut, MoveOrder, Parcel, Receipt, Spoiled, State, Void, check_inputs,
+    testing::{Fixture, account, shard, stage, transfer},
+};
+use kedge_merkle::Tree;
+use kedge_proof::Rejection;
+
+use crate::{Case, ledger};
+
+/// It holds accounts 0, 4096 and 8192.
+const BUCKET: BucketId = AccountId::TREASURY.bucket();
+
+/// Shard 0 has handed the bucket over to shard 1, which has yet to hear of it.
+struct Moving {
+    ledger: Fixture,
+    destination: State,
+    block: Block,
+    bundle: Evidence<Bundle>,
+}
+
+impl Moving {
+    fn new() -> Self {
+        let mut ledger = ledger();
+        let order = ledger.move_to(shard(1), &ledger.genesis.map(), [BUCKET]);
+        let block = ledger.block(&mut ledger.origin(shard(0)), [order]).block;
+        let anchor = ledger.anchor_one(block.header);
+        let bundle = ledger.bundles(&block, &anchor).remove(0);
+        Self { destination: ledger.origin(shard(1)), ledger, block, bundle }
+    }
+
+    fn parcel(&self) -> Parcel {
+        self.block.departed[0].parcel(self.bundle.claim.hand_overs[0], 0, Parcel::MAX)
+    }
+
+    fn execute(&mut self, input: Input) -> Result<Vec<Void>, LeftOut> {
+        let executed = self.destination.execute(&self.ledger.genesis, self.ledger.piece([input]));
+        executed.map(|it| it.voids)
+    }
+
+    /// The adoption, and a payment from the bucket in the same block.
+    fn adopted(mut self) -> Case {
+        stage(&mut self.destination, &self.block);
+        let inputs = [self.bundle.into(), self.ledger.pay(transfer(4096, 0, 1, 60))];
+        let case = Case::of(self.ledger, &mut self.destination, inputs);
+        assert_eq!(self.destination.account(account(1)).unwrap().balance, Amount(160));
+        case
+    }
+
+    /// The hand-over's bundle, changed and anchored with the main shard's own keys.
+    fn forged(&mut self, change: impl FnOnce(&mut Bundle)) -> Input {
+        let mut claim = self.bundle.claim.clone();
+        change(&mut claim);
+        let outbox = Tree::from_iter([claim.leaf()]);
+        let anchor = self.ledger.anchor_one(Header { outbox: outbox.root(), ..self.block.header });
+        Evidence { claim, path: outbox.path(0), anchor }.into()
+    }
+}
+
+#[test]
+fn an_adopted_account_can_pay_in_the_block_that_adopts_it() {
+    assert_eq!(Moving::new().adopted().verify(), Ok(()));
+}
+
+#[test]
+fn a_witness_must_show_the_accounts_that_were_handed_over() {
+    let spoilers: [fn(&mut Option<Account>); 3] = [
+        |it| *it = None,
+        |it| it.as_mut().unwrap().balance.0 -= 1,
+        |it| it.as_mut().unwrap().owner.0[0] ^= 1,
+    ];
+    for spoil in spoilers {
+        let mut case = Moving::new().adopted();
+        spoil(&mut case.proof.trace.witness.accounts[1].1);
+        assert_eq!(case.verify(), Err(Rejection::HandOver(BUCKET)));
+    }
+    let mut case = Moving::new().adopted();
+    case.proof.trace.witness.buckets[0].total.0 += 1;
+    assert_eq!(case.verify(), Err(Rejection::HandOver(BUCKET)));
+}
+
+#[test]
+fn accounts_that_are_altered_repeated_lost_or_added_are_never_adopted() {
+    type Slots = Vec<(u32, Account)>;
+    let spoilers: [fn(&mut Slots); 6] = [
+        |all| all[1].1.nonce.0 += 1,
+        |all| (all[0].1.balance, all[1].1.balance) = (Amount(99), Amount(101)),
+        |all| all.insert(1, all[1]),
+        |all| all.truncate(2),
+        |all| all.push((3, Account { balance: Amount::ZERO, ..all[0].1 })),
+        |all| all.push((BucketId::SLOTS, all[0].1)),
+    ];
+    for spoil in spoilers {
+        let mut moving = Moving::new();
+        let mut parcel = moving.parcel();
+        spoil(&mut parcel.accounts);
+        assert_eq!(moving.destination.stage(&parcel), Err(Spoiled(BUCKET)));
+        assert_eq!(moving.execute(moving.bundle.clone().into()), Err(LeftOut::NotStaged(BUCKET)));
+        assert_eq!(moving.adopted().verify(), Ok(()));
+    }
+}
+
+#[test]
+fn a_hand_over_that_no_valid_block_could_have_sent_is_void() {
+    let forgeries: [fn(&mut Bundle); 2] = [
+        |bundle| bundle.hand_overs.push(bundle.hand_overs[0]),
+        |bundle| bundle.receipts.push(Receipt::Credit(transfer(12_288, 0, 16_384, 1))),
+    ];
+    for forge in forgeries {
+        let mut moving = Moving::new();
+        stage(&mut moving.destination, &moving.block);
+        let forged = moving.forged(forge);
+        assert_eq!(moving.execute(forged), Ok(vec![Void::Impossible]));
+    }
+
+    let mut moving = Moving::new();
+    stage(&mut moving.destination, &moving.block);
+    assert_eq!(moving.execute(moving.bundle.clone().into()), Ok(vec![]));
+    let again = moving.forged(|bundle| bundle.first.0 += 1);
+    assert_eq!(moving.execute(again), Ok(vec![Void::Impossible]));
+}
+
+#[test]
+fn no_page_of_a_map_takes_a_bucket_from_its_holder() {
+    let mut moving = Moving::new();
+    let (mut map, held) = (moving.ledger.genesis.map(), account(1).bucket());
+    map.learn(held, Home { shard: shard(0), epoch: Epoch(1) });
+    let mut header = moving.block.header;
+    header.state.map = map.root();
+    let page = map.prove_news(shard(0), &moving.ledger.genesis.map()).remove(0);
+    let forged = Input::Homes(Arc::new(page.anchored(moving.ledger.anchor_one(header))));
+    assert_eq!(moving.execute(forged), Ok(vec![Void::Impossible]));
+}
+
+#[test]
+fn a_move_to_a_later_shard_needs_that_shards_own_enrolment() {
+    let mut ledger = ledger();
+    let new = ledger.admit();
+    let Input::Move(order) = ledger.move_to(new, &ledger.genesis.map(), [BUCKET]) else { panic!() };
+    let flaw = |enrolment| {
+        let order = MoveOrder { signed: order.signed.clone(), enrolment };
+        check_inputs(&ledger.genesis, [Input::Move(Arc::new(order))])[0].sound().err()
+    };
+    assert_eq!(flaw(order.enrolment.clone()), None);
+    assert_eq!(flaw(None), Some(Flaw::NoSuchShard));
+    assert_eq!(flaw(Some(ledger.enrolment(shard(1)))), Some(Flaw::NoSuchShard));
+}

@@ -1,0 +1,61 @@
+//! What the replicated state has to do with buckets that come and go.
+
+use kedge_ledger::{BucketId, BucketMap, Evidence, HandOver, MapPage, Parcel, Residents};
+
+use super::Chain;
+use crate::{context::Context, departed::Departed};
+
+impl Chain {
+    /// Where this shard takes the buckets to be, with the open block.
+    pub fn map(&self) -> &BucketMap {
+        &self.books().map
+    }
+
+    pub(crate) fn departed(&self) -> &Departed {
+        &self.departed
+    }
+
+    /// How many accounts a bucket had when the open block began.
+    pub(crate) fn population(&self, bucket: BucketId) -> u32 {
+        self.executor.closed().population(bucket)
+    }
+
+    /// Whether `hand_over` could still be adopted here.
+    pub(crate) fn awaits(&self, hand_over: &HandOver) -> bool {
+        self.executor.awaits(hand_over)
+    }
+
+    /// The first slot of `hand_over` whose account has not come, unless all have.
+    pub(crate) fn wanted(&self, hand_over: &HandOver) -> Option<u32> {
+        self.executor.staging().wanted(hand_over)
+    }
+
+    /// The map as last anchored.
+    pub(crate) fn anchored_map(&self) -> Option<&BucketMap> {
+        self.anchored.as_ref().map(|(_, books)| &books.map)
+    }
+
+    /// Evidence of the adoptions here that are final, and that `map` has not heard of.
+    pub(crate) fn news_for(&self, map: &BucketMap) -> Vec<Evidence<MapPage>> {
+        let Some((anchor, books)) = &self.anchored else { return Vec::new() };
+        let pages = books.map.prove_news(books.shard, map).into_iter();
+        pages.map(|page| page.anchored((**anchor).clone())).collect()
+    }
+
+    /// The buckets that the open block has adopted, as they came.
+    pub(super) fn adopted(&self) -> Vec<(BucketId, Residents)> {
+        let shifts = self.executor.closed().books().map.shifts(self.map()).into_iter();
+        let adopted = shifts.map(|shift| shift.bucket).filter(|&it| self.books().holds(it));
+        adopted.map(|bucket| (bucket, self.executor.residents(bucket))).collect()
+    }
+
+    pub(super) fn stage(&mut self, context: &mut Context, parcels: &[Parcel]) {
+        for parcel in parcels {
+            context.counters.add("accounts_fetched", parcel.accounts.len() as u64);
+            if let Err(spoiled) = self.executor.stage(parcel) {
+                tracing::error!("{spoiled}, and will be fetched again");
+                context.counters.count("buckets_spoiled");
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Fetching the accounts of buckets that are on their way here, and putting them in the log.
+//!
+//! One parcel's worth from each source is under way at a time, so payments keep their share of the
+//! log. How far each bucket has got is replicated state, and a new leader goes on from there.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_committee::{LogIndex, Moment};
+use kedge_ledger::{BucketId, Checked, HandOver, Input, Parcel, Seat, ShardId};
+use kedge_wire::{MAX_ITEMS, Moving};
+
+use super::Log;
+use crate::{Chain, Entry, context::Context, settings::millis};
+
+/// A source's member that has not answered by then is given up on.
+const PATIENCE: Duration = millis(400);
+/// The pause before asking the next member, when one was no help.
+const RETRY: Duration = millis(20);
+/// An offer is only somebody's word. It is forgotten after this, unless it is repeated.
+const OFFER_LIFE: Duration = millis(5000);
+
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    expected: BTreeMap<BucketId, Expected>,
+    fetches: BTreeMap<ShardId, Fetch>,
+}
+
+struct Expected {
+    source: ShardId,
+    hand_over: HandOver,
+    /// When to forget it, unless it is known to be anchored.
+    until: Option<Moment>,
+    /// The last entry with a parcel for this bucket.
+    last_parcel: LogIndex,
+}
+
+struct Fetch {
+    seat: Seat,
+    stage: Stage,
+    /// The first thing that was last asked for, which tells whether the answer helped.
+    asked: Option<(HandOver, u32)>,
+}
+
+enum Stage {
+    Resting(Moment),
+    Asking(Moment),
+    Fetched(Vec<Parcel>),
+    Proposed(LogIndex),
+}
+
+impl Arrivals {
+    pub(crate) fn handle_offer(
+        &mut self,
+        context: &Context,
+        (source, seat): (ShardId, Seat),
+        hand_overs: &[HandOver],
+    ) {
+        for hand_over in hand_overs {
+            if self.expected.get(&hand_over.bucket).is_none_or(|it| it.until.is_some()) {
+                self.expect((source, seat), *hand_over, Some(context.now + OFFER_LIFE));
+            }
+        }
+    }
+
+    pub(crate) fn handle_parcels(&mut self, (source, seat): (ShardId, Seat), parcels: Vec<Parcel>) {
+        let accounts: usize = parcels.iter().map(|parcel| parcel.accounts.len()).sum();
+        if let Some(fetch) = self.fetches.get_mut(&source)
+            && matches!(fetch.stage, Stage::Asking(_))
+            && fetch.seat == seat
+            && accounts <= Parcel::MAX
+        {
+            fetch.stage = Stage::Fetched(parcels);
+        }
+    }
+
+    /// Whether a bundle from `from`, if proposed now, will find the accounts of all its buckets.
+    /// Those that it would not are fetched.
+    pub(crate) fn admits(
+        &mut self,
+        chain: &Chain,
+        from: (ShardId, Seat),
+        bundle: &Checked,
+    ) -> bool {
+        let Input::Bundle(evidence) = bundle.as_ref() else { return true };
+        let bundle = &evidence.claim;
+        if bundle.hand_overs.is_empty()
+            || bundle.first < chain.books().channel(from.0).received.count
+        {
+            return true;
+        }
+        let mut is_ready = true;
+        for hand_over in &bundle.hand_overs {
+            let last_parcel = self.expect(from, *hand_over, None).last_parcel;
+            is_ready &= chain.wanted(hand_over).is_none() && last_parcel <= chain.applied().index;
+        }
+        is_ready
+    }
+
+    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
+        let Self { expected, fetches } = self;
+        expected.retain(|_, it| {
+            chain.awaits(&it.hand_over) && it.until.is_none_or(|until| context.now < until)
+        });
+        fetches.retain(|&source, _| expected.values().any(|it| it.source == source));
+        for (&source, fetch) in fetches {
+            match &mut fetch.stage {
+                Stage::Fetched(parcels) => {
+                    let index = propose(std::mem::take(parcels), expected, log);
+                    fetch.stage = Stage::Proposed(index.unwrap_or_default());
+                }
+                Stage::Asking(until) if *until <= context.now => fetch.give_up(context),
+                _ => {}
+            }
+            if matches!(fetch.stage, Stage::Proposed(index) if index <= chain.applied().index) {
+                match fetch
+                    .asked
+                    .filter(|(it, first)| chain.wanted(it).is_some_and(|at| at <= *first))
+                {
+                    Some(_) => fetch.give_up(context),
+                    None => fetch.stage = Stage::Resting(context.now),
+                }
+            }
+            if matches!(fetch.stage, Stage::Resting(until) if until <= context.now) {
+                let own = expected.values().filter(|it| it.source == source);
+                let wanted =
+                    own.filter_map(|it| Some((it.hand_over, chain.wanted(&it.hand_over)?)));
+                fetch.ask(context, source, wanted.take(MAX_ITEMS).collect());
+            }
+        }
+    }
+
+    pub(crate) fn deadlines(&self) -> impl Iterator<Item = Moment> {
+        self.fetches.values().filter_map(|fetch| match fetch.stage {
+            Stage::Resting(until) | Stage::Asking(until) => Some(until),
+            Stage::Fetched(_) | Stage::Proposed(_) => None,
+        })
+    }
+
+    fn expect(
+        &mut self,
+        (source, seat): (ShardId, Seat),
+        hand_over: HandOver,
+        until: Option<Moment>,
+    ) -> &Expected {
+        let stage = Stage::Resting(Moment::default());
+        self.fetches.entry(source).or_insert(Fetch { seat, stage, asked: None });
+        let earlier = self.expected.remove(&hand_over.bucket);
+        let last_parcel = earlier.map(|it| it.last_parcel).unwrap_or_default();
+        let expected = Expected { source, hand_over, until, last_parcel };
+        self.expected.entry(hand_over.bucket).or_insert(expected)
+    }
+}
+
+impl Fetch {
+    fn ask(&mut self, context: &mut Context, source: ShardId, wanted: Vec<(HandOver, u32)>) {
+        self.asked = wanted.first().copied();
+        if self.asked.is_some() {
+            self.stage = Stage::Asking(context.now + PATIENCE);
+            context.tell_member((source, self.seat), Moving::WantAccounts(wanted));
+        }
+    }
+
+    fn give_up(&mut self, context: &mut Context) {
+        context.counters.count("fetches_in_vain");
+        (self.seat, self.stage) = (self.seat.next(), Stage::Resting(context.now + RETRY));
+    }
+}
+
+/// A parcel of some other hand-over would replace what is staged for its bucket, so it is dropped.
+fn propose(
+    mut parcels: Vec<Parcel>,
+    expected: &mut BTreeMap<BucketId, Expected>,
+    log: &mut Log,
+) -> Option<LogIndex> {
+    let named = |it: &Parcel| expected.get(&it.hand_over.bucket).map(|it| it.hand_over);
+    parcels.retain(|parcel| named(parcel) == Some(parcel.hand_over));
+    let buckets: Vec<_> = parcels.iter().map(|parcel| parcel.hand_over.bucket).collect();
+    let index = log.propose(Entry::Parcels(Some(parcels).filter(|it| !it.is_empty())?))?;
+    for bucket in buckets {
+        expected.entry(bucket).and_modify(|it| it.last_parcel = index);
+    }
+    Some(index)
+}
