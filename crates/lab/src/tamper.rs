@@ -17,6 +17,7 @@ mod forger;
 mod headers;
 mod history;
 mod kind;
+mod moves;
 mod orders;
 mod receipts;
 mod report;

@@ -2,7 +2,7 @@
 
 use kedge_proof::Proof;
 
-use super::{Forger, Forgery, Outcome, Random, bytes, headers, orders, receipts, witnesses};
+use super::{Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, witnesses};
 
 /// The [`Expected`] for a pattern over rejections, with every variant in scope.
 macro_rules! rejected {
@@ -67,5 +67,6 @@ pub(super) const ANY_REASON: Expected =
 
 /// Every kind.
 pub(super) fn all() -> Vec<Kind> {
-    [bytes::KINDS, orders::KINDS, receipts::KINDS, witnesses::KINDS, headers::KINDS].concat()
+    [bytes::KINDS, orders::KINDS, receipts::KINDS, moves::KINDS, witnesses::KINDS, headers::KINDS]
+        .concat()
 }
