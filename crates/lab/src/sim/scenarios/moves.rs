@@ -1,0 +1,190 @@
+//! Buckets that move while machines fail. The bucket of account 0 starts on shard 0.
+
+use kedge_ledger::{
+    AccountId, Amount, BucketId, Decline, Epoch, Home, Record,
+    testing::{account, shard},
+};
+use kedge_service::{Query, Reply, Request};
+
+use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
+use crate::sim::agenda::{millis, seconds};
+
+const BUCKET: BucketId = AccountId::TREASURY.bucket();
+
+impl Run {
+    fn begin_move(&mut self, to: u64) {
+        self.clients.move_buckets(&self.world, &[BUCKET], shard(to));
+    }
+
+    /// Where a shard takes the bucket to be.
+    fn home_by(&mut self, number: u64) -> Check<Home> {
+        let leader = self.leader(committee(number))?;
+        match self.insist(leader, Request::Query(Query::Map(None)))? {
+            Reply::Map { map, .. } => Ok(map.home(BUCKET)),
+            other => panic!("{other:?} is no map"),
+        }
+    }
+
+    /// Runs until a shard knows of that epoch, and gives the bucket's home in it.
+    fn await_epoch(&mut self, number: u64, epoch: u64) -> Check<u64> {
+        let end = self.world.now + seconds(10);
+        while self.home_by(number)?.epoch < Epoch(epoch) {
+            assert!(self.world.now < end, "shard {number} does not get to epoch {epoch}");
+            self.run_for(millis(10))?;
+        }
+        Ok(self.home_by(number)?.shard.get())
+    }
+}
+
+/// The first milliseconds hold the order, the offer, the parcel and their entries. The rest are the
+/// two blocks on their way to their anchors, and the time until the source may forget.
+#[test]
+fn a_move_finishes_though_either_leader_dies_at_any_step() -> Check {
+    let [source, destination] = [0, 1].map(committee);
+    let block = |of| {
+        [(Cue::Seal, of), (Cue::Proof, of), (Cue::Candidate, of), (Cue::Anchor, Committee::Main)]
+    };
+    let steps = [&block(source)[..], &[(Cue::Receipts, source)], &block(destination)].concat();
+    let early = (0..24).step_by(2).map(|wait_ms| (0, wait_ms));
+    let later = (1..=steps.len()).flat_map(|count| [(count, 0), (count, 3)]);
+    let last = [500, 2000, 2500].map(|wait_ms| (steps.len(), wait_ms));
+
+    for (count, wait_ms) in early.chain(later).chain(last) {
+        for side in [source, destination] {
+            let mut run = Run::started(Plan::quiet(2))?;
+            let victim = run.leader(side)?;
+            run.pay(0, 2)?;
+            run.pay(1, 3)?;
+            run.calm()?;
+            run.run_for(millis(300))?;
+            run.begin_move(1);
+            for &(cue, by) in &steps[..count] {
+                run.await_cue(cue, &by.members())?;
+            }
+            run.run_for(millis(wait_ms))?;
+            run.cut_power(&[victim])?;
+
+            run.clients.apply_load(run.world.now, run.world.now + millis(500));
+            assert_eq!(run.await_epoch(1, 1)?, 1);
+            run.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_receipt_follows_its_payee_there_and_back_and_later_ones_go_straight() -> Check {
+    let mut run = Run::started(Plan::quiet(3))?;
+    run.world.network.separate(
+        &committee(2).members(),
+        &committee(1).members(),
+        run.world.now + seconds(3),
+    );
+    run.begin_move(1);
+    run.await_epoch(1, 1)?;
+    run.calm()?;
+    let stale = ticket(run.pay(2, 0)?);
+    run.begin_move(0);
+    assert_eq!((stale.destination, run.await_epoch(0, 2)?), (shard(0), 0));
+    run.calm()?;
+
+    run.begin_move(1);
+    assert_eq!(run.await_epoch(2, 3)?, 1);
+    assert_eq!(ticket(run.pay(2, 0)?).destination, shard(1));
+    run.finish()
+}
+
+#[test]
+fn what_is_forwarded_to_a_dead_shard_is_bounded_and_holds_up_nothing_else() -> Check {
+    let mut plan = Plan::quiet(3);
+    plan.settings.limits.channel_receipts = 8;
+    let mut run = Run::started(plan)?;
+    run.cut_power(&committee(1).members())?;
+    run.begin_move(1);
+    run.await_epoch(0, 1)?;
+
+    let mut outcomes = Vec::new();
+    for _ in 0..100 {
+        outcomes.push(run.pay(2, 0)?.record);
+        run.run_for(millis(200))?;
+    }
+    let is_busy = |it: &Record| matches!(it, Record::Declined(_, Decline::DestinationBusy));
+    assert!(outcomes[20..].iter().all(is_busy), "{outcomes:?}");
+    let other = ticket(run.pay(2, 3)?);
+    assert!(run.await_arrival(other)? < seconds(1));
+
+    committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    assert_eq!(run.await_epoch(2, 1)?, 1);
+    run.calm()?;
+    assert_eq!(ticket(run.pay(2, 0)?).destination, shard(1));
+    run.finish()
+}
+
+#[test]
+fn the_only_copy_of_a_bucket_outlives_every_disk_of_its_source() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1500;
+    let mut run = Run::started(plan)?;
+    run.cut_power(&committee(1).members())?;
+    run.begin_move(1);
+    run.await_epoch(0, 1)?;
+    for node in committee(0).members() {
+        for _ in 0..10 {
+            run.pay(2, 4)?;
+            run.run_for(millis(200))?;
+        }
+        run.restart_empty(node)?;
+        run.wait_for(|run| (!run.world.is_healthy(node)).then(|| format!("{node} is not back")))?;
+    }
+    assert!(run.count("checkpoints_installed") >= 5);
+
+    committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.finish()
+}
+
+/// The main shard is down meanwhile, so the hand-over cannot be anchored.
+#[test]
+fn a_bucket_of_several_parcels_is_fetched_once_and_before_its_anchor() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.setup.balances.extend((1..9000).map(|slot| (account(slot * 4096), Amount(slot % 3))));
+    let mut run = Run::started(plan)?;
+    let leader = run.leader(committee(1))?;
+    run.cut_power(&Committee::Main.members())?;
+    run.begin_move(1);
+    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    run.cut_power(&[leader])?;
+    run.run_for(seconds(3))?;
+    let survivor = run.leader(committee(1))?;
+    let fetched =
+        |run: &Run| run.world.status(survivor).map(|it| it.counters.get("accounts_fetched"));
+    assert_eq!((fetched(&run), run.home_by(1)?.epoch), (Some(9000), Epoch(0)));
+
+    Committee::Main.members().into_iter().try_for_each(|node| run.world.start(node))?;
+    assert_eq!((run.await_epoch(1, 1)?, fetched(&run)), (1, Some(9000)));
+    run.finish()
+}
+
+#[test]
+fn a_member_that_joins_by_checkpoint_has_the_accounts_that_were_staged() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1500;
+    let mut run = Run::started(plan)?;
+    let (source, main) = (committee(0).members(), Committee::Main.members());
+    run.world.network.separate(&source, &main, run.world.now + seconds(20));
+    run.begin_move(1);
+    for _ in 0..30 {
+        run.pay(1, 3)?;
+        run.run_for(millis(200))?;
+    }
+    let (_, [follower, ..]) = run.leader_and_followers(committee(1))?;
+    run.restart_empty(follower)?;
+    run.wait_for(|run| (!run.world.is_healthy(follower)).then(|| "it is not back".into()))?;
+    assert_eq!(run.home_by(1)?.epoch, Epoch(0));
+
+    run.calm()?;
+    let counters = run.world.status(follower).expect("it is up").counters;
+    assert_eq!([counters.get("checkpoints_installed"), counters.get("accounts_fetched")], [1, 0]);
+    assert_eq!((run.await_epoch(1, 1)?, run.count("pieces_not_staged")), (1, 0));
+    run.finish()
+}
