@@ -16,6 +16,7 @@ mod operate;
 mod output;
 mod pay;
 mod provision;
+mod rebalance;
 mod reconcile;
 mod record;
 mod replace;
@@ -91,6 +92,10 @@ enum Command {
     Vouch(operate::VouchArgs),
     /// Change what proofs cost on the running nodes
     ProofCost(operate::ProofCostArgs),
+    /// Move buckets until the shards are even, as the operator
+    Rebalance(rebalance::Args),
+    /// Move one bucket to another shard, as the operator
+    Move(rebalance::MoveArgs),
     /// Turn a topology file into a ledger: its genesis, keys, certificates and settings
     Init(init::Args),
     /// Run one node
@@ -136,6 +141,8 @@ impl Command {
             Self::Token(args) => operate::token(args),
             Self::Vouch(args) => operate::vouch(args),
             Self::ProofCost(args) => operate::proof_cost(args),
+            Self::Rebalance(args) => rebalance::run(args),
+            Self::Move(args) => rebalance::move_one(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::Seed(args) => seed::run(args),

@@ -9,18 +9,7 @@ use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
 use kedge_ledger::{AccountId, Amount, Flaw, Nonce, Order, Orders, Reference, Signed, Transfer};
 use kedge_service::Refusal;
 use rustix::process::Signal;
-use serde_json::Value;
 use tempfile::TempDir;
-
-fn command(dev: &Dev, line: &str) -> Command {
-    let mut command = dev.kedge(&line.split(' ').collect::<Vec<_>>());
-    command.args(["--timeout", "100"]).current_dir(dev.path());
-    command
-}
-
-fn ask(dev: &Dev, line: &str) -> Value {
-    serde_json::from_str(&succeed(command(dev, line).arg("--json"))).unwrap()
-}
 
 /// Restores the backup in `old` onto the machines of the topology there.
 fn restore(old: &Path, new: &Path) -> Command {
@@ -35,18 +24,18 @@ fn restore(old: &Path, new: &Path) -> Command {
 /// 7 is on its way from account 1 to account 2, and 9 to an account that does not exist.
 fn backed_up() -> TempDir {
     let dev = Dev::start(&["--shards", "3"]);
-    ask(&dev, "pay 3 6 100 --wait final");
+    dev.ask("pay 3 6 100 --wait final");
     let payees = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-2-{seat}")));
     payees.iter().for_each(|member| member.signal(Signal::STOP));
-    ask(&dev, "pay 1 2 7 --wait final");
-    ask(&dev, "pay 1 1001 9 --wait final");
-    let height = ask(&dev, "balance 1 --anchored")["height"].clone();
+    dev.ask("pay 1 2 7 --wait final");
+    dev.ask("pay 1 1001 9 --wait final");
+    let height = dev.ask("balance 1 --anchored")["height"].clone();
     payees.iter().for_each(|member| member.signal(Signal::CONT));
-    ask(&dev, "pay 4 5 1000");
+    dev.ask("pay 4 5 1000");
 
-    let backup = ask(&dev, &format!("backup backup --at {height}"));
+    let backup = dev.ask(&format!("backup backup --at {height}"));
     assert_eq!((&backup["ok"], &backup["in_flight"]), (&true.into(), &16.into()));
-    refuse(&mut command(&dev, "backup backup"), "never overwritten");
+    refuse(&mut dev.command_line("backup backup"), "never overwritten");
     dev.into_folder()
 }
 
@@ -71,14 +60,14 @@ fn a_restored_ledger_has_the_money_and_nonces_of_that_height_and_takes_nothing_o
     let rows = [(1, -7, 2), (2, 7, 0), (3, -100, 1), (4, 0, 0), (5, 0, 0), (6, 100, 0)];
     let rows =
         rows.map(|(id, change, nonce)| format!("{id},{},{nonce}\n", BALANCE as i64 + change));
-    assert!(succeed(&mut command(&dev, "export")).contains(&rows.concat()));
-    assert_eq!(ask(&dev, "pay 1 2 1")["nonce"], 2);
-    assert_eq!(ask(&dev, "audit")["ok"], true);
+    assert!(succeed(&mut dev.command_line("export")).contains(&rows.concat()));
+    assert_eq!(dev.ask("pay 1 2 1")["nonce"], 2);
+    assert_eq!(dev.ask("audit")["ok"], true);
     nothing_carries_over(&Cluster::load(&old.path().join("cluster.toml")).unwrap(), &dev.cluster());
 
     fs::write(dev.path().join("due.csv"), "payer,payee,amount,reference\n3,6,1,june\n").unwrap();
-    refuse(&mut command(&dev, "pay --file due.csv"), "came before this ledger was restored");
-    assert_eq!(ask(&dev, "pay --file due.csv --after-restore")["lines"][0]["nonce"], 1);
+    refuse(&mut dev.command_line("pay --file due.csv"), "came before this ledger was restored");
+    assert_eq!(dev.ask("pay --file due.csv --after-restore")["lines"][0]["nonce"], 1);
 
     let node = dev.node("shard-0-0");
     node.kill();

@@ -225,6 +225,18 @@ impl Dev {
         command.arg("--cluster").arg(self.cluster_file());
         command
     }
+
+    /// The same from a line of words, run in the ledger's folder and in no hurry.
+    pub(crate) fn command_line(&self, line: &str) -> Command {
+        let mut command = self.kedge(&line.split(' ').collect::<Vec<_>>());
+        command.args(["--timeout", "100"]).current_dir(self.path());
+        command
+    }
+
+    /// What such a command prints with `--json`.
+    pub(crate) fn ask(&self, line: &str) -> serde_json::Value {
+        serde_json::from_str(&succeed(self.command_line(line).arg("--json"))).unwrap()
+    }
 }
 
 impl Drop for Dev {

@@ -1,0 +1,219 @@
+//! `kedge rebalance` and `kedge move`: moving buckets between the shards of a running ledger.
+//!
+//! The shards finish every move that they have begun, so these can be stopped at any moment.
+
+mod plan;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use kedge_client::{Client, Holdings};
+use kedge_ledger::{AccountId, BUCKETS, BucketId, BucketMap, Home, Move, SecretKey, ShardId};
+use serde::Serialize;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::plan::{Step, plan, wave};
+use crate::{
+    output::{self, grouped, table},
+    target::{Target, operator_key},
+};
+
+/// The most buckets that leave or reach one shard at a time: a thirty-second of all accounts.
+const WAVE_BUCKETS: u16 = 128;
+/// How often a shard is asked whether its buckets have come.
+const POLL: Duration = Duration::from_millis(50);
+/// A hand-over that takes this long is waiting for some committee that is down.
+const PATIENCE: Duration = Duration::from_secs(120);
+const STOPPED: &str = "no money is at risk: buckets that are on their way arrive by themselves once \
+    both their shards and the main shard are up, and running this again goes on from there";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Show the plan, and move nothing
+    #[arg(long)]
+    plan: bool,
+    /// The most buckets that leave or reach one shard at a time. Their accounts wait meanwhile
+    #[arg(long, value_name = "N", default_value_t = WAVE_BUCKETS)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    wave: u16,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MoveArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The bucket, or any account in it: bucket B holds the accounts B, B + 4096 and so on
+    bucket: AccountId,
+    /// The shard to move it to
+    #[arg(long, value_name = "SHARD")]
+    to: ShardId,
+}
+
+/// Where the buckets are, by the word of every shard.
+struct Survey {
+    shards: usize,
+    /// A bucket that is on its way has its destination here.
+    map: BucketMap,
+    on_their_way: Vec<(BucketId, Home)>,
+    /// By bucket.
+    populations: Vec<u32>,
+}
+
+/// What a plan sends from one shard to another.
+#[derive(Serialize)]
+struct Flow {
+    from: ShardId,
+    to: ShardId,
+    buckets: u64,
+    accounts: u64,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.target.run(async |connection| {
+        let client = &connection.client;
+        let survey = Survey::take(client).await?;
+        let flows = survey.flows();
+        if args.plan {
+            return output::print(args.target.json, &json!({ "plan": flows }), || describe(&flows));
+        }
+        let (operator, began) = (operator_key(&connection.cluster)?, Instant::now());
+        eprintln!("{}", describe(&flows));
+        let moved = follow(client, operator, survey, args.wave).await.context(STOPPED)?;
+        let seconds = began.elapsed().as_secs_f64();
+        let value = json!({ "plan": flows, "moved": moved, "seconds": seconds });
+        output::print(args.target.json, &value, || {
+            format!("moved {} buckets in {seconds:.1} s", grouped(moved))
+        })
+    })
+}
+
+pub(crate) fn move_one(args: MoveArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let (client, bucket, to) = (&connection.client, args.bucket.bucket(), args.to);
+        let operator = operator_key(&connection.cluster)?;
+        ensure!(to.index() < client.cut(None).await?.anchors.len(), "there is no shard {to}");
+        let is_up = client.holdings(to).await;
+        is_up.with_context(|| format!("nothing was moved, as shard {to} does not answer"))?;
+        // A read finds the bucket's home, and waits for any move that is under way.
+        client.account(args.bucket).await?;
+        let from = client.map().home(bucket);
+        if from.shard != to {
+            let order = Move { destination: to, buckets: vec![(bucket, from.epoch)] };
+            carry_out(client, operator, from.shard, order).await.context(STOPPED)?;
+        }
+        let home = client.map().home(bucket);
+        ensure!(home.shard == to, "another order has moved the bucket to shard {}", home.shard);
+        let value = json!({ "bucket": bucket, "from": from.shard, "to": to, "epoch": home.epoch });
+        output::print(args.target.json, &value, || {
+            format!("bucket {bucket} lives on shard {to}, in epoch {}", home.epoch)
+        })
+    })
+}
+
+/// Gives how many buckets it moved.
+async fn follow(
+    client: &Client,
+    operator: &SecretKey,
+    mut survey: Survey,
+    most: u16,
+) -> Result<u64> {
+    let most = client.largest_batch().min(most.into());
+    let bar = output::progress("buckets moved", plan(&survey.map, survey.shards).len() as u64);
+    loop {
+        await_adoptions(client, &survey.on_their_way).await?;
+        let orders = wave(&plan(&survey.map, survey.shards), &survey.populations, most);
+        if orders.is_empty() {
+            break;
+        }
+        if survey.on_their_way.is_empty() {
+            let count = orders.values().map(|order| order.buckets.len() as u64).sum();
+            let each = |(source, order)| carry_out(client, operator, source, order);
+            try_join_all(orders.into_iter().map(each)).await?;
+            bar.inc(count);
+            if bar.is_hidden() {
+                eprintln!("{} of {} buckets moved", bar.position(), bar.length().unwrap_or(0));
+            }
+        }
+        survey = Survey::take(client).await?;
+    }
+    bar.set_message("waiting for every shard to hear of it");
+    let root = survey.map.root();
+    let is_known_to_all = async {
+        while client.cut(None).await?.anchors.iter().any(|it| it.header.state.map != root) {
+            sleep(POLL).await;
+        }
+        anyhow::Ok(())
+    };
+    timeout(PATIENCE, is_known_to_all)
+        .await
+        .context("some shard has yet to hear of the moves")??;
+    Ok(bar.position())
+}
+
+async fn carry_out(
+    client: &Client,
+    operator: &SecretKey,
+    source: ShardId,
+    order: Move,
+) -> Result<()> {
+    let buckets: Vec<_> = order.buckets.iter().map(|&(bucket, _)| bucket).collect();
+    client.hand_over(operator, source, order).await?;
+    // Another operator's order may have come first, and sent some of them elsewhere.
+    let Holdings { map, .. } = client.holdings(source).await?;
+    await_adoptions(client, &Vec::from_iter(buckets.into_iter().map(|it| (it, map.home(it))))).await
+}
+
+async fn await_adoptions(client: &Client, buckets: &[(BucketId, Home)]) -> Result<()> {
+    let (give_up, mut maps) = (Instant::now() + PATIENCE, BTreeMap::<ShardId, BucketMap>::new());
+    for &(bucket, Home { shard, epoch }) in buckets {
+        while maps.get(&shard).is_none_or(|map| map.home(bucket).epoch < epoch) {
+            ensure!(Instant::now() < give_up, "bucket {bucket} has not reached shard {shard}");
+            sleep(POLL).await;
+            maps.insert(shard, client.holdings(shard).await?.map);
+        }
+    }
+    Ok(())
+}
+
+impl Survey {
+    /// Every shard must answer, so nothing is sent to one that is not running.
+    async fn take(client: &Client) -> Result<Self> {
+        let shards = client.cut(None).await?.anchors.len();
+        let ask = async |shard| {
+            client.holdings(shard).await.with_context(|| format!("shard {shard} does not answer"))
+        };
+        let all = try_join_all(ShardId::first(shards).map(ask)).await?;
+        let map = client.map();
+        ensure!(map.shards() <= shards, "a shard has just been added");
+        let on_their_way =
+            map.lines().filter(|&(bucket, home)| all[home.shard.index()].map.home(bucket) != home);
+        let most = |index| all.iter().map(|it: &Holdings| it.populations[index]).max().unwrap_or(0);
+        let populations = (0..BUCKETS).map(most).collect();
+        Ok(Self { shards, on_their_way: on_their_way.collect(), map, populations })
+    }
+
+    fn flows(&self) -> Vec<Flow> {
+        let mut flows = BTreeMap::new();
+        for Step { bucket, from: Home { shard: from, .. }, to } in plan(&self.map, self.shards) {
+            let flow =
+                flows.entry((from, to)).or_insert(Flow { from, to, buckets: 0, accounts: 0 });
+            flow.buckets += 1;
+            flow.accounts += u64::from(self.populations[bucket.index()]);
+        }
+        flows.into_values().collect()
+    }
+}
+
+fn describe(flows: &[Flow]) -> String {
+    if flows.is_empty() {
+        return "the shards are even".into();
+    }
+    let row = |it: &Flow| {
+        [it.from.to_string(), it.to.to_string(), grouped(it.buckets), grouped(it.accounts)]
+    };
+    table([">from shard", ">to shard", ">buckets", ">accounts"], flows.iter().map(row))
+}

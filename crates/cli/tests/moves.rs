@@ -1,0 +1,151 @@
+//! Buckets move between real processes, and clients that were told nothing notice only a delay.
+
+mod common;
+
+use std::{fs, process::Stdio};
+
+use common::{ACCOUNTS, BALANCE, Dev, Lines, Process, refuse, succeed};
+use kedge_client::{Client, Fate, Outcome, Stage};
+use kedge_ledger::{
+    AccountId, Amount, MainHeight, Opening, Order, Orders, Record, Signed,
+    testing::{account, shard, transfer},
+};
+use kedge_service::{Cursor, Opened, Recorded};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+/// It knows only the genesis map.
+fn newcomer(dev: &Dev) -> Client {
+    Client::connect(&dev.cluster())
+        .unwrap()
+        .with_timeout(common::PATIENCE)
+        .with_patience(common::PATIENCE)
+}
+
+/// Signs transfers of one unit as the custodian, and follows them until they are credited.
+async fn pay(dev: &Dev, transfers: &[(u64, u64, u64)]) -> Vec<Recorded> {
+    let (client, key) = (newcomer(dev), dev.cluster().trial.unwrap().key(account(1)));
+    let orders = transfers.iter().map(|&(payer, nonce, payee)| transfer(payer, nonce, payee, 1));
+    let signed = Signed::new(client.genesis().id(), Orders(orders.map(Order::Pay).collect()), &key);
+    let recorded = |fate| match fate {
+        Fate::Acknowledged(it) if it.outcome() == Outcome::Credited => {
+            Recorded { anchored: None, ..it.recorded }
+        }
+        other => panic!("{other:?}"),
+    };
+    client.submit(signed, Stage::Credited).await.into_iter().map(recorded).collect()
+}
+
+/// At every height the audit passes, and each account is read as the export has it. Gives a height
+/// with accounts in flight.
+async fn audit_every_height(dev: &Dev) -> MainHeight {
+    let (client, mut found) = (newcomer(dev), None);
+    let newest = client.cut(None).await.unwrap().height.0;
+    for height in (0..=newest).step_by(newest as usize / 100 + 1).map(MainHeight) {
+        let cut = client.cut(Some(height)).await.unwrap();
+        let audit = kedge_load::audit(&client, &cut, || ()).await.unwrap();
+        assert!(audit.ok && audit.accounts > ACCOUNTS, "{audit:?}");
+        found = found.or((audit.moving > 0).then_some(height));
+
+        let export = kedge_load::export(&client, &cut, || ()).await.unwrap();
+        let (ids, standings): (Vec<_>, Vec<_>) =
+            export.iter().map(|(id, it)| (id, Some(it))).unzip();
+        assert_eq!(ids.len() as u64, audit.accounts);
+        assert_eq!(client.accounts_at(&cut, &ids).await.unwrap(), standings);
+    }
+    found.expect("a hand-over is anchored before its adoption")
+}
+
+async fn statement(client: &Client, id: AccountId) -> Vec<(u64, u64)> {
+    let (mut lines, mut from) = (Vec::new(), Cursor::default());
+    loop {
+        let page = client.statement(id, from, 2).await.unwrap();
+        lines.extend(page.items.iter().map(|it| (it.recorded.shard.get(), it.balance.0)));
+        if !page.more {
+            return lines;
+        }
+        from = page.next;
+    }
+}
+
+#[test]
+fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let first = pay(&dev, &[(3, 0, 4), (6, 0, 3)]).await;
+        refuse(&mut dev.kedge(&["move", "3", "--to", "3"]), "there is no shard 3");
+        assert_eq!(
+            dev.ask("move 4099 --to 1"),
+            json!({ "bucket": 3, "from": 0, "to": 1, "epoch": 1 })
+        );
+
+        // The payers of these batches no longer share a shard.
+        assert_eq!(pay(&dev, &[(3, 0, 4), (6, 0, 3)]).await, first);
+        let parted = pay(&dev, &[(6, 1, 3), (3, 1, 4), (6, 2, 9)]).await;
+        assert_eq!(Vec::from_iter(parted.iter().map(|it| it.shard.get())), [0, 1, 0]);
+
+        dev.ask("move 3 --to 2");
+        let opening =
+            Opening { account: account(4099), owner: dev.cluster().operator.unwrap().public() };
+        let opened =
+            newcomer(&dev).open_accounts(&dev.cluster().operator.unwrap(), &[opening]).await;
+        assert_eq!(opened, Ok(vec![Opened::Open]));
+        dev.ask("move 3 --to 0");
+        pay(&dev, &[(3, 2, 4099)]).await;
+        assert_eq!(pay(&dev, &[(3, 1, 4)]).await, parted[1..2]);
+
+        let evidence = newcomer(&dev).payment_evidence(transfer(3, 1, 4, 1).id()).await.unwrap();
+        assert_eq!(
+            (evidence.claim, evidence.anchor.header.shard()),
+            (Record::Paid(transfer(3, 1, 4, 1)), shard(1))
+        );
+        let lines = statement(&newcomer(&dev), account(3)).await;
+        assert_eq!(Vec::from_iter(lines.iter().map(|it| it.0)), [0, 0, 1, 1, 0]);
+        assert_eq!(lines.last(), Some(&(0, BALANCE - 1)));
+
+        let height = audit_every_height(&dev).await;
+        assert_eq!(dev.ask(&format!("backup backup --at {height}"))["moving"], 1);
+        let restore =
+            "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new --json";
+        let restored = succeed(common::kedge(restore.split(' ')).current_dir(dev.path()));
+        assert!(restored.contains(r#""moving":1,"#), "{restored}");
+
+        // Its first home cannot redirect now, so another shard must.
+        dev.ask("move 3 --to 1");
+        assert_eq!(dev.ask("rebalance --plan")["plan"], json!([]));
+        dev.nodes().iter().filter(|node| node.shard == 0).for_each(|node| node.kill());
+        assert_eq!(pay(&dev, &[(3, 3, 4)]).await[0].shard, shard(1));
+        let moved = newcomer(&dev).account(account(3)).await.unwrap().unwrap();
+        assert_eq!(moved.balance, Amount(BALANCE - 2));
+    });
+}
+
+#[test]
+fn no_payment_fails_while_buckets_move_and_a_rebalance_goes_on_where_it_was_stopped() {
+    let dev = Dev::start(&[]);
+    fs::write(dev.path().join("before.csv"), succeed(&mut dev.kedge(&["export"]))).unwrap();
+    let mut bench = dev.command_line(
+        "bench --workload peak --rate 200 --seconds 6 --outcomes outcomes.csv --json",
+    );
+    let mut bench = Process(bench.stdout(Stdio::piped()).spawn().unwrap());
+    for bucket in (0..24).step_by(2) {
+        dev.ask(&format!("move {bucket} --to 1"));
+    }
+    assert_eq!(
+        dev.ask("rebalance --plan")["plan"],
+        json!([{ "from": 1, "to": 0, "buckets": 12, "accounts": 12 }])
+    );
+
+    let mut stopped =
+        Process(dev.command_line("rebalance --wave 1").stderr(Stdio::piped()).spawn().unwrap());
+    Lines::of(stopped.0.stderr.take().unwrap()).expect("1 of 12 buckets moved");
+    drop(stopped);
+    assert!(dev.ask("rebalance")["moved"].as_u64() < Some(12));
+    assert_eq!(dev.ask("rebalance --plan")["plan"], json!([]));
+
+    let report: serde_json::Value =
+        serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();
+    assert_eq!(report["credited"], report["offered"], "{report}");
+    succeed(&mut dev.command_line("reconcile --before before.csv outcomes.csv"));
+    Runtime::new().unwrap().block_on(audit_every_height(&dev));
+}
