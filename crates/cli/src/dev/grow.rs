@@ -13,6 +13,7 @@ use super::{DEFAULT_FOLDER, PID_FILE, ports, tether};
 use crate::{
     enrol::Office,
     provision::{Address, Ledger},
+    rebalance,
 };
 
 /// Keeps a second `kedge dev-grow` out.
@@ -49,6 +50,6 @@ pub(crate) fn run(Args { dir, shards }: Args) -> Result<()> {
 
     office.run(&mut ledger, async |session| {
         session.admit_all().await?;
-        Ok(())
+        rebalance::even_out(&session.client, &session.operator).await
     })
 }

@@ -81,7 +81,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
             return output::print(args.target.json, &json!({ "plan": flows }), || describe(&flows));
         }
         let (operator, began) = (operator_key(&connection.cluster)?, Instant::now());
-        eprintln!("{}", describe(&flows));
         let moved = follow(client, operator, survey, args.wave).await.context(STOPPED)?;
         let seconds = began.elapsed().as_secs_f64();
         let value = json!({ "plan": flows, "moved": moved, "seconds": seconds });
@@ -114,6 +113,12 @@ pub(crate) fn move_one(args: MoveArgs) -> Result<()> {
     })
 }
 
+/// Moves buckets until the shards are even.
+pub(crate) async fn even_out(client: &Client, operator: &SecretKey) -> Result<()> {
+    let survey = Survey::take(client).await?;
+    follow(client, operator, survey, WAVE_BUCKETS).await.map(drop).context(STOPPED)
+}
+
 /// Gives how many buckets it moved.
 async fn follow(
     client: &Client,
@@ -121,6 +126,7 @@ async fn follow(
     mut survey: Survey,
     most: u16,
 ) -> Result<u64> {
+    eprintln!("{}", describe(&survey.flows()));
     let most = client.largest_batch().min(most.into());
     let bar = output::progress("buckets moved", plan(&survey.map, survey.shards).len() as u64);
     loop {
