@@ -1,4 +1,4 @@
-//! The threads that share the signatures of one proof, so that its verdict comes sooner.
+//! The threads that share the signatures and hashes of one proof, so that its verdict comes sooner.
 
 use std::sync::OnceLock;
 
@@ -7,6 +7,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// No share is smaller, because a signature in a smaller batch costs noticeably more.
 const MIN_SHARE_INPUTS: usize = 384;
+/// A signature over this many bytes costs as much as one more signature.
+const BYTES_LIKE_AN_INPUT: u64 = 8192;
 
 /// One pool for all of a verifier's proofs, so that a crowd of them takes no more processors.
 pub(crate) struct Checkers {
@@ -26,7 +28,7 @@ impl Checkers {
         genesis: &Genesis,
         pieces: Vec<Piece>,
     ) -> Vec<Piece<Checked>> {
-        let inputs: usize = pieces.iter().map(|piece| piece.inputs.len()).sum();
+        let inputs: usize = pieces.iter().map(weight).sum();
         let shares = (inputs / MIN_SHARE_INPUTS).min(self.threads);
         if shares > 1
             && let Some(pool) = self.pool.get_or_init(|| self.start())
@@ -37,6 +39,13 @@ impl Checkers {
         check_pieces(genesis, pieces)
     }
 
+    pub(crate) fn join(&self, left: impl FnOnce() + Send, right: impl FnOnce() + Send) {
+        match self.pool.get_or_init(|| self.start()) {
+            Some(pool) => pool.join(left, right),
+            None => (left(), right()),
+        };
+    }
+
     fn start(&self) -> Option<ThreadPool> {
         let pool = ThreadPoolBuilder::new().num_threads(self.threads);
         let pool = pool.thread_name(|number| format!("checker({number})")).build();
@@ -44,7 +53,12 @@ impl Checkers {
     }
 }
 
-/// Consecutive runs of whole pieces. Each but the last has at least `inputs` inputs.
+/// What checking `piece` costs, in inputs of one order each.
+fn weight(piece: &Piece) -> usize {
+    piece.inputs.len() + (piece.size().bytes / BYTES_LIKE_AN_INPUT) as usize
+}
+
+/// Consecutive runs of whole pieces. Each but the last weighs at least `inputs`.
 fn deal(pieces: Vec<Piece>, inputs: usize) -> Vec<Vec<Piece>> {
     let (mut shares, mut wanted) = (Vec::<Vec<_>>::new(), 0);
     for piece in pieces {
@@ -52,7 +66,7 @@ fn deal(pieces: Vec<Piece>, inputs: usize) -> Vec<Vec<Piece>> {
             shares.push(Vec::new());
             wanted = inputs;
         }
-        wanted = wanted.saturating_sub(piece.inputs.len());
+        wanted = wanted.saturating_sub(weight(&piece));
         shares.last_mut().expect("one was just begun").push(piece);
     }
     shares

@@ -126,6 +126,10 @@ impl Cpu for Burner {
         self.checkers.check_pieces(genesis, pieces)
     }
 
+    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
+        self.checkers.join(left, right);
+    }
+
     fn burn(&mut self, time: Duration) -> bool {
         self.elbow.keep();
         let began = process::thread_cpu_time();

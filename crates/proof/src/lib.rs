@@ -10,6 +10,7 @@
 
 mod prover;
 mod rejection;
+mod sharing;
 mod verifier;
 mod witness;
 

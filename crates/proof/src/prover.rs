@@ -40,7 +40,7 @@ impl Cost {
 }
 
 /// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
-pub trait Cpu {
+pub trait Cpu: Sync {
     /// Keeps busy for `time`. It gives up, returning `false`, if the proof is no longer wanted.
     fn burn(&mut self, time: Duration) -> bool;
 
@@ -48,6 +48,12 @@ pub trait Cpu {
     /// verifying costs, and they are valid or not however they are grouped.
     fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
         check_pieces(genesis, pieces)
+    }
+
+    /// Calls each of the two once, at the same time if it likes.
+    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
+        left();
+        right();
     }
 }
 

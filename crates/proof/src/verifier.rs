@@ -1,12 +1,11 @@
 //! The stateless verifier.
 
-use derive_more::Deref;
-use kedge_ledger::{
-    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, Void,
-    check_pieces,
-};
+use std::time::Duration;
 
-use crate::{Cpu, HeaderField, Proof, Rejection, Trace, witness::Prior};
+use derive_more::Deref;
+use kedge_ledger::{CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, Void};
+
+use crate::{Cpu, HeaderField, Proof, Rejection, Trace, sharing, witness::Prior};
 
 /// Something that [`verify`] has accepted. There is no other way to make one.
 #[derive(Clone, Copy, Debug, Deref, PartialEq, Eq)]
@@ -19,33 +18,30 @@ pub fn verify(
     prior_root: Hash,
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
-    verify_with(genesis, prior_root, proof, |pieces| check_pieces(genesis, pieces))
+    struct ThisThread;
+    impl Cpu for ThisThread {
+        fn burn(&mut self, _: Duration) -> bool {
+            false
+        }
+    }
+    verify_on(&mut ThisThread, genesis, prior_root, proof)
 }
 
-/// [`verify`], with the signatures checked on `cpu`.
+/// [`verify`], with the signatures and hashes shared out on `cpu`.
 pub fn verify_on(
     cpu: &mut dyn Cpu,
     genesis: &Genesis,
     prior_root: Hash,
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
-    verify_with(genesis, prior_root, proof, |pieces| cpu.check_pieces(genesis, pieces))
-}
-
-fn verify_with(
-    genesis: &Genesis,
-    prior_root: Hash,
-    proof: Proof,
-    check: impl FnOnce(Vec<Piece>) -> Vec<Piece<Checked>>,
-) -> Result<Verified<Header>, Rejection> {
     let keys = committee(genesis, &proof)?;
     let Proof { header, endorsements, trace: Trace { pieces, witness }, .. } = proof;
     endorsements.check(genesis.id(), &keys, &header).map_err(Rejection::Endorsements)?;
     check_size(genesis, &pieces)?;
-    let prior = Prior::open(genesis, prior_root, &witness)?;
+    let prior = Prior::open(cpu, genesis, prior_root, &witness)?;
 
     let mut block = OpenBlock::after(&witness.books);
-    for piece in check(pieces) {
+    for piece in cpu.check_pieces(genesis, pieces) {
         for void in block.execute(genesis, &prior, piece).expect("the size was checked") {
             if let Void::OtherAccounts(bucket) = void {
                 return Err(Rejection::HandOver(bucket));
@@ -53,8 +49,14 @@ fn verify_with(
         }
     }
 
-    let buckets = prior.buckets_after(&block)?;
-    compare(&header, &block.header(genesis, prior_root, buckets))?;
+    // The roots of the block's lists need not wait for the root over its buckets.
+    let (buckets, lists) = sharing::both(
+        cpu,
+        block.records().len(),
+        || prior.buckets_after(cpu, &block),
+        || block.header(genesis, prior_root, Hash::EMPTY),
+    );
+    compare(&header, &Header { state: block.books().summary(buckets?), ..lists })?;
     Ok(Verified(header))
 }
 

@@ -8,7 +8,7 @@ use kedge_ledger::{
 };
 use kedge_merkle::Leaf;
 
-use crate::Rejection;
+use crate::{Cpu, Rejection, sharing};
 
 /// No counter gets this far in a million years, and one that is below it cannot overflow in a block.
 const COUNTER_END: u64 = 1 << 63;
@@ -28,6 +28,7 @@ impl<'a> Prior<'a> {
     /// Checks the witness. Its accounts are then known to ascend, because each multiproof insists
     /// that its own positions do.
     pub(crate) fn open(
+        cpu: &dyn Cpu,
         genesis: &Genesis,
         prior_root: Hash,
         witness: &'a Witness,
@@ -37,16 +38,14 @@ impl<'a> Prior<'a> {
         if groups().count() != witness.buckets.len() {
             return Err(Rejection::BucketCount);
         }
-        let mut buckets = Vec::with_capacity(witness.buckets.len());
-        let (mut slots, mut ranges) = (Vec::new(), vec![0..0; BUCKETS]);
-        for (group, bucket) in groups().zip(&witness.buckets) {
-            ranges[group[0].0.bucket().index()] = slots.len()..slots.len() + group.len();
-            slots.extend(group.iter().map(|it| it.0.slot()));
+        let pairs: Vec<_> = groups().zip(&witness.buckets).collect();
+        let buckets = sharing::map(cpu, witness.accounts.len(), &pairs, &|(group, bucket)| {
             let leaves: Vec<_> =
                 group.iter().map(|&(id, account)| (id.slot(), Account::leaf_of(account))).collect();
             let summary = BucketSummary { root: bucket.proof.root(&leaves)?, total: bucket.total };
-            buckets.push((group[0].0.bucket(), summary));
-        }
+            Ok((group[0].0.bucket(), summary))
+        });
+        let buckets: Vec<_> = buckets.into_iter().collect::<Result<_, Rejection>>()?;
         let leaves: Vec<_> = buckets.iter().map(|&it| bucket_leaf(&witness.books, it)).collect();
         if witness.books.summary(witness.proof.root(&leaves)?).root() != prior_root {
             return Err(Rejection::PriorRoot);
@@ -65,13 +64,23 @@ impl<'a> Prior<'a> {
             && witness.books.height.0 < COUNTER_END
             && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
             && witness.books.channels.iter().all(is_possible);
+
+        let (mut slots, mut ranges) = (Vec::new(), vec![0..0; BUCKETS]);
+        for (group, _) in pairs {
+            ranges[group[0].0.bucket().index()] = slots.len()..slots.len() + group.len();
+            slots.extend(group.iter().map(|it| it.0.slot()));
+        }
         possible
             .then_some(Self { witness, slots, ranges, buckets })
             .ok_or(Rejection::ImpossibleState)
     }
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
-    pub(crate) fn buckets_after(&self, block: &OpenBlock) -> Result<Hash, Rejection> {
+    pub(crate) fn buckets_after(
+        &self,
+        cpu: &dyn Cpu,
+        block: &OpenBlock,
+    ) -> Result<Hash, Rejection> {
         let touched = block.touched();
         if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
             let missing = touched.iter().find(|account| self.find(account.id).is_none());
@@ -80,14 +89,15 @@ impl<'a> Prior<'a> {
             );
         }
         let groups = touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
-        let mut buckets = Vec::with_capacity(self.witness.buckets.len());
-        for (group, bucket) in groups.zip(&self.witness.buckets) {
+        let pairs: Vec<_> = groups.zip(&self.witness.buckets).collect();
+        let buckets = sharing::map(cpu, touched.len(), &pairs, &|(group, bucket)| {
             let leaves: Vec<_> =
                 group.iter().map(|it| (it.id.slot(), Account::leaf_of(it.after))).collect();
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
             let summary = BucketSummary { root: bucket.proof.root_after(&leaves)?, total };
-            buckets.push(bucket_leaf(block.books(), (group[0].id.bucket(), summary)));
-        }
+            Ok(bucket_leaf(block.books(), (group[0].id.bucket(), summary)))
+        });
+        let buckets: Vec<_> = buckets.into_iter().collect::<Result<_, Rejection>>()?;
         Ok(self.witness.proof.root_after(&buckets)?)
     }
 
