@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{SEATS, Seat, Size};
+use kedge_ledger::{Books, SEATS, Seat, Size};
 use kedge_service::{Gauges, Overload, Refusal};
 
 use crate::{Chain, context::Context, settings::millis};
@@ -21,6 +21,8 @@ pub(crate) struct Room {
     credits: Size,
     obstacle: Option<Overload>,
     provers_starved: bool,
+    /// A shard that has always held every bucket is owed no credits, and keeps no room for them.
+    is_alone: bool,
     disk_low_until: [Moment; SEATS],
     /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
     oldest_cost: Option<(kedge_ledger::Height, Duration)>,
@@ -35,6 +37,7 @@ impl Room {
             credits: Size::default(),
             obstacle: None,
             provers_starved: false,
+            is_alone: false,
             disk_low_until: Default::default(),
             oldest_cost: None,
             lateness: Duration::ZERO,
@@ -73,6 +76,8 @@ impl Room {
             context.now.since(oldest.sealed_at).saturating_sub(cost)
         });
         self.provers_starved = provers_starved;
+        let Books { shard, map, channels, .. } = chain.books();
+        self.is_alone = channels.is_empty() && map.0.iter().all(|home| home.shard == *shard);
         let overdue = self.lateness > millis(limits.unanchored_ms);
         // One follower may fill up and stop. A second would leave the committee no slack.
         let low_disks = self.disk_low_until.iter().filter(|&&until| until > context.now).count();
@@ -108,7 +113,7 @@ impl Room {
             return overloaded(Overload::Unanchored, 4);
         }
         let provable = before.operations == 0 || (before + size).operations <= provable(context);
-        if !provable || !fits(context, before + size, self.credits) {
+        if !provable || !fits(context, self.orders_share(context), before + size, self.credits) {
             return overloaded(Overload::BlockFull, 4);
         }
         Ok(())
@@ -116,22 +121,27 @@ impl Room {
 
     /// Whether credits of `size` fit. They are already owed, so nothing but the block limits them.
     pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
-        fits(context, self.credits + size, self.orders + drafted)
+        fits(context, share(context), self.credits + size, self.orders + drafted)
     }
 
     pub(crate) fn gauge(&self, context: &Context, gauges: &mut Gauges) {
         let (limits, share) = (&context.settings.limits, share(context));
+        let orders_share = self.orders_share(context);
         let per_order_us = u64::from(context.settings.proof.cpu_us_per_transfer);
         let proof_ms = self.orders.operations * per_order_us / 1000;
         for (name, used, limit) in [
-            ("block.orders", self.orders.operations, share.operations),
-            ("block.order_bytes", self.orders.bytes, share.bytes),
+            ("block.orders", self.orders.operations, orders_share.operations),
+            ("block.order_bytes", self.orders.bytes, orders_share.bytes),
             ("block.credits", self.credits.operations, share.operations),
             ("limits.transfer_proof_ms", proof_ms, limits.transfer_proof_ms.into()),
             ("limits.unanchored_ms", self.lateness.as_millis() as u64, limits.unanchored_ms.into()),
         ] {
             gauges.set(name, used, limit);
         }
+    }
+
+    fn orders_share(&self, context: &Context) -> Size {
+        if self.is_alone { context.genesis.limits.block() } else { share(context) }
     }
 }
 
@@ -140,8 +150,8 @@ pub(super) fn share(context: &Context) -> Size {
     Size { operations: operations * SHARE_QUARTERS / 4, bytes: bytes * SHARE_QUARTERS / 4 }
 }
 
-fn fits(context: &Context, own: Size, other: Size) -> bool {
-    own.fits(share(context)) && (own + other).fits(context.genesis.limits.block())
+fn fits(context: &Context, share: Size, own: Size, other: Size) -> bool {
+    own.fits(share) && (own + other).fits(context.genesis.limits.block())
 }
 
 /// The most orders whose proof costs no more than is allowed.

@@ -19,11 +19,13 @@ fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
     panic!("the leader takes payments without end");
 }
 
-/// Fills a block while proofs take 6 s, and tells how many were sealed before it.
-fn sealed_until_full(leader_expects_ms: u32) -> Check<Option<Height>> {
-    let mut plan = Plan::quiet(1);
+/// Fills a block while proofs take 6 s, and tells how many were sealed before it. Orders get three
+/// quarters of it, or all if there is no other shard.
+fn sealed_until_full(shards: usize, leader_expects_ms: u32) -> Check<Option<Height>> {
+    let mut plan = Plan::quiet(shards);
     plan.settings.proof.cpu_ms = leader_expects_ms;
-    (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (16, 4);
+    let operations = if shards > 1 { 16 } else { 12 };
+    (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (operations, 4);
     let mut run = Run::started(plan)?;
     let (leader, followers) = run.leader_and_followers(committee(0))?;
     for node in followers {
@@ -40,8 +42,11 @@ fn sealed_until_full(leader_expects_ms: u32) -> Check<Option<Height>> {
 
 #[test]
 fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Check {
-    assert_eq!(sealed_until_full(200)?, Some(Height(4)), "sealing waits for a free prover");
-    assert_eq!(sealed_until_full(6000)?, Some(Height(1)), "dear blocks are spaced out");
+    for shards in [1, 2] {
+        let sealed = |leader_expects_ms| sealed_until_full(shards, leader_expects_ms);
+        assert_eq!(sealed(200)?, Some(Height(4)), "sealing waits for a free prover");
+        assert_eq!(sealed(6000)?, Some(Height(1)), "dear blocks are spaced out");
+    }
     Ok(())
 }
 
