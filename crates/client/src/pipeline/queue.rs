@@ -15,9 +15,11 @@ use crate::access::jittered;
 
 /// The most submissions that wait for one shard. More are refused.
 const MAX_WAITING: usize = 1 << 21;
-/// The most orders on the stream and unanswered, give or take one submission.
+/// The most submissions on the stream and unanswered.
 const WINDOW: usize = 16_384;
-/// The window after a refusal. It grows fourfold at each tick that brings no other.
+/// The most orders in them. With one more batch, that is all that a gateway allows a stream.
+const WINDOW_ORDERS: usize = 32_768 - MAX_BATCH;
+/// The window after a refusal, in orders. It grows fourfold at each tick that brings no other.
 const NARROW_WINDOW: usize = 32;
 /// The most submissions in one message.
 const MESSAGE_SUBMISSIONS: usize = 256;
@@ -44,6 +46,7 @@ pub(super) struct Queue {
     benched: Option<(Instant, Vec<u64>)>,
     parking: Parking,
     alarms: BTreeSet<(Instant, u64)>,
+    submissions_sent: usize,
     orders_sent: usize,
     throttle: Option<Throttle>,
 }
@@ -98,9 +101,9 @@ impl Queue {
         let window = match &self.throttle {
             Some(throttle) if now < throttle.paused_until => 0,
             Some(throttle) => throttle.window,
-            None => WINDOW,
+            None => WINDOW_ORDERS,
         };
-        !self.ready.is_empty() && self.orders_sent < window
+        !self.ready.is_empty() && self.submissions_sent < WINDOW && self.orders_sent < window
     }
 
     /// One message's worth of the oldest submissions that may be sent.
@@ -113,6 +116,7 @@ impl Queue {
         {
             let entry = self.entries.get_mut(&id).expect("what is ready has an entry");
             entry.is_sent = true;
+            self.submissions_sent += 1;
             self.orders_sent += entry.job.orders();
             message.push(asks::Submit { id, orders: Some((&entry.job.submission.orders).into()) });
         }
@@ -151,6 +155,7 @@ impl Queue {
             self.recallable.remove(&name);
         }
         if entry.is_sent {
+            self.submissions_sent -= 1;
             self.orders_sent -= entry.job.orders();
         } else {
             self.ready.remove(&id);
@@ -162,6 +167,7 @@ impl Queue {
     pub(super) fn failed(&mut self, id: u64, error: Error, now: Instant, reports: &mut Reports) {
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_sent) else { return };
         entry.is_sent = false;
+        self.submissions_sent -= 1;
         self.orders_sent -= entry.job.orders();
         entry.job.uncertain |= error == Error::Unknown;
         let is_about_leader = is_about_leader(&error);
@@ -195,7 +201,7 @@ impl Queue {
                 self.ready.insert(id);
             }
         }
-        (self.orders_sent, self.throttle) = (0, None);
+        (self.submissions_sent, self.orders_sent, self.throttle) = (0, 0, None);
     }
 
     /// No attempt can succeed, so there is no point in waiting for those that have had none.
