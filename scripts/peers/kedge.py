@@ -1,6 +1,7 @@
 """One shard of Kedge and its main shard, under an open loop at a fixed rate."""
 
 import json
+import os
 import re
 import signal
 import subprocess
@@ -9,13 +10,17 @@ from pathlib import Path
 from processes import disk_bytes, output, server
 
 FINAL_P99_MS = 2000
+# The default would write the whole state to disk every second.
+SETTINGS = ["disk.checkpoint_log_bytes=134217728"]
+# Asks for huge pages, which Linux may give only to those who ask.
+HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
 def add_arguments(add):
     add("--kedge", default="target/release/kedge", help="its binary")
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
-    add("--signed-rate", type=int, default=50_000, help="transfers a second, signed one by one")
-    add("--bulk-rate", type=int, default=350_000, help="transfers a second, signed in batches")
+    add("--signed-rate", type=int, default=40_000, help="transfers a second, signed one by one")
+    add("--bulk-rate", type=int, default=420_000, help="transfers a second, signed in batches")
 
 
 def run_signed(options, folder):
@@ -29,9 +34,10 @@ def run_bulk(options, folder):
 def run(options, folder, workload, rate, flags):
     # As in the peers' runs, even the busiest payer never runs out of money.
     shape = ["--shards", 1, "--accounts", options.accounts, "--balance", 10**9, *flags]
-    settings = [f"--set={setting}" for setting in options.kedge_set]
+    settings = [f"--set={setting}" for setting in SETTINGS + options.kedge_set]
     command = [options.kedge, "dev", "--dir", folder, *shape, *settings]
-    with server(command, signal.SIGTERM, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as dev:
+    how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "env": os.environ | HUGE_PAGES}
+    with server(command, signal.SIGTERM, **how) as dev:
         if not any(line.startswith("ready") for line in dev.stdout):
             raise RuntimeError("the ledger did not start")
         load = ["--workload", workload, "--rate", rate, "--seconds", options.seconds]
@@ -45,7 +51,7 @@ def run(options, folder, workload, rate, flags):
         "p99_ms": p99_ms,
         "seconds": options.seconds,
         "counts": is_complete and p99_ms <= FINAL_P99_MS,
-        "settings": options.kedge_set,
+        "settings": SETTINGS + options.kedge_set,
         "memory_bytes": peak_bytes,
         "disk_bytes": disk_bytes(folder / "data/shard-0-0"),
         "raw": report,

@@ -32,7 +32,7 @@ SETTINGS = [
 def add_arguments(add):
     newest = max(glob.glob("/usr/lib/postgresql/*/bin"), default="/usr/bin")
     add("--postgres", type=Path, default=newest, help="the folder of its programs")
-    add("--postgres-clients", type=int, default=32, help="each has one transfer under way")
+    add("--postgres-clients", type=int, default=16, help="each has one transfer under way")
     add("--postgres-set", action="append", default=[], metavar="KEY=VALUE", help="a setting")
     add("--postgres-unlock-early", action="store_true", help="see schema.sql")
 

@@ -10,7 +10,7 @@ from processes import COPIES, disk_bytes, free_ports, output, server
 
 # What a replica's file holds before any transfer, and what each adds in a short run.
 EMPTY_BYTES = 1_200_000_000
-TRANSFER_BYTES = 1900
+TRANSFER_BYTES = 1750
 
 
 def add_arguments(add):
@@ -24,6 +24,8 @@ def add_arguments(add):
 def run(options, folder):
     binary, room = options.tigerbeetle, shutil.disk_usage(folder).free - (options.spare_gb << 30)
     transfers = min(options.tigerbeetle_transfers, (room // COPIES - EMPTY_BYTES) // TRANSFER_BYTES)
+    if transfers < options.accounts:
+        raise RuntimeError("the disk has too little room for a run that means anything")
     addresses = "--addresses=" + ",".join(f"127.0.0.1:{port}" for port in free_ports())
     cache = f"--cache-grid={options.tigerbeetle_cache}"
     load = [
@@ -31,6 +33,7 @@ def run(options, folder):
         "--account-distribution=zipfian",
         f"--transfer-count={transfers}",
         f"--clients={options.tigerbeetle_clients}",
+        "--query-count=0",
     ]
     with contextlib.ExitStack() as stack:
         for replica in range(COPIES):
