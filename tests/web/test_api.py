@@ -1,6 +1,7 @@
 """The HTTP API keeps the promises of docs/api.md."""
 
 import json
+import struct
 import subprocess
 from functools import partial
 
@@ -42,6 +43,9 @@ def test_a_no_is_definite_and_the_largest_amount_keeps_every_digit(ledger):
     assert payer.cancel(2)["state"] == "cancelled"
     assert payer.pay(2, 1, 5)["state"] == "conflict"
     assert payer.cancel(1)["record"]["kind"] == "sent"
+    batch = ledger.sign(payer.key, b"orders", [struct.pack("<B2Q", 1, payer.number, 3)])
+    batch["orders"] = [{"kind": "cancel", "payer": payer.number, "nonce": 3}]
+    assert ledger.settle("/v1/payments", batch)["payments"][0]["state"] == "cancelled"
     assert payer.balance() == "10"
 
 
@@ -54,6 +58,7 @@ def test_refusals_say_why_and_whether_to_try_again(ledger):
 
     assert send({**good, "signature": "00" * 64}) == (400, "refused", "bad_signature")
     assert send({**good, "orders": [{**good["orders"][0], "amount": 5}]})[2] == "malformed"
+    assert send({**good, "orders": [{**good["orders"][0], "kind": "cancel"}]})[2] == "malformed"
     assert send({**good, "wait_fro": "final"}) == (400, "refused", "malformed")
     assert send(good, token=ledger.kedge("token", "read")) == (403, "refused", "forbidden")
     assert send(good, token="kedge_00") == (401, "refused", "token_malformed")

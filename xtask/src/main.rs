@@ -1,6 +1,7 @@
 //! `cargo xtask ci` is all of continuous integration, and runs the same on any machine.
 //!
-//! It needs `typos`, `cargo-machete` and the Python packages in `.venv`, which `.ci/run` installs.
+//! It needs `typos`, `cargo-machete`, Chromium, Prometheus and the Python packages in `.venv`, which
+//! `.ci/run` installs.
 
 use std::{fs, path::Path, process::Command, time::Instant};
 

@@ -7,6 +7,7 @@ use kedge_api::{Error, Malformed};
 use kedge_ledger::{Amendment, Enrolment, NodeId, Roster, RosterEvidence, ShardId, Signed};
 use kedge_service::{Reply, Request, Status};
 use rand::seq::IteratorRandom;
+use tokio::time::sleep;
 
 use crate::{Client, access::Access, network::Committee};
 
@@ -48,10 +49,20 @@ impl Client {
     /// What every node says of itself, or why it says nothing. Each has two seconds. If they know of
     /// nodes or addresses that this client does not, those are then asked too.
     pub async fn status(&self) -> BTreeMap<NodeId, Result<Status, Error>> {
+        self.status_spaced(Duration::ZERO).await
+    }
+
+    /// The same, asking one node `gap` after another, so that the work does not come all at once.
+    pub async fn status_spaced(&self, gap: Duration) -> BTreeMap<NodeId, Result<Status, Error>> {
         let access = &self.access.within(self.access.timeout.min(STATUS_TIMEOUT));
         let ask = |node| async move { (node, access.member(node).status().await) };
         let asked = access.network.addresses();
-        let mut statuses = BTreeMap::from_iter(join_all(asked.keys().copied().map(ask)).await);
+        let in_turn = |(turn, node)| async move {
+            sleep(gap * turn).await;
+            ask(node).await
+        };
+        let turns = (0..).zip(asked.keys().copied());
+        let mut statuses = BTreeMap::from_iter(join_all(turns.map(in_turn)).await);
 
         let known = self.known_roster().edition();
         let ahead = statuses.values().flatten().filter(|status| status.edition > known);

@@ -39,14 +39,20 @@ export function showOverview(overview) {
 export function showSilence(error) {
   byId("live").classList.add("stale");
   const since = heardAt ? `What is below is from ${heardAt.toLocaleTimeString()}.` : "";
-  const advice = el("p.quiet", `${error.message}. Any other node serves the console too. ${since}`);
-  fill(byId("verdict"), el("h1.bad", "This node does not answer"), advice);
+  const advice = el("p.quiet", `Any other node serves the console too. ${since}`);
+  fill(
+    byId("verdict"),
+    el("h1.bad", "This node does not answer"),
+    advice,
+    error.status && el("p.bad", error.message),
+  );
 }
 
 /** Each is a severity, a group and a sentence. The worst come first. */
-function troubles({ groups, supply, limits = [] }) {
+function troubles({ groups, supply, is_cut_off, limits = [] }) {
   const found = [];
   const note = (when, ...trouble) => when && found.push(trouble);
+  note(is_cut_off, "bad", "main", "Most nodes do not answer this one. See what another says.");
   note(supply && !supply.holds, "bad", "main", "The anchored totals do not add up to the supply.");
   for (const group of groups) {
     const [name, said] = [group.name, title(group)];
@@ -176,7 +182,12 @@ function showTiles(groups) {
 function facts(group) {
   const fact = (value, name, isHigh) =>
     el(isHigh ? "span.warn" : "span", el("b", whole(value)), name);
-  if (isLeaderless(group)) return el("span.bad", el("b", "No leader"), "takes no writes");
+  if (isLeaderless(group))
+    return el(
+      "span.bad",
+      el("b", "No leader"),
+      isShard(group) ? "takes no payments" : "anchors nothing",
+    );
   if (group.name === "verifiers") return fact(group.members.length, "besides the main five");
   if (group.name === "main")
     return fact(Math.max(...group.members.map((it) => it.height)), "anchored height");

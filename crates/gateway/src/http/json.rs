@@ -101,7 +101,7 @@ pub(super) struct PayRequest {
 
 /// One use of a nonce. (payer, nonce) is the idempotency key.
 #[derive(Deserialize, ToSchema)]
-#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(tag = "kind", rename_all = "snake_case", try_from = "OrderFields")]
 enum Order {
     /// Moves money.
     Pay {
@@ -116,6 +116,37 @@ enum Order {
     },
     /// Takes the nonce and does nothing, so that no transfer can.
     Cancel { payer: u64, nonce: u64 },
+}
+
+/// An order as it is read. To find a tag, serde would first store whatever else was sent, at great cost.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderFields {
+    kind: String,
+    payer: u64,
+    nonce: u64,
+    payee: Option<u64>,
+    amount: Option<Amount>,
+    reference: Option<Hex>,
+}
+
+impl TryFrom<OrderFields> for Order {
+    type Error = &'static str;
+
+    fn try_from(fields: OrderFields) -> Result<Self, Self::Error> {
+        let OrderFields { kind, payer, nonce, payee, amount, reference } = fields;
+        match (&*kind, payee, amount, reference) {
+            ("pay", Some(payee), Some(amount), reference) => Ok(Self::Pay {
+                payer,
+                nonce,
+                payee,
+                amount,
+                reference: reference.unwrap_or_default(),
+            }),
+            ("cancel", None, None, None) => Ok(Self::Cancel { payer, nonce }),
+            _ => Err("an order is `pay`, with a payee and an amount, or `cancel`, with neither"),
+        }
+    }
 }
 
 /// What to wait for. `acknowledged`, the default: it will never be undone. `final`: its block is

@@ -17,10 +17,10 @@ use std::{
 };
 
 use axum::{
-    Json, Router,
+    Router,
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
-    http::StatusCode,
+    http::{StatusCode, header::CONTENT_TYPE},
     middleware::{Next, from_fn_with_state, map_response},
     response::Response,
     routing::get,
@@ -44,6 +44,8 @@ use crate::{
 
 /// The largest body that is read. The largest submission takes three quarters of it.
 const MAX_BODY_BYTES: usize = 1 << 20;
+/// A byte of JSON is paid for as this many bytes of gRPC.
+const JSON_COST: usize = 3;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -66,20 +68,21 @@ pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
         .merge(console::routes())
         .route("/livez", get("alive\n"))
         .route("/readyz", get(async move || metrics::readiness(&gateway)))
-        .route("/v1/openapi.json", get(async || Json(document())))
+        .route(
+            "/v1/openapi.json",
+            get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
+        )
         .layer(map_response(problem::explain))
 }
 
-fn document() -> &'static utoipa::openapi::OpenApi {
-    static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(|| {
-        let routes = OpenApiRouter::with_openapi(Document::openapi()).merge(calls::routes());
-        let mut document = routes.into_openapi();
-        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-        document.components.get_or_insert_default().add_security_scheme("token", bearer);
-        document
-    });
-    &DOCUMENT
-}
+/// Anybody may ask for it, so it is written only once.
+static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+    let routes = OpenApiRouter::with_openapi(Document::openapi()).merge(calls::routes());
+    let mut document = routes.into_openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    document.to_json().expect("the document has only strings as keys")
+});
 
 /// The holder of a good token, at this gateway.
 #[derive(Clone)]
@@ -145,6 +148,6 @@ impl Guest {
 
     /// JSON is read and written on the thread that carries payments, so it is paced like reads.
     async fn pay_for(&self, length_bytes: usize) {
-        self.gateway.limits.pay_for_reply(&self.caller.usage, length_bytes).await;
+        self.gateway.limits.pay_for_reply(&self.caller.usage, JSON_COST * length_bytes).await;
     }
 }

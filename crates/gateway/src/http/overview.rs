@@ -19,6 +19,11 @@ use super::{Guest, Problem, json::Amount};
 
 /// How long an overview is handed out again. It bounds what any number of viewers cost the ledger.
 const FRESH: Duration = Duration::from_secs(1);
+/// The same if most nodes did not answer. Each is then dialled afresh, and it is likely that this node
+/// is too busy already.
+const REST: Duration = Duration::from_secs(8);
+/// The time between asking one node and the next. The thread that asks also carries this node's log.
+const GAP: Duration = Duration::from_millis(1);
 /// A reading older than this says too little about now to work out a rate from.
 const STALE: Duration = Duration::from_secs(30);
 /// How long a node, or the main shard, has to answer.
@@ -48,11 +53,12 @@ pub(super) async fn get(
 impl Memory {
     async fn recall(&self, client: &Client) -> Arc<Overview> {
         let mut last = self.0.lock().await;
-        if let Some((overview, _)) = last.as_ref().filter(|(it, _)| it.made.elapsed() < FRESH) {
+        if let Some((overview, _)) = last.as_ref().filter(|(it, _)| Instant::now() < it.fresh_until)
+        {
             return overview.clone();
         }
         let (at, client) = (Instant::now(), client.with_timeout(PATIENCE));
-        let (answers, cut) = tokio::join!(client.status(), client.cut(None));
+        let (answers, cut) = tokio::join!(client.status_spaced(GAP), client.cut(None));
         let earlier = last.take().map(|(_, it)| it).filter(|it| at - it.at < STALE);
         let survey = Survey { at, answers, earlier };
         let supply = cut.ok().map(|cut| Supply::at(&cut, client.genesis().supply.0));
@@ -66,7 +72,9 @@ impl Memory {
 #[derive(Serialize)]
 pub(super) struct Overview {
     #[serde(skip)]
-    made: Instant,
+    fresh_until: Instant,
+    /// Whether most nodes did not answer.
+    is_cut_off: bool,
     ledger_id: String,
     traffic: Option<Traffic>,
     /// It is absent if the main shard does not answer.
@@ -140,8 +148,10 @@ impl Survey {
         let groups = nodes.chunk_by(|&one, &next| group_of(one) == group_of(next));
         let limit = |(name, node, gauge)| Limit { name: String::from(name), node, gauge };
         let tightest = Status::tightest(self.statuses(self.answers.keys()), TIGHTEST);
+        let is_cut_off = 2 * self.statuses(&nodes).count() < nodes.len();
         Overview {
-            made: Instant::now(),
+            fresh_until: Instant::now() + if is_cut_off { REST } else { FRESH },
+            is_cut_off,
             ledger_id,
             traffic: self.traffic(&nodes),
             supply,
