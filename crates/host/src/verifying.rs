@@ -6,6 +6,7 @@ use kedge_anchor::{Judged, Verifier};
 use kedge_committee::Moment;
 use kedge_ledger::{Height, NodeId, Seat, ShardId};
 use kedge_service::Gauges;
+use kedge_shard::Hearing;
 use kedge_wire::ToVerifier;
 
 use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome};
@@ -14,7 +15,7 @@ type Prover = (ShardId, Seat);
 
 pub(crate) struct Verifying {
     verifier: Arc<Verifier>,
-    queue: VecDeque<(Prover, ToVerifier)>,
+    queue: VecDeque<(Moment, Prover, ToVerifier)>,
     queued_bytes: u64,
     max_queued_bytes: u64,
     /// What each thread is working on.
@@ -36,7 +37,7 @@ impl Verifying {
 
     pub(crate) fn handle_proof(&mut self, outlet: &mut Outlet, from: NodeId, request: ToVerifier) {
         let NodeId::Shard(shard, seat) = from else { return };
-        let queued = self.queue.iter().map(|(prover, it)| (*prover, it.height));
+        let queued = self.queue.iter().map(|(_, prover, it)| (*prover, it.height));
         let mut in_hand = self.threads.iter().flatten().copied().chain(queued);
         if in_hand.any(|it| it == ((shard, seat), request.height)) {
             return;
@@ -45,7 +46,7 @@ impl Verifying {
             return outlet.counters.count("proofs_dropped");
         }
         self.queued_bytes += request.proof.len() as u64;
-        self.queue.push_back(((shard, seat), request));
+        self.queue.push_back((outlet.now.moment, (shard, seat), request));
         self.start(outlet);
     }
 
@@ -65,8 +66,14 @@ impl Verifying {
     }
 
     fn start(&mut self, outlet: &mut Outlet) {
+        let now = outlet.now.moment;
+        let is_stale = |(came, ..): &mut (Moment, _, _)| now.since(*came) > Hearing::SHELF_LIFE;
+        while let Some((.., request)) = self.queue.pop_front_if(is_stale) {
+            self.queued_bytes -= request.proof.len() as u64;
+            outlet.counters.count("proofs_dropped");
+        }
         for (thread, slot) in (0..=u8::MAX).zip(&mut self.threads).filter(|(_, it)| it.is_none()) {
-            let Some((prover, request)) = self.queue.pop_front() else { return };
+            let Some((_, prover, request)) = self.queue.pop_front() else { return };
             self.queued_bytes -= request.proof.len() as u64;
             *slot = Some((prover, request.height));
             let verifier = self.verifier.clone();

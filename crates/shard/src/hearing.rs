@@ -22,7 +22,7 @@ const SUSPICION: Duration = millis(5000);
 /// How many times longer than a first verdict the second may take. Queues are never even.
 const UNEVENNESS: u32 = 4;
 /// The most patience that queues earn, since an outage looks like a very long one.
-const MAX_QUEUEING: Duration = millis(4000);
+const MAX_QUEUEING: Duration = Hearing::SHELF_LIFE.saturating_mul(2);
 
 /// What one member has lately seen of the verifiers.
 #[derive(Debug, Default)]
@@ -62,6 +62,10 @@ pub struct Hearing {
 }
 
 impl Hearing {
+    /// How long a verifier keeps a proof in its queue. It is well within a prover's patience with
+    /// queues, so that no work goes into a verdict that has since been asked of another.
+    pub const SHELF_LIFE: Duration = millis(2000);
+
     /// Nobody has been asked yet.
     pub fn new(header: Header, endorsements: Quorum, proof: Bytes, prover: Seat) -> Self {
         let (asked, accepted, first_asked) = Default::default();

@@ -31,7 +31,7 @@ const POLITE: f64 = 0.5;
 /// Capacity is the most that is offered while the p99 from due to final stays within this.
 const WITHIN_MS: f64 = 2000.0;
 /// How many steps the search for it takes, each a second long and this much higher than the last.
-const RAMP: (u32, f64) = (30, 1.1);
+const RAMP: (u32, f64) = (36, 1.1);
 /// When the storm begins. Those before it are the calm that it is compared with.
 const CALM_S: f64 = 6.0;
 /// How long the ledger has to be back to normal, and how long it is then watched.

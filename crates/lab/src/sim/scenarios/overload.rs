@@ -180,6 +180,25 @@ fn verifiers_that_are_all_slow_are_not_sent_more_copies() -> Check {
 }
 
 #[test]
+fn verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain() -> Check {
+    let mut story = Story::new(1, |plan| plan.settings.verifier.threads = 1)?;
+    let verifiers = Committee::Main.members();
+    verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 17);
+    let progress = |story: &Story| {
+        let anchored = story.run.world.oracle.final_height(story.shard).0;
+        [anchored, story.count(&verifiers, "proofs_judged")]
+    };
+    story.load(seconds(20))?;
+    let before = progress(&story);
+    story.load(seconds(60))?;
+    let [anchored, judged] = [0, 1].map(|it| progress(&story)[it] - before[it]);
+    assert!(story.count(&verifiers, "proofs_dropped") > 0);
+    assert!(anchored > 30 && judged < 3 * anchored, "{judged} verdicts for {anchored} blocks");
+    verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 1);
+    story.recovers()
+}
+
+#[test]
 fn a_stopped_main_shard_stops_admission_and_loses_nothing() -> Check {
     let mut story = Story::new(1, |_| ())?;
     let until = story.run.world.now + seconds(30);
