@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_ledger::NodeId;
+use kedge_node::Addresses;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -74,27 +75,25 @@ impl Network {
         let _context = handle.enter();
 
         let file = |node| fleet.folder(node).join("peers.toml");
-        let direct: BTreeMap<String, BTreeMap<NodeId, SocketAddr>> =
-            toml::from_str(&fs::read_to_string(file(fleet.nodes[0]))?)?;
+        let direct: Addresses = toml::from_str(&fs::read_to_string(file(fleet.nodes[0]))?)?;
         let (mut links, mut for_clients) = (BTreeMap::new(), BTreeMap::new());
         let diallers = fleet.nodes.iter().copied().map(Dialler::Node).chain([Dialler::Clients]);
         for (dialler, offset) in diallers.zip(1..) {
             let host = Ipv4Addr::from_bits(fleet.host.to_bits() + offset);
             let mut relayed = direct.clone();
-            for (&node, address) in relayed.values_mut().flatten() {
+            for (&node, address) in relayed.peers.iter_mut().chain(&mut relayed.clients) {
                 let link =
                     links.entry((dialler, node)).or_insert(watch::channel(Condition::Whole).0);
-                let target = *address;
-                address.set_ip(host.into());
+                let target: SocketAddr = address.parse()?;
+                let relay = SocketAddr::new(host.into(), target.port());
                 let listener =
-                    listen(*address).with_context(|| format!("cannot listen on {address}"))?;
+                    listen(relay).with_context(|| format!("cannot listen on {relay}"))?;
+                *address = relay.to_string();
                 handle.spawn(accept(listener, target, link.subscribe()));
             }
             match dialler {
                 Dialler::Node(node) => fs::write(file(node), toml::to_string(&relayed)?)?,
-                Dialler::Clients => {
-                    for_clients = relayed.remove("clients").context("no addresses")?
-                }
+                Dialler::Clients => for_clients = relayed.clients,
             }
         }
         network.links = Arc::new(links);
