@@ -36,6 +36,10 @@ const REFUSAL_COST: Duration = Duration::from_micros(5);
 /// What each order costs that was refused after its signature was checked, through its own fault.
 /// It also bounds how much of the shard's room for early nonces one token can keep filled.
 const FAULT_COST: Duration = Duration::from_micros(25);
+/// How many gaps in its nonces a stream is excused for each order that it has had acknowledged, and
+/// how many in all. A client that gives up on a payment cannot help the gaps behind it, and were it
+/// kept waiting for those, it would give up on more.
+const EXCUSES: (usize, usize) = (3, 65_536);
 /// The most answers in one message.
 const MESSAGE_ANSWERS: usize = 2048;
 
@@ -50,6 +54,7 @@ pub(crate) struct Exchange<'a> {
     deliveries: usize,
     /// The cost of its refusals that it has not begun to pay.
     debt: Duration,
+    excuses: usize,
     await_height: Height,
     items: Vec<Item>,
 }
@@ -130,6 +135,7 @@ impl<'a> Exchange<'a> {
             orders: 0,
             deliveries: 0,
             debt: Duration::ZERO,
+            excuses: 0,
             await_height: Height(0),
             items: Vec::new(),
         }
@@ -208,11 +214,7 @@ impl<'a> Exchange<'a> {
         self.free_tags.push(tag as usize);
         self.orders -= open.orders;
         self.deliveries -= open.deliveries;
-        if let Err(Failure::Refused(refusal)) = answer
-            && (matches!(refusal, Refusal::NonceGap(_)) || refusal.retry_after().is_none())
-        {
-            self.debt += FAULT_COST * open.orders as u32;
-        }
+        self.debt += fault_cost(&mut self.excuses, &answer, open.orders);
         let kind = match answer {
             Ok(Reply::Orders(answers)) => Kind::Orders(answers.into()),
             Ok(Reply::Record(it)) => {
@@ -229,5 +231,41 @@ impl<'a> Exchange<'a> {
             self.debt += REFUSAL_COST;
         }
         self.items.push(Item { id, kind: Some(kind) });
+    }
+}
+
+/// What an answer about so many `orders` costs their sender, beyond that of any refusal.
+fn fault_cost(excuses: &mut usize, answer: &Result<Reply, Failure>, orders: usize) -> Duration {
+    let faults = match answer {
+        Ok(_) => {
+            *excuses = (*excuses + EXCUSES.0 * orders).min(EXCUSES.1);
+            0
+        }
+        Err(Failure::Refused(Refusal::NonceGap(_))) => {
+            let excused = orders.min(*excuses);
+            *excuses -= excused;
+            orders - excused
+        }
+        Err(Failure::Refused(refusal)) if refusal.retry_after().is_none() => orders,
+        Err(_) => 0,
+    };
+    FAULT_COST * faults as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{Nonce, OrderId, testing::account};
+
+    use super::*;
+
+    #[test]
+    fn gaps_are_free_only_to_a_stream_that_also_pays() {
+        let next = OrderId { payer: account(0), nonce: Nonce(0) };
+        let [gap, flaw] = [Refusal::NonceGap(next), Refusal::ZeroAmount].map(|it| Err(it.into()));
+        let mut excuses = 0;
+        assert_eq!(fault_cost(&mut excuses, &gap, 10), 10 * FAULT_COST);
+        assert_eq!(fault_cost(&mut excuses, &Ok(Reply::Orders(Vec::new())), 2), Duration::ZERO);
+        assert_eq!(fault_cost(&mut excuses, &flaw, 1), FAULT_COST);
+        assert_eq!(fault_cost(&mut excuses, &gap, 10), 4 * FAULT_COST);
     }
 }

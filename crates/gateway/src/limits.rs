@@ -32,7 +32,7 @@ const READS_PER_TOKEN: usize = 64;
 /// What a question for the disk counts as among those.
 const QUERY_READS: u32 = 16;
 /// The processor time that a call takes, and that each byte of its reply takes.
-const CALL_COST: Duration = Duration::from_micros(50);
+const CALL_COST: Duration = Duration::from_micros(65);
 const BYTE_COST: Duration = Duration::from_nanos(4);
 /// How much of their share reads may take at once. A flood takes it at every member together, and
 /// from the proofs that are under way.
@@ -68,7 +68,7 @@ pub struct Settings {
     /// The most other calls that the `Ledger` service is working on.
     pub forwarded_calls: u32,
     /// The part of one processor that reads may take. Beyond it they wait, and tokens take turns.
-    /// Each hundredth is 200 small reads a second.
+    /// Each hundredth is about 150 small reads a second.
     pub read_percent: u32,
     /// The same for refusing orders. Beyond it the streams that were refused are not read.
     pub refusal_percent: u32,
