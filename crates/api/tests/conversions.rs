@@ -97,6 +97,7 @@ fn replies() -> Vec<Reply> {
         counters: Counters([("proofs_made".into(), 3)].into()),
         gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),
         waits: Waits { acknowledged: histogram(1), finality: histogram(2) },
+        certificate_expiry: Some(Timestamp(9)),
     };
     vec![
         Reply::Orders(vec![

@@ -19,6 +19,7 @@ mod provision;
 mod rebalance;
 mod reconcile;
 mod record;
+mod renew;
 mod replace;
 mod seed;
 mod status;
@@ -110,6 +111,8 @@ enum Command {
     Admit(enrol::Office),
     /// Tell the running ledger of a node's new address
     Relocate(enrol::RelocateArgs),
+    /// Issue new certificates, which nodes take up without a restart
+    Renew(renew::Args),
     /// Print a shell's completions, as in `source <(kedge completions bash)`
     Completions { shell: Shell },
 }
@@ -150,6 +153,7 @@ impl Command {
             Self::Prepare(args) => enrol::prepare(args),
             Self::Admit(args) => enrol::admit(args),
             Self::Relocate(args) => enrol::relocate(args),
+            Self::Renew(args) => renew::run(args),
             Self::Completions { shell } => completions(shell),
         }
     }

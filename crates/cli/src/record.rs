@@ -173,7 +173,7 @@ fn note(reference: Reference) -> Option<String> {
     }
 }
 
-fn utc(time: Timestamp) -> String {
+pub(crate) fn utc(time: Timestamp) -> String {
     let known =
         i64::try_from(time.0).ok().and_then(|it| jiff::Timestamp::from_microsecond(it).ok());
     known.map_or_else(|| time.to_string(), |time| format!("{time:.3}"))

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::{
     output::{self, table},
+    record::utc,
     target::Target,
 };
 
@@ -127,6 +128,11 @@ impl Overview {
             up if up == all => format!("all {all} nodes are up"),
             up => format!("{up} of {all} nodes are up; down: {}", down.join(", ")),
         });
+        let expiry = |it: &Status| Some((it.certificate_expiry?, it.node));
+        if let Some((time, node)) = statuses(self.nodes()).filter_map(expiry).min() {
+            lines
+                .push(format!("the first certificate to expire is {node}'s, on {:.10}", utc(time)));
+        }
         for Status { node, readiness, waiting_for, alarms, .. } in statuses(self.nodes()) {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));

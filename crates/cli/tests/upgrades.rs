@@ -7,18 +7,13 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     process::Stdio,
-    sync::Arc,
     thread,
     time::Duration,
 };
 
 use common::{BALANCE, Dev, Lines, Process, eventually, refuse, succeed};
 use rustix::process::Signal;
-use rustls::{
-    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
-    crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-};
+use rustls::StreamOwned;
 use serde_json::Value;
 
 #[test]
@@ -87,18 +82,7 @@ fn a_node_says_that_a_peer_speaks_another_version_and_carries_on() {
     let listening = log.expect("serves peers on ");
     let address = listening.split("serves peers on ").last().unwrap().split(' ').next().unwrap();
 
-    let file = |name: &str| dev.path().join("nodes/main-0").join(name);
-    let certificate = |name| CertificateDer::from_pem_file(file(name)).unwrap();
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate("authority.pem")).unwrap();
-    let key = PrivateKeyDer::from_pem_file(file("tls.key")).unwrap();
-    kedge_node::prefer_cheap_handshakes();
-    let config =
-        ClientConfig::builder_with_provider(CryptoProvider::get_default().unwrap().clone());
-    let config =
-        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let config = config.with_client_auth_cert(vec![certificate("certificate.pem")], key).unwrap();
-    let tls = ClientConnection::new(Arc::new(config), "shard-0-0".try_into().unwrap()).unwrap();
+    let tls = dev.tls("main-0", "shard-0-0");
     let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
     stream.write_all(&9999_u16.to_le_bytes()).unwrap();
     let _ = stream.read_to_end(&mut Vec::new());

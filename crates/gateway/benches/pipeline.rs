@@ -100,6 +100,7 @@ impl Rhythm {
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),
+            certificate_expiry: None,
         }
     }
 }
@@ -124,10 +125,12 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
         nodes.insert(node, listener.local_addr().unwrap().to_string());
         let key = KeyPair::generate().unwrap();
         let params = CertificateParams::new([node.to_string()]).unwrap();
+        let pem = params.signed_by(&key, &issuer).unwrap().pem();
         let config = Config {
             genesis: genesis.clone(),
-            certificate: params.signed_by(&key, &issuer).unwrap().pem(),
-            key: key.serialize_pem(),
+            certificate: kedge_gateway::Certificate::from_pem(&pem, &key.serialize_pem())
+                .unwrap()
+                .into(),
             network: kedge_client::Network::new(genesis.clone(), &issuer.pem(), &BTreeMap::new())
                 .unwrap(),
             settings: Settings::default(),

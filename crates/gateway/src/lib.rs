@@ -10,6 +10,7 @@
 //! and a fixed part of the processor for reads and for refusals, so that none can starve the others.
 
 mod backend;
+mod certificate;
 mod checker;
 mod connections;
 mod exchange;
@@ -25,6 +26,7 @@ mod tokens;
 use std::{io, sync::Arc, time::Duration};
 
 pub use backend::{Answered, Backend, Call, Responder};
+pub use certificate::Certificate;
 use kedge_api::{
     MAX_REQUEST_BYTES,
     proto::{self, ledger_server, node_server},
@@ -51,11 +53,8 @@ const CALLS_PER_CONNECTION: u32 = 1024;
 pub struct Config {
     /// What tokens and signatures are checked against.
     pub genesis: Arc<Genesis>,
-    /// This node's certificate, in PEM.
-    pub certificate: String,
-    /// That certificate's secret key, in PEM.
-    #[debug(skip)]
-    pub key: String,
+    /// What this node shows to its clients.
+    pub certificate: Arc<Certificate>,
     /// The way to the other nodes, for the `Ledger` service.
     #[debug(skip)]
     pub network: Arc<Network>,
@@ -93,7 +92,7 @@ pub async fn serve(
     backend: Arc<dyn Backend>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
-    let Config { genesis, certificate, key, network, settings } = config;
+    let Config { genesis, certificate, network, settings } = config;
     let tokens = Tokens::new(genesis.clone(), network.clone());
     let ready = backend.ready();
     let checker = Checker::start(genesis.clone(), backend.clone())?;
@@ -113,7 +112,7 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
 
-    let http_2 = port::open(listener, port::tls(&certificate, &key)?, settings, web.clone());
+    let http_2 = port::open(listener, port::tls(certificate)?, settings, web.clone());
     let server = Server::builder()
         .http2_keepalive_interval(Some(KEEP_ALIVE))
         .http2_keepalive_timeout(Some(KEEP_ALIVE))

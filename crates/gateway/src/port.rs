@@ -12,7 +12,6 @@ use hyper_util::{
 use rustls::{
     ServerConfig,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -24,7 +23,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use crate::{
-    Settings,
+    Certificate, Settings,
     connections::{self, Connection},
 };
 
@@ -36,18 +35,14 @@ const BUFFER_BYTES: usize = 64 << 10;
 const TLS_HANDSHAKE: u8 = 22;
 const HTTP_2: &[u8] = b"h2";
 
-/// The server's side of TLS, from a certificate and a key in PEM.
-pub(crate) fn tls(certificate: &str, key: &str) -> Result<ServerConfig, rustls::Error> {
-    let unreadable = |error| rustls::Error::General(format!("it is not PEM: {error}"));
-    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unreadable)?;
-    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unreadable)?;
+/// The server's side of TLS.
+pub(crate) fn tls(certificate: Arc<Certificate>) -> Result<ServerConfig, rustls::Error> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
     let provider =
         CryptoProvider::get_default().cloned().unwrap_or(ring::default_provider().into());
-    ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(vec![certificate], key)
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    Ok(builder.with_no_client_auth().with_cert_resolver(certificate))
 }
 
 /// Serves HTTP/1.1 with `routes`, and gives the connections that chose HTTP/2 to the caller.

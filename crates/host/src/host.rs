@@ -239,6 +239,7 @@ impl Host {
             counters: self.outlet.counters.clone(),
             gauges: Gauges::default(),
             waits: Default::default(),
+            certificate_expiry: None,
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);

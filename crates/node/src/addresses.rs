@@ -3,15 +3,13 @@
 //! The file may change while the node runs. That is the last resort, for when the main shard cannot
 //! make an amendment.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_client::{ConnectError, Network};
 use kedge_ledger::{Edition, NodeId, Roster};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, task, time::sleep};
-
-const READ_INTERVAL: Duration = Duration::from_secs(1);
+use tokio::sync::watch;
 
 /// A `host:port` for each node.
 pub type Directory = BTreeMap<NodeId, String>;
@@ -47,29 +45,7 @@ impl AddressBook {
         self.tell_links();
     }
 
-    /// Takes in each change to the file. One that is missing or half written changes nothing.
-    pub(crate) async fn follow(self: Arc<Self>, path: PathBuf) {
-        let mut last_text = String::new();
-        loop {
-            sleep(READ_INTERVAL).await;
-            let file = path.clone();
-            let Ok(Ok(text)) = task::spawn_blocking(|| fs::read_to_string(file)).await else {
-                continue;
-            };
-            if text == last_text {
-                continue;
-            }
-            let apply = || -> Result<(), Box<dyn std::error::Error>> {
-                Ok(self.set_listed(toml::from_str(&text)?)?)
-            };
-            if let Err(error) = apply() {
-                tracing::warn!("cannot use {}: {error}", path.display());
-            }
-            last_text = text;
-        }
-    }
-
-    fn set_listed(&self, listed: Addresses) -> Result<(), ConnectError> {
+    pub(crate) fn set_listed(&self, listed: Addresses) -> Result<(), ConnectError> {
         self.clients.set_addresses(listed.edition, &listed.clients)?;
         *self.listed.lock() = listed;
         self.tell_links();

@@ -237,8 +237,7 @@ impl Boot {
             Ok(Reply::Orders(answers)) => self.asked.stopwatch.acknowledge(arrived, now, answers),
             Ok(Reply::Status(status)) => {
                 self.count_into(&mut status.counters);
-                links.count_into(&mut status.counters);
-                links.gauge(&mut status.gauges);
+                links.report(status);
                 self.asked.stopwatch.report(status);
             }
             _ => {}

@@ -1,12 +1,18 @@
 //! A ledger's own certificate authority, and the TLS settings that follow from it.
 //!
 //! A node's certificate is issued to its [`NodeId`], which fixes its role and its seat, and also
-//! to [`ANY_NODE`]. Host names appear in no certificate, so a node can move. Certificates do not expire, so a wrong
-//! clock cannot cut a node off.
+//! to [`ANY_NODE`]. Host names appear in no certificate, so a node can move. A certificate is valid
+//! from long before it was made, so only a clock that is far ahead can cut a node off. The
+//! authority's own never expires.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
+use kedge_gateway::Certificate;
 use kedge_ledger::{LedgerId, NodeId};
+use kedge_service::Status;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -15,14 +21,19 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring, ring::kx_group},
-    pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject},
-    server::{VerifierBuilderError, WebPkiClientVerifier},
+    pki_types::{CertificateDer, UnixTime, pem, pem::PemObject},
+    server::{VerifierBuilderError, WebPkiClientVerifier, danger::ClientCertVerifier},
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The name that every node answers to, for clients that do not care which they reach.
 const ANY_NODE: &str = "kedge.internal";
+/// How long a node's certificate lasts, unless the operator says otherwise.
+pub const CERTIFICATE_DAYS: u16 = 730;
+/// A node raises an alarm once its certificate has fewer days left than this.
+const WARNING_DAYS: u64 = 14;
+const DAY: Duration = Duration::from_hours(24);
 
 /// A key or certificate is unusable.
 #[derive(Debug, thiserror::Error)]
@@ -89,11 +100,17 @@ impl Authority {
 
     /// A fresh key, and a certificate that binds it to `node`.
     pub fn issue(&self, node: NodeId) -> Result<Credentials, PkiError> {
+        self.issue_for(node, CERTIFICATE_DAYS)
+    }
+
+    /// The same, for so many days from now.
+    pub fn issue_for(&self, node: NodeId, days: u16) -> Result<Credentials, PkiError> {
         let mut params = CertificateParams::new([node.to_string(), ANY_NODE.into()])?;
         params.distinguished_name.push(DnType::CommonName, node.to_string());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.not_after = (SystemTime::now() + DAY * days.into()).into();
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         Ok(Credentials {
@@ -132,37 +149,63 @@ fn provider() -> CryptoProvider {
 }
 
 /// Both ends of mutual TLS.
+#[derive(Clone)]
 pub(crate) struct Tls {
+    node: NodeId,
+    peers: Arc<dyn ClientCertVerifier>,
+    pub(crate) certificate: Arc<Certificate>,
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
 }
 
 impl Tls {
     pub(crate) fn new(node: NodeId, credentials: &Credentials) -> Result<Self, PkiError> {
-        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
-        if holder(&certificate) != Some(node) {
-            return Err(PkiError::NotIssuedTo(node));
-        }
-        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        issued_to(node, &credentials.certificate)?;
+        let certificate =
+            Arc::new(Certificate::from_pem(&credentials.certificate, &credentials.key)?);
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
         let roots = Arc::new(roots);
         let provider = Arc::new(provider());
 
-        let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let peers =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(peers.build()?)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+            .with_client_cert_verifier(peers.clone())
+            .with_cert_resolver(certificate.clone());
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
+            .with_client_cert_resolver(certificate.clone());
         // Connections are few and long-lived, so each can afford to show its certificates.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { node, peers, certificate, connector, acceptor })
     }
+
+    /// Takes up a certificate and its key, if this node's peers would accept them.
+    pub(crate) fn renew(&self, certificate: &str, key: &str) -> Result<(), PkiError> {
+        self.peers.verify_client_cert(&issued_to(self.node, certificate)?, &[], UnixTime::now())?;
+        self.certificate.replace(Certificate::from_pem(certificate, key)?);
+        Ok(())
+    }
+
+    pub(crate) fn report(&self, status: &mut Status) {
+        let expiry = self.certificate.expiry();
+        status.certificate_expiry = Some(expiry);
+        let left_s = (expiry.0 / 1_000_000).saturating_sub(UnixTime::now().as_secs());
+        let days = left_s / DAY.as_secs();
+        if days < WARNING_DAYS {
+            status.alarms.push(format!("its certificate has {days} days left; run `kedge renew`"));
+        }
+    }
+}
+
+fn issued_to(node: NodeId, pem: &str) -> Result<CertificateDer<'static>, PkiError> {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
+    (holder(&certificate) == Some(node)).then_some(certificate).ok_or(PkiError::NotIssuedTo(node))
 }
 
 /// The one node that a certificate names. Whether it is genuine is for the handshake to check.

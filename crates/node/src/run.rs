@@ -17,10 +17,11 @@ use tokio::{
 };
 
 use crate::{
-    BadSetting, Config, Credentials, PkiError,
+    BadSetting, Config, PkiError,
     addresses::AddressBook,
     driver::{Door, Driver, Opener},
     file,
+    follow::follow,
     inbox::{Arrivals, Inbox, inbox},
     links::{Endpoint, Links},
     pki::Tls,
@@ -128,10 +129,10 @@ impl Start {
         let host = opener.open()?;
 
         let (peers, clients) = (peers.listen()?, clients.listen()?);
-        tokio::spawn(book.clone().follow(config.folder.join(file::PEERS)));
+        follow_files(&config, book.clone(), tls.clone());
         let door = Door::new(inbox.clone());
         let gateway =
-            kedge_gateway::serve(clients, gateway(&config, network), door.clone(), pending());
+            kedge_gateway::serve(clients, gateway(&config, network, &tls), door.clone(), pending());
         tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
 
         let directory = book.peers.subscribe();
@@ -142,10 +143,17 @@ impl Start {
     }
 }
 
-fn gateway(config: &Config, network: Arc<Network>) -> kedge_gateway::Config {
-    let Credentials { certificate, key, .. } = config.credentials.clone();
+fn gateway(config: &Config, network: Arc<Network>, tls: &Tls) -> kedge_gateway::Config {
     let (genesis, settings) = (config.genesis.clone(), config.settings.gateway);
-    kedge_gateway::Config { genesis, certificate, key, network, settings }
+    kedge_gateway::Config { genesis, certificate: tls.certificate.clone(), network, settings }
+}
+
+fn follow_files(config: &Config, book: Arc<AddressBook>, tls: Tls) {
+    let path = |name| config.folder.join(name);
+    let relocate = move |[text]: [&str; 1]| Ok(book.set_listed(toml::from_str(text)?)?);
+    tokio::spawn(follow([file::PEERS].map(path), relocate));
+    let renew = move |[certificate, key]: [&str; 2]| Ok(tls.renew(certificate, key)?);
+    tokio::spawn(follow([file::CERTIFICATE, file::TLS_KEY].map(path), renew));
 }
 
 /// An address that is ours, and that refuses connections as yet.

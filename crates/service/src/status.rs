@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use derive_more::Display;
-use kedge_ledger::{Edition, Height, MainHeight, NodeId, Seat};
+use kedge_ledger::{Edition, Height, MainHeight, NodeId, Seat, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Waits;
@@ -41,6 +41,8 @@ pub struct Status {
     /// How long orders have waited here.
     #[serde(default)]
     pub waits: Waits,
+    /// When the certificate that it shows expires.
+    pub certificate_expiry: Option<Timestamp>,
 }
 
 impl Status {

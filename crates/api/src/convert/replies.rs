@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Height, Home,
-    Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, formats,
+    Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, formats,
 };
 use kedge_service::{
     Answer, Counters, Cursor, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
@@ -218,6 +218,7 @@ impl From<Status> for proto::NodeStatus {
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
             acknowledged_waits: Some(status.waits.acknowledged.into()),
             final_waits: Some(status.waits.finality.into()),
+            certificate_expiry_us: status.certificate_expiry.map(|time| time.0),
         }
     }
 }
@@ -250,6 +251,7 @@ impl TryFrom<proto::NodeStatus> for Status {
                 acknowledged: status.acknowledged_waits.map(Into::into).unwrap_or_default(),
                 finality: status.final_waits.map(Into::into).unwrap_or_default(),
             },
+            certificate_expiry: status.certificate_expiry_us.map(Timestamp),
         })
     }
 }

@@ -25,7 +25,7 @@ use kedge_ledger::{
     Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, Registry, SEATS,
     Seat, SecretKey, ShardId, Summary, VerifierId,
 };
-use kedge_node::{Addresses, Authority, Holding, NodeFile, file};
+use kedge_node::{Addresses, Authority, CERTIFICATE_DAYS, Holding, NodeFile, file};
 use rayon::prelude::*;
 
 use self::accounts::{Seeder, write_origin};
@@ -118,24 +118,30 @@ impl Ledger {
 
     /// Writes all of a node's folder but its peers' addresses, with a new certificate.
     pub(crate) fn write_node(&self, node: NodeId) -> Result<()> {
+        self.write_certificate(node, CERTIFICATE_DAYS)?;
+        let key = node_seed(&read_seed(&self.folder.join(NODES_SEED))?, node);
+        let folder = self.node_folder(node);
+        write_seed(&folder.join(file::KEY), &key)?;
+        write_file(&folder.join(file::GENESIS), self.genesis.encode(), PUBLIC)?;
+        self.write_settings(node)?;
+        self.link_accounts(node)
+    }
+
+    /// Gives a node a new key for TLS, and a certificate that lasts for `days`.
+    pub(crate) fn write_certificate(&self, node: NodeId, days: u16) -> Result<()> {
         let read = |name| {
             let path = self.folder.join(name);
             fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let authority =
             Authority::restore(self.genesis.id(), &read(AUTHORITY_KEY)?, read(AUTHORITY)?)?;
-        let credentials = authority.issue(node)?;
-        let key = node_seed(&read_seed(&self.folder.join(NODES_SEED))?, node);
+        let credentials = authority.issue_for(node, days)?;
 
         let folder = self.node_folder(node);
         create_private_folder(&folder)?;
-        write_seed(&folder.join(file::KEY), &key)?;
         write_file(&folder.join(file::TLS_KEY), credentials.key, SECRET)?;
         write_file(&folder.join(file::CERTIFICATE), credentials.certificate, PUBLIC)?;
-        write_file(&folder.join(file::AUTHORITY), credentials.authority, PUBLIC)?;
-        write_file(&folder.join(file::GENESIS), self.genesis.encode(), PUBLIC)?;
-        self.write_settings(node)?;
-        self.link_accounts(node)
+        write_file(&folder.join(file::AUTHORITY), credentials.authority, PUBLIC)
     }
 
     /// Writes a node's `node.toml` from the topology.

@@ -15,6 +15,11 @@ use std::{
 
 use kedge_client::Cluster;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
 use serde::Deserialize;
 use tempfile::TempDir;
 
@@ -217,6 +222,23 @@ impl Dev {
 
     pub(crate) fn node(&self, name: &str) -> Node {
         self.nodes().into_iter().find(|node| node.name == name).expect("there is such a node")
+    }
+
+    /// The calling end of TLS from one node to another.
+    pub(crate) fn tls(&self, from: &str, to: &'static str) -> ClientConnection {
+        let file = |name| self.path().join("nodes").join(from).join(name);
+        let certificate = |name| CertificateDer::from_pem_file(file(name)).unwrap();
+        let key = PrivateKeyDer::from_pem_file(file("tls.key")).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate("authority.pem")).unwrap();
+        kedge_node::prefer_cheap_handshakes();
+        let config =
+            ClientConfig::builder_with_provider(CryptoProvider::get_default().unwrap().clone())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(roots)
+                .with_client_auth_cert(vec![certificate("certificate.pem")], key);
+        ClientConnection::new(config.unwrap().into(), to.try_into().unwrap()).unwrap()
     }
 
     /// A `kedge` command with `--cluster` for this ledger.

@@ -185,6 +185,7 @@ impl World {
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),
+            certificate_expiry: None,
         }
     }
 

@@ -74,10 +74,12 @@ impl Rig {
         let start = |(node, listener): (NodeId, _)| {
             let key = KeyPair::generate().unwrap();
             let params = CertificateParams::new([node.to_string()]).unwrap();
+            let pem = params.signed_by(&key, &issuer).unwrap().pem();
             let config = Config {
                 genesis: genesis.clone(),
-                certificate: params.signed_by(&key, &issuer).unwrap().pem(),
-                key: key.serialize_pem(),
+                certificate: kedge_gateway::Certificate::from_pem(&pem, &key.serialize_pem())
+                    .unwrap()
+                    .into(),
                 network: Network::new(genesis.clone(), &cluster.authority, &cluster.nodes).unwrap(),
                 settings,
             };

@@ -35,7 +35,7 @@ use std::{
 };
 
 use kedge_ledger::{Genesis, NodeId, Seat};
-use kedge_service::{Counters, Gauges};
+use kedge_service::{Counters, Gauges, Status};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -156,13 +156,19 @@ impl Links {
         self.link(to, message.traffic()).push(message)
     }
 
-    pub(crate) fn count_into(&self, counters: &mut Counters) {
+    pub(crate) fn report(&self, status: &mut Status) {
+        self.count_into(&mut status.counters);
+        self.gauge(&mut status.gauges);
+        self.endpoint.tls.report(status);
+    }
+
+    fn count_into(&self, counters: &mut Counters) {
         counters.add("peer_bytes_sent", self.endpoint.sent_bytes.load(Ordering::Relaxed));
         counters.add("peer_bytes_received", self.endpoint.received_bytes.load(Ordering::Relaxed));
     }
 
     /// Each is of the fullest queue.
-    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+    fn gauge(&self, gauges: &mut Gauges) {
         let Endpoint { settings, inbox, .. } = &*self.endpoint;
         let sending = self.outbound.values().map(Outbound::queued_bytes).max().unwrap_or(0);
         gauges.set("links.send_queue_bytes", sending, settings.send_queue_bytes.get().into());

@@ -1,0 +1,40 @@
+//! `kedge renew`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use kedge_ledger::NodeId;
+use kedge_node::{CERTIFICATE_DAYS, file};
+
+use crate::{output, provision::Ledger};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The nodes that need new certificates, such as shard-3-1 [default: all]
+    nodes: Vec<NodeId>,
+    /// The ledger's folder, as `kedge init` made it
+    #[arg(long, default_value = "ledger")]
+    dir: PathBuf,
+    /// How long the certificates last
+    #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
+    days: u16,
+}
+
+pub(crate) fn run(Args { mut nodes, dir, days }: Args) -> Result<()> {
+    let ledger = Ledger::open(&dir)?;
+    if nodes.is_empty() {
+        nodes.extend(ledger.topology.nodes().map(|(node, _)| node));
+    }
+    let addresses = nodes.iter().map(|&node| ledger.topology.address(node));
+    for (address, &node) in addresses.collect::<Result<Vec<_>>>()?.into_iter().zip(&nodes) {
+        ledger.write_certificate(node, days)?;
+        output::print_line(format!("{address} {}", ledger.node_folder(node).display()))?;
+    }
+    eprintln!(
+        "Copy {} and {} from each folder above to its machine. The node takes them up within a \
+         second, with no restart, and `kedge status` shows that it has.",
+        file::TLS_KEY,
+        file::CERTIFICATE
+    );
+    Ok(())
+}

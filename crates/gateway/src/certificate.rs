@@ -1,0 +1,60 @@
+//! The certificate that a node shows, which can be renewed while it runs.
+
+use std::sync::Arc;
+
+use kedge_ledger::Timestamp;
+use parking_lot::RwLock;
+use rustls::{
+    CertificateError, Error, SignatureScheme,
+    client::ResolvesClientCert,
+    crypto::ring::sign::any_supported_type,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
+};
+
+/// A certificate and its key, for either end of TLS.
+#[derive(Debug)]
+pub struct Certificate(RwLock<(Arc<CertifiedKey>, Timestamp)>);
+
+impl Certificate {
+    /// Reads the two, and checks that they belong together.
+    pub fn from_pem(certificate: &str, key: &str) -> Result<Self, Error> {
+        let unreadable = |error| Error::General(format!("it is not PEM: {error}"));
+        let certificate =
+            CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unreadable)?;
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unreadable)?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate)
+            .map_err(|_| CertificateError::BadEncoding)?;
+        let expiry_s = parsed.validity().not_after.timestamp().max(0) as u64;
+        let pair = CertifiedKey::new(vec![certificate], any_supported_type(&key)?);
+        pair.keys_match()?;
+        Ok(Self(RwLock::new((Arc::new(pair), Timestamp(expiry_s * 1_000_000)))))
+    }
+
+    /// Shows `renewed` from the next handshake on. Connections that are open stay so.
+    pub fn replace(&self, renewed: Self) {
+        *self.0.write() = renewed.0.into_inner();
+    }
+
+    /// When others will stop accepting it.
+    pub fn expiry(&self) -> Timestamp {
+        self.0.read().1
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().0.clone())
+    }
+}
+
+impl ResolvesClientCert for Certificate {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().0.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
