@@ -139,6 +139,7 @@ impl From<Error> for proto::Failure {
             Error::Token(TokenError::Missing) => (Reason::TokenMissing, 0),
             Error::Token(TokenError::Malformed) => (Reason::TokenMalformed, 0),
             Error::Token(TokenError::NotIssued) => (Reason::TokenNotIssued, 0),
+            Error::Token(TokenError::Revoked) => (Reason::TokenRevoked, 0),
             Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
             Error::Malformed(_) => (Reason::Malformed, 0),
             Error::Unreachable(_) => (Reason::Unreachable, 0),
@@ -207,6 +208,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::TokenMissing => TokenError::Missing.into(),
         Reason::TokenMalformed => TokenError::Malformed.into(),
         Reason::TokenNotIssued => TokenError::NotIssued.into(),
+        Reason::TokenRevoked => TokenError::Revoked.into(),
         Reason::Forbidden => Error::Forbidden(match subject {
             0 => Scope::Read,
             1 => Scope::Pay,

@@ -68,6 +68,9 @@ pub enum TokenError {
     /// It is forged, altered, or for another ledger.
     #[error("the token was not issued by this ledger's operator")]
     NotIssued,
+    /// The operator has withdrawn it.
+    #[error("the token has been revoked; ask the operator for another")]
+    Revoked,
 }
 
 impl Token {

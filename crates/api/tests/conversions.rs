@@ -171,7 +171,13 @@ fn errors() -> Vec<Error> {
     refusals
         .map(Error::Refused)
         .chain(
-            [TokenError::Missing, TokenError::Malformed, TokenError::NotIssued].map(Error::Token),
+            [
+                TokenError::Missing,
+                TokenError::Malformed,
+                TokenError::NotIssued,
+                TokenError::Revoked,
+            ]
+            .map(Error::Token),
         )
         .chain([Scope::Read, Scope::Pay, Scope::Operate].map(Error::Forbidden))
         .chain([Error::Unreachable("a".into()), Error::BadReply("b".into())])

@@ -24,6 +24,7 @@ mod replace;
 mod seed;
 mod status;
 mod target;
+mod tokens;
 mod wait;
 
 use std::process::ExitCode;
@@ -88,7 +89,9 @@ enum Command {
     /// Check every account against an earlier export and the outcomes since
     Reconcile(reconcile::Args),
     /// Issue a token for a client, as the operator
-    Token(operate::TokenArgs),
+    Token(tokens::IssueArgs),
+    /// Have every node turn a token away from now on
+    Revoke(tokens::RevokeArgs),
     /// Give the operator's word that a waiting member's disk is current
     Vouch(operate::VouchArgs),
     /// Change what proofs cost on the running nodes
@@ -141,7 +144,8 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::BenchMerge(args) => bench::merge(args),
             Self::Reconcile(args) => reconcile::run(args),
-            Self::Token(args) => operate::token(args),
+            Self::Token(args) => tokens::issue(args),
+            Self::Revoke(args) => tokens::revoke(args),
             Self::Vouch(args) => operate::vouch(args),
             Self::ProofCost(args) => operate::proof_cost(args),
             Self::Rebalance(args) => rebalance::run(args),

@@ -1,35 +1,20 @@
-//! `kedge token`, `kedge vouch` and `kedge proof-cost`: what only the operator may do.
+//! `kedge vouch` and `kedge proof-cost`: what only the operator may do.
 
 use std::io::{self, IsTerminal};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use kedge_client::{Grant, Scope, Token};
 use kedge_ledger::{NodeId, ShardId};
 use kedge_service::Readiness;
 use serde_json::json;
 
-use crate::{
-    output,
-    target::{Target, operator_key},
-};
+use crate::{output, target::Target};
 
 const VOUCH_WARNING: &str = "\
 WARNING: a member waits because it cannot tell whether its disk is current. Vouching gives your word
 that it is: the very disk that the member last ran on, not restored, replaced, wiped or rolled back.
 If you are wrong, payments that were acknowledged can be lost for good.
 The safe way is to start the committee's missing members, if their disks still exist.";
-
-#[derive(clap::Args)]
-pub(crate) struct TokenArgs {
-    #[command(flatten)]
-    target: Target,
-    /// read, pay or operate; each includes those before it
-    scope: Scope,
-    /// A number that tells this holder from others [default: a random one]
-    #[arg(long)]
-    id: Option<u64>,
-}
 
 #[derive(clap::Args)]
 pub(crate) struct VouchArgs {
@@ -55,16 +40,6 @@ pub(crate) struct ProofCostArgs {
     /// Change only this shard [default: all]
     #[arg(long)]
     shard: Option<ShardId>,
-}
-
-/// Signs a token. No node is asked or told.
-pub(crate) fn token(args: TokenArgs) -> Result<()> {
-    let cluster = args.target.load()?;
-    let id = args.id.unwrap_or_else(|| rand::random::<u32>().into());
-    let grant = Grant { id, scope: args.scope };
-    let token = Token::issue(cluster.genesis.id(), operator_key(&cluster)?, grant);
-    let value = json!({ "token": token, "id": id, "scope": args.scope.to_string() });
-    output::print(args.target.json, &value, || &token)
 }
 
 pub(crate) fn vouch(args: VouchArgs) -> Result<()> {

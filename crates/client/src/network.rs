@@ -9,6 +9,7 @@ use std::{
 use kedge_api::Error;
 use kedge_ledger::{BucketId, BucketMap, Edition, Genesis, Home, NodeId, Roster, Seat, ShardId};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 /// How long TCP, and then TLS, may take to connect.
@@ -35,6 +36,8 @@ pub struct Network {
     overhear_at: Mutex<Instant>,
     authority: String,
     book: Mutex<Book>,
+    /// Wakes whoever waits for a later roster.
+    amended: watch::Sender<()>,
     /// When it is next worth asking for a later roster.
     inquire_at: Mutex<Instant>,
     /// Where each committee is asked first: whoever last answered, or was found to lead.
@@ -119,6 +122,7 @@ impl Network {
             genesis,
             authority: authority.to_owned(),
             book: Mutex::new(Book { roster, listed_edition: Edition(0), links: BTreeMap::new() }),
+            amended: watch::Sender::default(),
             inquire_at: Mutex::new(Instant::now()),
             favourites: Mutex::default(),
         };
@@ -143,7 +147,14 @@ impl Network {
             book.roster = roster;
             // A roster's addresses are well formed, and a bad authority fails every call anyway.
             drop(book.enter(BTreeMap::new(), &self.authority));
+            self.amended.send_replace(());
         }
+    }
+
+    /// Waits until it is given a roster that revokes the tokens with this id.
+    pub async fn revocation(&self, id: u64) {
+        let mut amended = self.amended.subscribe();
+        while self.roster().revocation(id).is_none() && amended.changed().await.is_ok() {}
     }
 
     /// The newest roster that it has been given.

@@ -88,7 +88,7 @@ impl Ledger for Service {
         let (caller, requests) = Caller::of(request)?;
         caller.may(Scope::Pay)?;
         let gateway = self.0.clone();
-        let (outlet, replies) = gateway.limits.open(&caller.usage, &gateway.limits.streams)?;
+        let (outlet, replies) = gateway.limits.open(&caller, &gateway.limits.streams)?;
         tokio::spawn(async move {
             outlet.serve(pay_stream(&gateway, &caller, requests, &outlet)).await;
         });
@@ -149,7 +149,7 @@ impl Ledger for Service {
     ) -> Answer<Self::FollowFeedStream> {
         let (caller, request) = Caller::of(request)?;
         let (shard, from) = (number(request.shard)?, request.from.unwrap_or_default().into());
-        let (outlet, replies) = self.0.limits.open(&caller.usage, &self.0.limits.streams)?;
+        let (outlet, replies) = self.0.limits.open(&caller, &self.0.limits.streams)?;
         tokio::spawn(async move {
             outlet.serve(follow_feed(&caller.client, shard, from, &outlet)).await;
         });

@@ -16,6 +16,7 @@ use tonic::Status;
 use crate::{
     pace::{Pace, Turn},
     room::{Holdings, Place, Room},
+    tokens::Caller,
 };
 
 /// The refusal for any limit here.
@@ -248,15 +249,14 @@ impl Limits {
     /// A stream of replies, which takes a place in `room` for as long as its outlet lives.
     pub(crate) fn open<M>(
         &self,
-        usage: &Usage,
+        caller: &Arc<Caller>,
         room: &Room,
     ) -> Result<(Outlet<M>, Replies<M>), Error> {
         let (sender, receiver) = mpsc::channel(STREAM_MESSAGES);
         let patience = Duration::from_millis(self.settings.unread_ms.into());
-        Ok((
-            Outlet { sender, patience, _place: room.take(&usage.holdings, 1)? },
-            ReceiverStream::new(receiver),
-        ))
+        let place = room.take(&caller.usage.holdings, 1)?;
+        let outlet = Outlet { sender, patience, caller: caller.clone(), _place: place };
+        Ok((outlet, ReceiverStream::new(receiver)))
     }
 }
 
@@ -266,6 +266,7 @@ pub(crate) type Replies<M> = ReceiverStream<Result<M, Status>>;
 pub(crate) struct Outlet<M> {
     sender: mpsc::Sender<Result<M, Status>>,
     patience: Duration,
+    caller: Arc<Caller>,
     _place: Place,
 }
 
@@ -289,10 +290,13 @@ impl<M> Outlet<M> {
         sent.ok().and_then(Result::ok).ok_or(Cut::Deserted)
     }
 
-    /// Does `work` for as long as the client is there, and ends the stream as it ended.
+    /// Does `work` for as long as the client is there and its token is good, and ends the stream as
+    /// it ended.
     pub(crate) async fn serve(&self, work: impl Future<Output = Result<(), Cut>>) {
         let status = tokio::select! {
+            biased;
             () = self.sender.closed() => return,
+            revoked = self.caller.until_revoked() => revoked.into(),
             result = work => match result {
                 Ok(()) => return,
                 Err(Cut::Deserted) => Status::aborted("the stream was left unread for too long"),

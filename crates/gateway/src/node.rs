@@ -35,7 +35,7 @@ impl Node for Service {
         let gateway = self.0.clone();
         let (limits, usage) = (&self.0.limits, &caller.usage);
         let (outlet, replies) =
-            limits.pace_refusal(usage, limits.open(usage, &limits.streams)).await?;
+            limits.pace_refusal(usage, limits.open(&caller, &limits.streams)).await?;
         tokio::spawn(async move {
             outlet.serve(Exchange::run(&gateway, &caller, asks, &outlet)).await;
         });
@@ -83,6 +83,8 @@ impl Node for Service {
         let (responder, answer) = once(room.take(&caller.usage.holdings, 1)?);
         self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
         let mut reply = answer.await?;
+        // A node that has just started may have heard of a revocation only since the call came.
+        caller.ensure_not_revoked()?;
         if let Reply::Status(status) = &mut reply {
             limits.gauge(&mut status.gauges);
         }
@@ -102,7 +104,7 @@ impl Node for Service {
             return Err(Malformed("use Ask for that".into()).into());
         }
         let turn = limits.await_turn(usage, &request).await?;
-        let (outlet, replies) = limits.open(usage, &limits.downloads)?;
+        let (outlet, replies) = limits.open(&caller, &limits.downloads)?;
         let (responder, answer) = once(limits.reads.take(&usage.holdings, 1)?);
         self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
         let gateway = self.0.clone();

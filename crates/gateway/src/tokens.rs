@@ -28,6 +28,7 @@ pub(crate) struct Caller {
     pub(crate) usage: Usage,
     /// Shows that same token to other nodes, so a gateway needs no rights of its own.
     pub(crate) client: Client,
+    network: Arc<Network>,
 }
 
 impl Tokens {
@@ -54,6 +55,7 @@ impl Tokens {
                 scope,
                 usage: Usage::default(),
                 client: Client::new(self.network.clone(), &token),
+                network: self.network.clone(),
             })
         };
         Ok(remembered.entry(header.clone()).or_insert_with(new).clone())
@@ -63,6 +65,7 @@ impl Tokens {
 impl Interceptor for Tokens {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
         let caller = self.identify(request.metadata().get("authorization")).map_err(Error::from)?;
+        caller.ensure_not_revoked()?;
         request.extensions_mut().insert(caller);
         Ok(request)
     }
@@ -73,6 +76,18 @@ impl Caller {
     pub(crate) fn of<M>(request: Request<M>) -> Result<(Arc<Self>, M), Error> {
         let (_, mut extensions, message) = request.into_parts();
         Ok((extensions.remove().ok_or(TokenError::Missing)?, message))
+    }
+
+    pub(crate) fn ensure_not_revoked(&self) -> Result<(), Error> {
+        self.network
+            .roster()
+            .revocation(self.id)
+            .map_or(Ok(()), |_| Err(TokenError::Revoked.into()))
+    }
+
+    pub(crate) async fn until_revoked(&self) -> Error {
+        self.network.revocation(self.id).await;
+        TokenError::Revoked.into()
     }
 
     pub(crate) fn may(&self, scope: Scope) -> Result<(), Error> {

@@ -181,7 +181,12 @@ impl Host {
                 outlet.counters.count("messages_from_strangers");
                 self.registrar.handle_stranger();
             }
-            Event::Request(id, _) if !is_admitted => outlet.refuse(id, Refusal::CatchingUp),
+            Event::Request(id, Request::Vouch) if !self.registrar.is_confirmed() => {
+                self.registrar.hold_vouch(outlet, id);
+            }
+            Event::Request(id, _) if !(is_admitted && self.registrar.is_confirmed()) => {
+                outlet.refuse(id, Refusal::CatchingUp)
+            }
             Event::LinkDown(_) if !is_admitted => {}
             event => self.dispatch(event),
         }
@@ -192,6 +197,9 @@ impl Host {
         self.set_time(now);
         self.wind_down();
         self.brief();
+        if let Some(id) = self.registrar.release_vouch(&mut self.outlet) {
+            self.handle(now, Event::Request(id, Request::Vouch));
+        }
         if self.is_admitted() {
             self.advance_role();
         }
@@ -250,6 +258,10 @@ impl Host {
             |(at, _): &&(Moment, String)| self.outlet.now.moment.since(*at) < ALARM_LIFE;
         let alarms = own.into_iter().chain(verifier).filter(is_recent);
         status.alarms.extend(alarms.map(|(_, alarm)| alarm.clone()));
+        if status.readiness > Readiness::CatchingUp && !self.registrar.is_confirmed() {
+            status.readiness = Readiness::CatchingUp;
+            status.waiting_for = Some("two colleagues to confirm its roster".into());
+        }
         if !self.is_admitted() {
             status.readiness = Readiness::Waiting;
             status.waiting_for = Some("the operator to admit it".into());

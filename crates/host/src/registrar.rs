@@ -4,12 +4,18 @@
 //! Main members tell everybody of a new edition. For whoever misses that, each node compares with a
 //! contact now and then, and at once when it hears from a node that it does not know.
 //!
+//! A disk that is old or empty may have forgotten a revocation. So a member serves nobody until two
+//! colleagues have shown that they know no more than it does: of three seats, one is undamaged.
+//!
 //! The roster says whom to talk to and whose verdicts to gather. No shard's execution reads it.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Edition, Format, Genesis, NodeId, Roster, RosterEvidence, SEATS, Seat};
+use kedge_ledger::{
+    Edition, Format, Genesis, MAJORITY, NodeId, Roster, RosterEvidence, SEATS, Seat,
+};
+use kedge_service::{Refusal, RequestId};
 use kedge_store::{Disk, read_note, write_note};
 use kedge_wire::Gossip;
 
@@ -36,12 +42,21 @@ pub(crate) struct Registrar {
     comparisons: usize,
     compared_at: Moment,
     interval: Duration,
+    /// The colleagues that have yet to show, since this start, that they are not ahead.
+    unconfirmed: Vec<NodeId>,
+    greet_at: Moment,
+    /// An operator's word that came before they had, with the edition then and its time limit.
+    vouch: Option<(RequestId, Edition, Moment)>,
 }
 
 impl Registrar {
     pub(crate) fn open(genesis: Arc<Genesis>, disk: Arc<dyn Disk>, outlet: &mut Outlet) -> Self {
         let found = read_note(&*disk, FILE).and_then(|it| RosterEvidence::decode(&it).ok());
+        let others = outlet.node.seat().into_iter().flat_map(Seat::others);
         let mut registrar = Self {
+            unconfirmed: others.filter_map(|seat| outlet.node.colleague(seat)).collect(),
+            greet_at: outlet.now.moment,
+            vouch: None,
             roster: Arc::new(Roster::origin(&genesis)),
             genesis,
             disk,
@@ -71,6 +86,32 @@ impl Registrar {
         self.roster.key(node).is_some()
     }
 
+    /// Whether it knows all that it could have forgotten. A verifier has no colleagues to ask, and
+    /// nothing of its own to give away.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.unconfirmed.len() <= SEATS - MAJORITY
+    }
+
+    /// Others who ask too early can ask a colleague. Only this member can be vouched for.
+    pub(crate) fn hold_vouch(&mut self, outlet: &mut Outlet, id: RequestId) {
+        let held = (id, self.roster.edition(), outlet.now.moment + EAGER);
+        if let Some((earlier, ..)) = self.vouch.replace(held) {
+            outlet.refuse(earlier, Refusal::CatchingUp);
+        }
+    }
+
+    /// Gives it back, if the edition that its token was checked against has been confirmed.
+    pub(crate) fn release_vouch(&mut self, outlet: &mut Outlet) -> Option<RequestId> {
+        let is_confirmed = self.is_confirmed();
+        let (id, edition, _) =
+            self.vouch.take_if(|it| is_confirmed || outlet.now.moment >= it.2)?;
+        if is_confirmed && edition == self.roster.edition() {
+            return Some(id);
+        }
+        outlet.refuse(id, Refusal::CatchingUp);
+        None
+    }
+
     /// A node that is not in this edition has spoken, so there may be a later one.
     pub(crate) fn handle_stranger(&mut self) {
         self.interval = BRISK;
@@ -80,11 +121,16 @@ impl Registrar {
         let own = self.roster.edition();
         match gossip {
             Gossip::Roster(evidence) => self.learn(outlet, evidence),
+            Gossip::Greeting(theirs) => {
+                self.handle_gossip(outlet, from, Gossip::Edition(theirs));
+                outlet.send(from, Gossip::Edition(own));
+            }
             Gossip::Edition(theirs) if theirs > own => {
                 self.lead = Some(from).filter(|&it| self.knows(it)).or(self.lead);
                 self.interval = BRISK;
             }
             Gossip::Edition(theirs) => {
+                self.unconfirmed.retain(|&colleague| colleague != from);
                 if let Some(evidence) = self.evidence().filter(|_| theirs < own && self.knows(from))
                 {
                     outlet.send(from, Gossip::Roster(evidence.clone()));
@@ -111,7 +157,12 @@ impl Registrar {
     }
 
     pub(crate) fn advance(&mut self, outlet: &mut Outlet) {
-        if outlet.now.moment < self.deadline() {
+        if !self.is_confirmed() && outlet.now.moment >= self.greet_at {
+            self.greet_at = outlet.now.moment + BRISK;
+            let greeting = Gossip::Greeting(self.roster.edition());
+            self.unconfirmed.iter().for_each(|&to| outlet.send(to, greeting.clone()));
+        }
+        if outlet.now.moment < self.compared_at + self.interval {
             return;
         }
         let longest = if self.knows(outlet.node) { LEISURELY } else { EAGER };
@@ -130,7 +181,8 @@ impl Registrar {
     }
 
     pub(crate) fn deadline(&self) -> Moment {
-        self.compared_at + self.interval
+        let comparison = self.compared_at + self.interval;
+        if self.is_confirmed() { comparison } else { comparison.min(self.greet_at) }
     }
 
     fn learn(&mut self, outlet: &mut Outlet, evidence: Arc<RosterEvidence>) {

@@ -27,6 +27,8 @@ pub enum Clause {
     Verifier(VerifierId, PublicKey, Location),
     /// A node is somewhere else from now on.
     Relocation(NodeId, Location),
+    /// The tokens with this id open nothing from now on.
+    Revocation(u64),
 }
 
 impl Clause {
@@ -40,6 +42,7 @@ impl Clause {
                 .collect(),
             Self::Verifier(verifier, _, at) => vec![(NodeId::of_verifier(*verifier), at)],
             Self::Relocation(node, at) => vec![(*node, at)],
+            Self::Revocation(_) => Vec::new(),
         }
     }
 }
@@ -50,6 +53,7 @@ impl fmt::Display for Clause {
             Self::Committee(shard, _) => write!(out, "shard {shard} is admitted"),
             Self::Verifier(verifier, ..) => write!(out, "verifier-{verifier} is admitted"),
             Self::Relocation(node, at) => write!(out, "{node} is at {}", at.peers),
+            Self::Revocation(id) => write!(out, "token {id} is revoked"),
         }
     }
 }

@@ -45,6 +45,11 @@ impl Roster {
         self.since(edition).iter().flat_map(|amendment| amendment.clause.locations())
     }
 
+    /// The edition that revoked the tokens with this id, if any has.
+    pub fn revocation(&self, id: u64) -> Option<Edition> {
+        self.amendments.iter().find(|it| it.clause == Clause::Revocation(id)).map(|it| it.edition)
+    }
+
     /// Whether this very amendment has been made.
     pub fn includes(&self, amendment: &Amendment) -> bool {
         let before = amendment.edition.0.checked_sub(1);
@@ -80,6 +85,7 @@ impl Roster {
                 std::slice::from_ref(key)
             }
             Clause::Relocation(node, _) if self.nodes().any(|known| known == *node) => &[],
+            Clause::Revocation(_) => &[],
             _ => return Err(AmendmentError::Node),
         };
         if keys.iter().any(|key| key.is_weak()) || next.repeats_a_key(genesis.operator) {

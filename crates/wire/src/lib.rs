@@ -207,6 +207,8 @@ pub enum Gossip {
     Edition(Edition),
     /// A later one.
     Roster(Arc<RosterEvidence>),
+    /// As [`Edition`](Self::Edition), from a colleague that has just started and needs one in reply.
+    Greeting(Edition),
 }
 
 /// How a member gets from its colleagues what their logs no longer hold.

@@ -170,15 +170,15 @@ impl Ledger {
     /// Writes the cluster file, and then the topology.
     pub(crate) fn write_operator_files(&self) -> Result<()> {
         let operator = SecretKey::from_seed(read_seed(&self.folder.join(OPERATOR_KEY))?);
+        // The operator may have revoked the first token, and put another in the file.
+        let grant = Grant { id: 0, scope: Scope::Operate };
+        let first = |_| Token::issue(self.genesis.id(), &operator, grant);
+        let token = ClusterFile::load(&self.cluster_file()).map_or_else(first, |file| file.token);
         let TrialAccounts { accounts, custodial, .. } = self.topology.trial;
         let cluster = ClusterFile {
             genesis: GENESIS.into(),
             authority: AUTHORITY.into(),
-            token: Token::issue(
-                self.genesis.id(),
-                &operator,
-                Grant { id: 0, scope: Scope::Operate },
-            ),
+            token,
             operator_key: Some(OPERATOR_KEY.into()),
             trial: (self.folder.join(ACCOUNTS_SEED).exists()).then(|| TrialFile {
                 seed: ACCOUNTS_SEED.into(),

@@ -1,0 +1,92 @@
+//! `kedge token` and `kedge revoke`
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{Client, Grant, Scope, Token};
+use kedge_ledger::{Amendment, Clause, Edition, NodeId, Signed};
+use serde_json::json;
+
+use crate::{
+    output,
+    target::{Target, operator_key},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(crate) struct IssueArgs {
+    #[command(flatten)]
+    target: Target,
+    /// read, pay or operate; each includes those before it
+    scope: Scope,
+    /// A number that tells this holder from others, and revokes it [default: a random one]
+    #[arg(long)]
+    id: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RevokeArgs {
+    #[command(flatten)]
+    target: Target,
+    /// A token, or its id. Every token with that id is revoked, for good
+    token: String,
+}
+
+/// Signs a token. No node is asked or told.
+pub(crate) fn issue(args: IssueArgs) -> Result<()> {
+    let cluster = args.target.load()?;
+    let id = args.id.unwrap_or_else(|| rand::random::<u32>().into());
+    let grant = Grant { id, scope: args.scope };
+    let token = Token::issue(cluster.genesis.id(), operator_key(&cluster)?, grant);
+    let value = json!({ "token": token, "id": id, "scope": args.scope.to_string() });
+    eprintln!(
+        "Note who gets token {id}: nothing else records it, and `kedge revoke {id}` ends it."
+    );
+    output::print(args.target.json, &value, || &token)
+}
+
+/// Calling it again makes no second amendment, and says again who has not heard.
+pub(crate) fn revoke(args: RevokeArgs) -> Result<()> {
+    args.target.run(async |connection| {
+        let (cluster, client) = (&connection.cluster, &connection.client);
+        let id = match args.token.parse() {
+            Ok(id) => id,
+            Err(_) => args.token.parse::<Token>()?.check(&cluster.genesis)?.id,
+        };
+        ensure!(
+            cluster.token.check(&cluster.genesis)?.id != id,
+            "that is the cluster file's own token; put one from `kedge token operate` there first"
+        );
+        let roster = client.roster().await?.roster.clone();
+        let edition = roster.revocation(id).unwrap_or(roster.edition().next());
+        let amendment = Amendment { edition, clause: Clause::Revocation(id) };
+        let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
+        client.amend(&signed).await.context("it may not be revoked yet; run this again")?;
+
+        let unaware = await_nodes(client, edition, connection.timeout).await;
+        let value = json!({ "revoked": id, "edition": edition, "unconfirmed": unaware });
+        output::print(args.target.json, &value, || format!("token {id} is revoked"))?;
+        let names: Vec<_> = unaware.iter().map(NodeId::to_string).collect();
+        ensure!(
+            names.is_empty(),
+            "{} did not confirm it. A node that is down learns of it before it serves anybody, but \
+             one that is cut off takes the token until it is back. Run this again to check",
+            names.join(", ")
+        );
+        Ok(())
+    })
+}
+
+/// Waits until every node knows `edition`, and gives those that did not in time.
+async fn await_nodes(client: &Client, edition: Edition, timeout: Duration) -> Vec<NodeId> {
+    let began = Instant::now();
+    loop {
+        let mut statuses = client.status().await;
+        statuses.retain(|_, status| !status.as_ref().is_ok_and(|it| it.edition >= edition));
+        if statuses.is_empty() || began.elapsed() >= timeout {
+            return statuses.into_keys().collect();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
