@@ -1,5 +1,6 @@
 # One rule for each way in which a ledger can be in trouble. `page` means that payments fail or wait
 # now, or that one more fault would stop them. The rules are for one ledger, in a job named `kedge`.
+# docs/runbook.md says what to do about each.
 groups:
   - name: kedge-members
     rules:
@@ -56,6 +57,12 @@ groups:
           summary: >
             {{ $labels.node }} has raised an alarm, such as a rejected proof, a header that breaks
             the supply, or two processes in one seat. `kedge status` says which.
+
+      - alert: KedgeCertificateExpiring
+        expr: kedge_certificate_expiry_timestamp_seconds - time() < 45 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}. Run `kedge renew`.
 
   - name: kedge-payments
     rules:

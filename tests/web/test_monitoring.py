@@ -47,6 +47,7 @@ TROUBLES = {
     },
     "KedgeLeadershipUnsteady": {"kedge_term": "1+1x120"},
     "KedgeAlarm": {"kedge_alarms": "1x120"},
+    "KedgeCertificateExpiring": {"kedge_certificate_expiry_timestamp_seconds": "86400x120"},
     "KedgeFinalityStopped": {"kedge_sealed_height": "8x120", "kedge_final_height": "7x120"},
     "KedgeFinalitySlow": waits("final", "10"),
     "KedgeAcknowledgementsSlow": waits("acknowledged", "1"),
@@ -72,6 +73,11 @@ def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
     cases = {"rule_files": [str(ALERTS)], "tests": [case(alert) for alert in RULES]}
     (tmp_path / "cases.yml").write_text(yaml.safe_dump(cases))
     subprocess.run(["promtool", "test", "rules", tmp_path / "cases.yml"], check=True)
+
+
+def test_the_runbook_has_every_alert_and_no_other():
+    runbook = (ROOT / "docs/runbook.md").read_text()
+    assert set(re.findall(r"`(Kedge\w+)`", runbook)) == set(RULES)
 
 
 @pytest.fixture(scope="module")

@@ -70,8 +70,8 @@ pub(crate) fn revoke(args: RevokeArgs) -> Result<()> {
         let names: Vec<_> = unaware.iter().map(NodeId::to_string).collect();
         ensure!(
             names.is_empty(),
-            "{} did not confirm it. A node that is down learns of it before it serves anybody, but \
-             one that is cut off takes the token until it is back. Run this again to check",
+            "{} did not confirm it. One that is cut off takes the token until it is back. Run this \
+             again to check",
             names.join(", ")
         );
         Ok(())

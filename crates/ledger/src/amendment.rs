@@ -1,4 +1,4 @@
-//! How the operator changes who makes up a ledger, and where they are.
+//! How the operator changes who makes up a ledger, where they are, and who may call them.
 
 use std::{fmt, io};
 

@@ -99,6 +99,11 @@ impl Collector for Reading {
                 status.main_height.0,
             ),
             (
+                "kedge_certificate_expiry_timestamp_seconds",
+                "When its certificate expires.",
+                status.certificate_expiry.map_or(0, |time| time.0 / 1_000_000),
+            ),
+            (
                 "process_resident_memory_bytes",
                 "Memory in use.",
                 status.counters.get("process_resident_bytes"),
