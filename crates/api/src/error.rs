@@ -75,7 +75,7 @@ impl Error {
             }
             Self::Refused(Refusal::Overloaded { .. }) => Code::ResourceExhausted,
             Self::Refused(Refusal::NoSuchAccount(_) | Refusal::NoSuchRecord) => Code::NotFound,
-            Self::Refused(Refusal::NotYet | Refusal::TooOld) => Code::OutOfRange,
+            Self::Refused(Refusal::NotYet | Refusal::TooOld | Refusal::NotKept) => Code::OutOfRange,
             Self::Refused(
                 Refusal::NonceGap(_)
                 | Refusal::Elsewhere(_)
@@ -171,6 +171,7 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::NotYet => (Reason::NotYet, 0),
         Refusal::Elsewhere(home) => (Reason::Elsewhere, home.shard.get()),
         Refusal::Moving => (Reason::Moving, 0),
+        Refusal::NotKept => (Reason::NotKept, 0),
         Refusal::Earlier => (Reason::Earlier, 0),
         Refusal::Flawed(Flaw::NoSuchShard) => (Reason::NoSuchShard, 0),
         Refusal::Flawed(Flaw::BatchSize) => (Reason::BatchSize, 0),
@@ -231,6 +232,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
             Refusal::Elsewhere(Home { shard: number(subject)?, epoch: Epoch(failure.epoch) }).into()
         }
         Reason::Moving => Refusal::Moving.into(),
+        Reason::NotKept => Refusal::NotKept.into(),
         Reason::Earlier => Refusal::Earlier.into(),
         Reason::NoSuchShard => Refusal::Flawed(Flaw::NoSuchShard).into(),
         Reason::BatchSize => Refusal::Flawed(Flaw::BatchSize).into(),

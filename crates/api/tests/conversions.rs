@@ -158,6 +158,7 @@ fn errors() -> Vec<Error> {
         Refusal::Elsewhere(Home { shard: shard(6), epoch: Epoch(2) }),
         Refusal::Moving,
         Refusal::Earlier,
+        Refusal::NotKept,
         Refusal::NoSuchAccount(account(7)),
         Refusal::NotOwner(account(8)),
         Refusal::ZeroAmount,

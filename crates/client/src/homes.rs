@@ -129,7 +129,7 @@ impl Access {
             }
             home = left().departure(bucket, at).await?.map(|(_, next)| next);
         }
-        Err(Refusal::HistoryIncomplete.into())
+        Err(Refusal::NotKept.into())
     }
 
     /// The shard that is, or was, `bucket`'s home in `epoch`.

@@ -154,8 +154,8 @@ impl ShardRole {
             return outlet.answer(id, answer.or(Err(Queries::REFUSAL)));
         }
         outlet.counters.count("recalls");
-        let history = self.history.clone();
-        self.queries.run(outlet, id, move || history.recall(&recall));
+        let (history, archived) = (self.history.clone(), self.member.chain().archived());
+        self.queries.run(outlet, id, move || history.recall(&recall, archived));
     }
 }
 

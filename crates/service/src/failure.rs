@@ -56,6 +56,9 @@ pub enum Refusal {
     /// The nonce is used, and this shard has no record of it. One of the bucket's homes has.
     #[error("that happened before the account moved here")]
     Earlier,
+    /// The nonce was used before the backup that this ledger was restored from.
+    #[error("that nonce is used, and its outcome is no longer kept")]
+    NotKept,
     /// The signature is bad, or something else that needs no state.
     #[error(transparent)]
     Flawed(#[from] Flaw),
@@ -107,6 +110,7 @@ impl Refusal {
             | Self::TooLarge
             | Self::NoSuchRecord
             | Self::TooOld
+            | Self::NotKept
             | Self::Amendment(_)
             | Self::WrongRole => None,
         }

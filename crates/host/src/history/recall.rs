@@ -37,8 +37,14 @@ struct KeptBlock {
 pub(super) struct Kept(Mutex<VecDeque<Arc<KeptBlock>>>);
 
 impl History {
-    /// Finds records that are known to exist.
-    pub(crate) fn recall(&self, recall: &Recall) -> Result<Reply, Refusal> {
+    /// Finds records from up to block `archived`. They all exist, but for those of nonces that were
+    /// used before a restore.
+    pub(crate) fn recall(&self, recall: &Recall, archived: Height) -> Result<Reply, Refusal> {
+        if let Recall::Order(id) = *recall
+            && let Ok(found) = self.taken(id, archived)
+        {
+            return Ok(Reply::Record(Some(found.ok_or(Refusal::Earlier)?)));
+        }
         reply(recall, |key| self.kept.find(key).or_else(|| self.read(key, Height(0)).ok()?))
     }
 
