@@ -258,16 +258,23 @@ impl Run {
         let (length, misled) = (self.dice.millis(0..1500), followers[0]);
         self.run_for(length)?;
         let restarts = self.dice.percent(30);
+        self.await_recovery(misled, restarts)
+    }
+
+    /// Waits until a member is rid of its false entry, after a crash at this moment if it `restarts`.
+    pub(super) fn await_recovery(&mut self, misled: NodeId, restarts: bool) -> Check {
         if restarts {
             self.world.stop(misled, Stop::Crash)?;
             self.world.start(misled)?;
         }
+        // It may have died with a colleague's checkpoint on its disk, just before it would have halted.
+        let starts_past_it = restarts && self.world.has_left_false_entry(misled);
         self.wait_for(|run| {
             // If the leader's log has moved on meanwhile, a checkpoint overtakes the entry before it
             // is applied again. From then on the member's answers are judged, and it must not stop.
             let status = run.world.status(misled).filter(|_| restarts);
-            let is_overtaken =
-                status.is_some_and(|it| it.counters.get("checkpoints_installed") > 0);
+            let is_overtaken = starts_past_it
+                || status.is_some_and(|it| it.counters.get("checkpoints_installed") > 0);
             let soundness = &mut run.world.machine(misled).soundness;
             if is_overtaken && *soundness == Soundness::Misled {
                 *soundness = Soundness::Recovering;

@@ -129,6 +129,18 @@ fn a_main_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Ch
     diverge_and_rebuild(Committee::Main)
 }
 
+#[test]
+fn a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_from_that() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [node, ..]) = run.leader_and_followers(Committee::Main)?;
+    run.mislead(node);
+    run.clients.apply_load(run.world.now, run.world.now + seconds(3));
+    run.await_cue(Cue::Install, &[node])?;
+    run.await_recovery(node, true)?;
+    assert_eq!((run.count("halts_on_divergence"), run.count("checkpoints_installed")), (0, 0));
+    run.finish()
+}
+
 fn diverge_and_rebuild(committee: Committee) -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
     let (_, [node, ..]) = run.leader_and_followers(committee)?;

@@ -392,7 +392,8 @@ impl World {
 
     fn report_syncs(&mut self, node: NodeId) -> Check {
         let entries = self.machine(node).tap.take();
-        if entries.iter().any(|entry| liars::is_corrupted(&entry.payload)) {
+        if let Some(entry) = entries.iter().find(|entry| liars::is_corrupted(&entry.payload)) {
+            self.machine(node).false_entry = Some(entry.position.index);
             self.paths.count(FALSE_ENTRIES);
         }
         entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))

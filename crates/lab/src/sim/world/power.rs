@@ -6,6 +6,7 @@ use kedge_committee::BootId;
 use kedge_host::{Halt, Host, Identity, OpenError, Storage};
 use kedge_ledger::NodeId;
 use kedge_service::Readiness;
+use kedge_store::Checkpoints;
 
 use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process};
 use crate::sim::{
@@ -58,6 +59,14 @@ impl World {
             }
         }
         self.report_syncs(node)
+    }
+
+    /// Whether `node`, which has just started, did so from a checkpoint past its false entry.
+    pub(crate) fn has_left_false_entry(&self, node: NodeId) -> bool {
+        let machine = &self.machines[&node];
+        let checkpoints = Checkpoints::open(Arc::new(machine.disk.clone()), &self.settings.store);
+        let newest = checkpoints.ok().and_then(|it| it.list().first().copied());
+        newest.zip(machine.false_entry).is_some_and(|(newest, entry)| newest.index >= entry)
     }
 
     /// Has `node` lose power again in the middle of reading and repairing its disk.
