@@ -127,6 +127,8 @@ fn a_backup_that_is_changed_cut_short_or_of_another_ledger_restores_nothing() {
     fs::rename(file("kept"), file("backup/receipts-1.bin")).unwrap();
 
     succeed(&mut restore(old.path(), &file("other")));
+    fs::copy(file("operator/nodes.seed"), file("operator/accounts.seed")).unwrap();
+    refused("not the old ledger's accounts.seed");
     fs::copy(file("other/operator/genesis.bin"), file("operator/genesis.bin")).unwrap();
     refused("of another ledger");
 }

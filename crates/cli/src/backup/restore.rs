@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Cut, read_genesis, read_seed};
 use kedge_ledger::{
-    Account, AccountId, Bundle, Evidence, Genesis, Receipt, Residents, Sequence, ShardId, State,
-    Transfer,
+    Account, AccountId, Bundle, Evidence, Genesis, Receipt, Residents, SecretKey, Sequence,
+    ShardId, State, Transfer,
 };
 use kedge_load::{Audit, Source};
 use serde_json::json;
@@ -68,6 +68,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let seed = args.accounts_seed.as_deref().map(read_seed).transpose()?;
     let checked = tokio::runtime::Runtime::new()?.block_on(check(&old, Folder(args.backup)));
     let (found, mut contents) = checked.context("nothing was restored")?;
+    let treasurer = contents.accounts.get(&AccountId::TREASURY).map(|treasury| treasury.owner);
+    let derived = seed.map(|seed| SecretKey::derive(&seed, AccountId::TREASURY).public());
+    ensure!(
+        derived.is_none() || derived == treasurer,
+        "that is not the old ledger's accounts.seed"
+    );
     let settled = contents.settle()?;
 
     let ledger = Ledger::restore(&args.dir, topology, old.supply, contents.accounts, seed)?;
