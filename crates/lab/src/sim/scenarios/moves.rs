@@ -82,7 +82,7 @@ fn a_receipt_follows_its_payee_there_and_back_and_later_ones_go_straight() -> Ch
     );
     run.begin_move(1);
     run.await_epoch(1, 1)?;
-    run.calm()?;
+    run.wait_for(Run::unfinished)?;
     let stale = ticket(run.pay(2, 0)?);
     run.begin_move(0);
     assert_eq!((stale.destination, run.await_epoch(0, 2)?), (shard(0), 0));
