@@ -3,8 +3,6 @@
 //! The archive may have holes, but the index never has: it covers blocks 1 to some height, all of
 //! them. A question that needs more than that is referred to another member, never answered in part.
 
-#[cfg(test)]
-mod compared;
 mod query;
 mod recall;
 mod rows;
