@@ -69,7 +69,8 @@ and 0.5-0.6 ms to open an archive of 2,000.
 
 With our rows (17-byte keys, 8-byte values, 3,000 a batch, 9 million in all) it takes 565,000 to
 639,000 a second, and a seek takes 13 us. Opening it straight after that burst took 3 to 4 s, so a
-node should not make voting wait for its index.
+node should not make voting wait for its index. (Those rows have since given way to far fewer:
+see [019](019-indexing-blocks.md).)
 
 The index can be rebuilt, so losing it is harmless. Losing a batch from its *middle* is not: a
 statement would silently lack a line. Two things in `fjall` needed guarding.

@@ -19,8 +19,8 @@ HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 def add_arguments(add):
     add("--kedge", default="target/release/kedge", help="its binary")
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
-    add("--signed-rate", type=int, default=40_000, help="transfers a second, signed one by one")
-    add("--bulk-rate", type=int, default=420_000, help="transfers a second, signed in batches")
+    add("--signed-rate", type=int, default=42_000, help="transfers a second, signed one by one")
+    add("--bulk-rate", type=int, default=330_000, help="transfers a second, signed in batches")
 
 
 def run_signed(options, folder):
