@@ -83,8 +83,7 @@ supply is summed over all tips, and the listing is hashed afresh. At 256 shards 
 blocks were never anchored. A full queue held a proof for longer than its prover's patience, so each
 proof was sent 8.5 times, and the verifiers spent nearly half their time on copies. They judged 925
 proofs a second, enough for 90% of the load. Real shards would seal larger and rarer blocks once 16 were
-unanchored, which played ones cannot. It is not mended: a prover's patience should follow what verdicts
-have lately taken.
+unanchored, which played ones cannot. [011](011-backpressure.md#too-few-verifiers) says how it was mended.
 
 **The tails are not the main shard's.** Every run had a few proofs that took 0.2 to 1 s, even at 16
 shards on idle machines. They came in bursts, mostly before the verdicts, and the one player that we

@@ -62,7 +62,9 @@ once a forger is checked apart. Nor is the room for early nonces divided among t
 know. Instead each such refusal is paid for, which holds one token to about 2,000 of the 8,192 places once its
 first burst is spent.
 
-## What is still wrong
+## What was still wrong
+
+[011](011-backpressure.md#at-full-size) takes the first three further, on a quiet machine.
 
 - **A refusing shard favours the rude.** Polite clients wait as they are told, and had 39% admitted in the
   larger storm, against 54%. The rule is on or off; one that slowed the checker instead would keep the turns.
