@@ -133,7 +133,8 @@ run each. It also frees the room that a flood had held for half a minute after i
 Under a flood of reads, others' final p99 was 2.8 s. We expected the share of a quarter to be too large. The plot
 showed the harm in the first seconds: two seconds of unused share were saved up, and five members spent theirs at
 once. They now save 0.2 s, which gave 2.0 and 2.3 s. A call was also reckoned at 50 µs and cost 65. Reckoning it so
-gave 1.8 s, and lowers what a member serves from 5,000 reads a second to 3,800.
+lowers what a member serves from 5,000 reads a second to 3,800. The next run gave 1.8 s, though its build also
+kept other threads off the prover's processor.
 
 The same plot showed the `queries` gauge jump to 100% as the flood *ended*. A caller that hung up got its turn back
 while its question still waited for the disk, so one token could fill that queue for everybody. The turn now goes
