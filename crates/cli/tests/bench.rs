@@ -261,3 +261,30 @@ fn a_shard_that_is_down_at_the_start_holds_up_only_its_own_payments() {
     let books = Books::export(&dev, &[]);
     assert_eq!([1, 2].map(|payer| books.0[&payer].1), [2, 3]);
 }
+
+#[test]
+fn a_ledger_grows_under_load_and_every_balance_is_right_at_every_height() {
+    let dev = Dev::start(&[]);
+    let mut books = Books::export(&dev, &[]);
+    // The load goes on for as long as the growing does, from clients that know of two shards only.
+    fs::copy(dev.cluster_file(), dev.path().join("old.toml")).unwrap();
+    let load = "bench --cluster old.toml --workload scatter --rate 200 --seconds 2 \
+                --drain-seconds 120 --outcomes outcomes.csv";
+    let mut grow = kedge(["dev-grow", "--shards", "4", "--dir"]);
+    let mut growing = Process(grow.arg(dev.path()).spawn().unwrap());
+    let mut has_ended = false;
+    while !has_ended {
+        has_ended = growing.0.try_wait().unwrap().is_some();
+        succeed(kedge(load.split_whitespace()).current_dir(dev.path()));
+        let outcomes = read_outcomes(&dev, "outcomes.csv");
+        assert!(outcomes.iter().all(|row| row[4] == "credited"));
+        books.apply(&outcomes);
+    }
+    assert!(growing.wait().success());
+    assert_eq!(Books::export(&dev, &[]), books);
+    audit_every_height(&dev);
+
+    let status = ask(&dev, "status");
+    let has_blocks = |shard: &Value| shard["anchored"].as_u64() > Some(0);
+    assert_eq!(status["shards"].as_array().unwrap().iter().filter(|it| has_blocks(it)).count(), 4);
+}

@@ -57,7 +57,7 @@ impl Fleet {
     /// Makes the ledger, and starts nothing.
     pub(crate) fn create(kedge: &Path, folder: &Path, shape: &Shape) -> Result<(Self, Cluster)> {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
-        let mut addresses = (11_000..).step_by(2).map(|port| format!("{host}:{port}"));
+        let mut addresses = addresses(host);
         let mut take = |count| addresses.by_ref().take(count).collect::<Vec<_>>();
         let shards: Vec<_> = (0..shape.shards).map(|_| take(5)).collect();
         let topology = format!(
@@ -70,14 +70,7 @@ impl Fleet {
         fs::create_dir(folder.join("logs"))?;
 
         let kedge = kedge.canonicalize()?;
-        let mut init = Command::new(&kedge);
-        let made =
-            init.args(["init", "topology.toml", "--dir", "."]).current_dir(folder).output()?;
-        ensure!(
-            made.status.success(),
-            "`kedge init` failed: {}",
-            String::from_utf8_lossy(&made.stderr)
-        );
+        operate(&kedge, folder, &["init", "topology.toml", "--dir", "."])?;
         let cluster = Cluster::load(&folder.join("cluster.toml"))?;
         let fleet = Self {
             host,
@@ -91,6 +84,28 @@ impl Fleet {
             deaths: Vec::new(),
         };
         Ok((fleet, cluster))
+    }
+
+    /// Gives what runs one of the operator's commands in the ledger's folder, on any thread.
+    pub(crate) fn operator(&self) -> impl Fn(&[&str]) -> Result<()> + Send + use<> {
+        let (kedge, folder) = (self.kedge.clone(), self.folder.clone());
+        move |args| operate(&kedge, &folder, args)
+    }
+
+    /// Addresses that no node has.
+    pub(crate) fn spare_addresses(&self) -> impl Iterator<Item = String> + use<> {
+        addresses(self.host).skip(self.nodes.len())
+    }
+
+    /// Starts the nodes that have been prepared since the ledger was made.
+    pub(crate) fn start_newcomers(&mut self) -> Result<()> {
+        for node in Cluster::load(&self.folder.join("cluster.toml"))?.nodes.into_keys() {
+            if !self.nodes.contains(&node) {
+                self.nodes.push(node);
+                self.start(node)?;
+            }
+        }
+        Ok(())
     }
 
     /// The folder with a node's settings, and its data folder.
@@ -198,6 +213,17 @@ fn first_core() -> Option<usize> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
     list.trim().split([',', '-']).next()?.parse().ok()
+}
+
+fn addresses(host: Ipv4Addr) -> impl Iterator<Item = String> {
+    (11_000..).step_by(2).map(move |port| format!("{host}:{port}"))
+}
+
+fn operate(kedge: &Path, folder: &Path, args: &[&str]) -> Result<()> {
+    let ended = Command::new(kedge).args(args).current_dir(folder).output()?;
+    let said = String::from_utf8_lossy(&ended.stderr);
+    ensure!(ended.status.success(), "`kedge {}` failed: {said}", args.join(" "));
+    Ok(())
 }
 
 impl Drop for Fleet {

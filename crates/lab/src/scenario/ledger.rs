@@ -4,11 +4,14 @@ use std::{env, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{Limits, NodeId};
+use kedge_ledger::{Limits, NodeId, SEATS};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use super::{Size, load::BALANCE};
 use crate::{
@@ -79,7 +82,7 @@ impl Ledger {
 
     /// Every node, running or not.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.cluster.nodes.keys().copied().collect()
+        self.fleet.lock().nodes.clone()
     }
 
     /// A node's process, unless it has been killed.
@@ -105,6 +108,24 @@ impl Ledger {
         self.network.iter().for_each(|network| set_links(network, node, Condition::Whole));
         let mut fleet = self.fleet.lock();
         fleet.resume(node).and_then(|()| fleet.start(node))
+    }
+
+    /// Runs one of the operator's commands in its folder.
+    pub async fn operate(&self, args: &[impl AsRef<str>]) -> Result<()> {
+        let operator = self.fleet.lock().operator();
+        let args: Vec<_> = args.iter().map(|it| it.as_ref().to_owned()).collect();
+        spawn_blocking(move || operator(&Vec::from_iter(args.iter().map(String::as_str)))).await?
+    }
+
+    /// Prepares, starts and admits so many more shards.
+    pub async fn add_committees(&self, count: u16) -> Result<()> {
+        let spare = self.fleet.lock().spare_addresses();
+        let addresses: Vec<_> = spare.take(SEATS * usize::from(count)).collect();
+        let committees = addresses.chunks(SEATS).map(|it| format!("--committee={}", it.join(",")));
+        let prepare = ["prepare", "--dir=."].map(String::from).into_iter().chain(committees);
+        self.operate(&Vec::from_iter(prepare)).await?;
+        self.fleet.lock().start_newcomers()?;
+        self.operate(&["admit", "--dir=."]).await
     }
 
     /// The nodes that ended by themselves, and whatever their logs should not say.

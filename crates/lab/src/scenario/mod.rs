@@ -9,6 +9,7 @@
 
 mod calm;
 mod failover;
+mod grow;
 mod hot;
 mod lag;
 mod ledger;
@@ -86,6 +87,8 @@ enum Scenario {
     Floods,
     /// Lone payments between idle shards, and what idle nodes cost.
     Quiet,
+    /// The shards are doubled, and the buckets evened out, under steady load.
+    Grow,
 }
 
 impl Scenario {
@@ -107,6 +110,7 @@ impl Scenario {
             Self::Storm => storm::play(flags).await,
             Self::Floods => storm::floods(flags).await,
             Self::Quiet => quiet::play(flags).await,
+            Self::Grow => grow::play(flags).await,
         }
     }
 }
