@@ -31,9 +31,9 @@ one, and a new committee would need its log before it knew that it had been admi
 own evidence. So members may differ in it, and it needs no consensus. Two nodes compare editions, and the
 one ahead sends evidence. It costs an idle node one message of a few bytes every 5 s.
 
-A node compares only with main members and colleagues, with whom it has links anyway. Comparing with
-anybody would in time open a TLS link between every pair. That leaves a node that slept while all its
-contacts moved, so main members also go round everybody. At first they only said their edition, as everybody
+A node compares only with main members and colleagues, with whom it has links even when `links.standby`
+is off. That leaves a node that slept while all its contacts moved,
+so main members also go round everybody. At first they only said their edition, as everybody
 does, and the test for that case failed: such a node hears them, and has no address to ask at. Now they
 send the evidence unasked. With 325 nodes a round takes five minutes, and it is only the last resort.
 
