@@ -14,7 +14,7 @@ const MOVING_MS: f64 = 4000.0;
 
 /// `--seconds` is how long the load goes on after the growing has begun.
 pub(super) async fn play(flags: &Flags) -> Result<Report> {
-    let full = Size { shards: 2, rate: 2500.0, ..Size::peak(60.0) };
+    let full = Size { shards: 2, rate: 2500.0, ..Size::peak(45.0) };
     let size = flags.size(full, Size { rate: 500.0, ..Size::small(25.0) });
     let load = Load::peak(&size, WARM_UP + size.seconds)?;
     let calm = Calm::new(flags, &size, &load).await?;

@@ -1,7 +1,8 @@
 //! The roster changes while nodes are down, cut off or wiped.
 
 use kedge_ledger::{
-    AmendmentError, Clause, Edition, MainHeight, NodeId, Seat, SecretKey, testing::location,
+    AmendmentError, Clause, Edition, Height, MainHeight, NodeId, Seat, SecretKey,
+    testing::{account, location, shard},
 };
 use kedge_service::{Readiness, Refusal, Reply, Request};
 
@@ -151,5 +152,30 @@ fn a_new_verifiers_verdict_counts() -> Check {
     run.world.network.cut(&committee(0).members(), &followers, Time::MAX);
     let sent = ticket(run.pay(0, 1)?);
     run.await_arrival(sent)?;
+    run.finish()
+}
+
+#[test]
+fn money_flows_both_ways_with_a_shard_whose_admission_a_leader_slept_through() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (sleepers, everybody) = (committee(1).members(), run.world.nodes());
+    let (leader, others) = (
+        run.leader(committee(1))?,
+        Vec::from_iter(everybody.into_iter().filter(|it| !sleepers.contains(it))),
+    );
+    run.world.network.separate(&sleepers, &others, Time::MAX);
+    run.grow(Growth::Shard)?;
+    run.world.network.separate(&sleepers, &committee(2).members(), Time::MAX);
+    run.clients.move_buckets(&run.world, &[account(0).bucket()], shard(2));
+    run.run_for(seconds(3))?;
+    assert_eq!(run.world.status(leader).map(|it| it.edition), Some(Edition(0)));
+
+    // This goes to the old home, and is forwarded.
+    run.pay(1, 0)?;
+    let payment = run.clients.wallets.pay(account(0), account(1), 1);
+    run.clients.submit(run.world.now, payment);
+    run.calm()?;
+    assert_eq!(run.leader(committee(1))?, leader);
+    assert!(run.world.oracle.final_height(shard(2)) > Height(1));
     run.finish()
 }
