@@ -62,7 +62,10 @@ impl Leader {
                     Quorum::gather_valid(genesis.id(), &genesis.main, &round.block, heard)
                 && propose(committee, &Entry::Certify(round.certified(&quorum))).is_some()
             {
-                anchors.extend(round.anchors(&quorum));
+                // A new shard waits for no anchor, and the links have yet to hear where it is.
+                if round.amendment.is_none() {
+                    anchors.extend(round.anchors(&quorum));
+                }
                 self.signatures.remove(&self.unsigned);
                 self.unsigned = self.unsigned.next();
             }
