@@ -57,3 +57,13 @@ it has to resume on other ports.
 A client used to count a cut's anchors against the genesis. A count in the main block would have changed
 all evidence, and fetching the roster of each old height would need an index. The listing is sorted by
 shard, so the last anchor's own path shows that nothing comes after it.
+
+## What it showed
+
+`kedge-lab sim --seeds 0..4600`, before buckets could move, admitted 1,980 shards and 981 verifiers and
+relocated 1,016 nodes in the middle of its storms. Beside them went 1,534 forged amendments, 1,476
+replayed ones and 712 rivals, of which 251 won, and 2,020 forged rosters. No seed failed.
+
+One case is left to the operator. If a main member moves, and the whole main shard then loses power before
+any colleague has written the new roster down, they need all five to start again and cannot find the
+fifth. `--files-only` gets out of that, and the simulator assumes that it was used.
