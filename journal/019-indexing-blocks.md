@@ -6,7 +6,7 @@ To double TigerBeetle's rate on twelve cores, one shard needs about 400,000 fina
 Proofs take two cores, which leaves 25 us a transfer for five members, two verifiers and the load
 generator together. At 100,000 a second they took 35 us, on a machine that was busy with builds.
 
-The largest share of a follower's time was the archive and its index: 18% of a core out of 46%. The index
+The largest share of a follower's time was the archive and its index: 18% of a core out of 48%. The index
 had a row for each account that a block touched, and `fjall` spends its time by the row, in its skip
 list, its filters and each compaction.
 
