@@ -4,9 +4,10 @@ import itertools
 import os
 import re
 import shutil
+import subprocess
 
 import pytest
-from ledger import PATIENCE, eventually
+from ledger import KEDGE, PATIENCE, eventually
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -118,7 +119,7 @@ def test_a_statement_tells_each_kind_of_line_and_pages_on(ledger, page):
     expect(search(page, 999_999)).to_contain_text("account 999999 does not exist")
 
 
-def test_shards_that_are_added_appear_and_sixty_four_fit_on_one_screen(ledger, page):
+def test_sixty_four_shards_fit_on_one_screen_and_a_silent_node_is_noticed(ledger, page):
     def grow(route):
         overview = route.fetch().json()
         shard = overview["groups"][-1]
@@ -137,3 +138,26 @@ def test_shards_that_are_added_appear_and_sixty_four_fit_on_one_screen(ledger, p
 
     page.route("**/console/overview", lambda route: route.abort())
     expect(page.get_by_role("status")).to_contain_text("This node does not answer")
+
+
+def test_a_shard_that_is_added_appears_and_an_account_is_followed_there(ledger, page):
+    payers = [ledger.open(shard, funds=100) for shard in (0, 1)]
+    # Which buckets move is the plan's choice, so there are accounts at both ends of the range.
+    ledger.unused = itertools.count(2047)
+    payers += [ledger.open(shard, funds=100) for shard in (0, 1, 0, 1)]
+    before = {payer: payer.pay(0, 1, 10)["record"] for payer in payers}
+    page.goto(ledger.console)
+    expect(page.locator(".tile")).to_have_count(3)
+
+    subprocess.run([KEDGE, "dev-grow", "--dir", ledger.folder, "--shards", "3"], check=True)
+    expect(page.get_by_role("status")).to_contain_text("3 shards · 20 of 20 nodes up")
+    expect(page.locator("#figures")).to_contain_text("Adds up")
+    [moved, *_] = [payer for payer in payers if payer.pay(1, 1, 20)["record"]["shard"] == 2]
+    again = moved.pay(0, 1, 10)["record"]
+    assert (again["shard"], again["place"]) == (before[moved]["shard"], before[moved]["place"])
+
+    detail = search(page, moved.number)
+    expect(detail).to_contain_text("to account 1−1090")
+    detail.get_by_text("Later lines").click()
+    expect(detail).to_contain_text("to account 1−2070")
+    expect(search(page, f"{moved.number}/1")).to_contain_text("Acknowledgedshard 2, block")

@@ -11,7 +11,7 @@ const account = (number) =>
 const words = (name) => name.replaceAll("_", " ");
 const time = ({ time_us }) =>
   `${new Date(time_us / 1000).toISOString().slice(0, -1).replace("T", " ")} UTC`;
-const block = ({ place }) => `block ${place.replace(".", ", record ")}`;
+const where = ({ shard, place }) => `shard ${shard}, block ${place.replace(".", ", record ")}`;
 
 /** As text, if that is what it is. */
 function reference(hex = "") {
@@ -57,13 +57,7 @@ function steps({ state, is_final, record, delivery }) {
       el("b", name),
       lines.map((it) => el("span", it)),
     );
-  const where = (it, shard) => (shard == null ? block(it) : `shard ${shard}, ${block(it)}`);
-  const acknowledged = step(
-    "done",
-    "Acknowledged",
-    where(record, record.ticket?.source),
-    time(record),
-  );
+  const acknowledged = step("done", "Acknowledged", where(record), time(record));
   const anchored = record.anchored_height && `at anchored height ${whole(record.anchored_height)}`;
   const final = is_final
     ? step("done", "Final", "proved, verified and anchored", anchored)
@@ -84,11 +78,7 @@ function steps({ state, is_final, record, delivery }) {
   const later = `${duration(Math.max(0, delivery.time_us - record.time_us) / 1000)} later, by the leaders' clocks`;
   const [look, name] =
     state === "returned" ? ["stopped", "Returned: no such payee"] : ["done", "Credited"];
-  return [
-    acknowledged,
-    final,
-    step(look, name, where(delivery, delivery.ticket?.destination), later),
-  ];
+  return [acknowledged, final, step(look, name, where(delivery), later)];
 }
 
 export async function accountDetail(number, from = "0.0") {
