@@ -6,3 +6,4 @@ mod genesis;
 mod roster;
 mod signatures;
 mod state;
+mod vectors;
