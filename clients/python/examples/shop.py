@@ -1,0 +1,60 @@
+"""A shop that charges a customer's account, and ships only once it is credited.
+
+    python shop.py CLUSTER_FILE KEY_FILE ORDER CUSTOMER SHOP PRICE
+
+Kill it anywhere, and run it again: the customer is charged once. The nonce is on disk before the
+ledger hears of it, so a second run sends the same transfer, and gets the first one's outcome.
+"""
+
+import sqlite3
+import sys
+from pathlib import Path
+
+import kedge
+
+
+def charge(client: kedge.Client, key: kedge.Key, order: str, bill: kedge.Transfer) -> kedge.Payment:
+    books = sqlite3.connect("shop.db", isolation_level=None)  # Each statement commits by itself.
+    books.execute("CREATE TABLE IF NOT EXISTS charges (id TEXT PRIMARY KEY, transfer TEXT)")
+    while True:
+        fresh = bill.model_copy(update={"nonce": client.account(bill.payer).nonce})
+        books.execute(
+            "INSERT OR IGNORE INTO charges VALUES (?, ?)", (order, fresh.model_dump_json())
+        )
+        rows = books.execute("SELECT transfer FROM charges WHERE id = ?", (order,)).fetchall()
+        if not rows:
+            continue  # Another run has just found a conflict.
+        saved = rows[0][0]
+        signed = client.sign(key, kedge.Transfer.model_validate_json(saved))
+        [payment] = client.submit(signed, wait_for="credited")
+        if payment.state != "conflict":
+            return payment
+        # Something else took the nonce, so this transfer never can. Only now is another safe.
+        books.execute("DELETE FROM charges WHERE id = ? AND transfer = ?", (order, saved))
+
+
+def ship(order: str) -> None:
+    """A crash can repeat this step, so the warehouse goes by the order's name."""
+    Path("parcels").mkdir(exist_ok=True)
+    Path("parcels", order).touch()
+
+
+def main(cluster: str, key_file: str, order: str, customer: str, shop: str, price: str) -> None:
+    # The reference tells this order from another of the same price.
+    bill = kedge.Transfer(
+        payer=int(customer), nonce=0, payee=int(shop), amount=int(price), reference=order.encode()
+    )
+    with kedge.Client(cluster) as client:
+        try:
+            payment = charge(client, kedge.Key.load(key_file), order, bill)
+        except kedge.KedgeError as error:
+            # Even `Refused` speaks only for this run. An earlier one may have got through.
+            sys.exit(f"{order} is not settled, so run this again: {error}")
+    if payment.state != "credited":
+        sys.exit(f"{order} was {payment.state}, and the customer has the money")
+    ship(order)
+    print(f"{order} is paid and shipped")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

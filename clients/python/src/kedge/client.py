@@ -1,0 +1,181 @@
+"""The calls of the API. Each ends within its `timeout`, in seconds."""
+
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import httpx
+
+from . import model
+from .errors import KedgeError, Pending, ReadFailed, Refused, Unknown
+from .model import Cancellation, Opening, Order, Payment, Stage
+from .nodes import Call, Cluster, M, Nodes
+from .signing import Items, Key, Name
+
+BEGINNING = "0.0"
+# Seconds between reads of a list that has come to its end.
+FOLLOW_PAUSE = 0.1
+
+P = TypeVar("P", bound=model.Page)
+
+
+@dataclass
+class Submission:
+    """Signed orders. It remembers every attempt, so one that was unknown is never forgotten."""
+
+    orders: Sequence[Order]
+    _call: Call = field(repr=False)
+    payments: list[Payment] = field(default_factory=list)
+    """The latest answer, with one for each order. It is empty until there has been one."""
+
+    def has_reached(self, stage: Stage) -> bool:
+        return bool(self.payments) and all(it.has_reached(stage) for it in self.payments)
+
+
+class Client:
+    """One ledger, through any of its nodes. Threads may share it."""
+
+    def __init__(
+        self,
+        cluster: Cluster | str | Path,
+        *,
+        timeout: float = 30,
+        transport: httpx.BaseTransport | None = None,
+    ) -> None:
+        cluster = cluster if isinstance(cluster, Cluster) else Cluster.load(cluster)
+        self.timeout = timeout
+        self._nodes = Nodes(cluster, transport)
+        self._ledger_id: bytes | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._nodes.http.close()
+
+    @property
+    def node(self) -> str:
+        """The node that the next call goes to first."""
+        return self._nodes.current
+
+    def sign(self, key: Key, *orders: Order, timeout: float | None = None) -> Submission:
+        """Signs orders whose payers share an owner and a shard. It does not send them."""
+        body = self._sign(key, "orders", orders, self._deadline(timeout))
+        return Submission(orders, Call("payments", body))
+
+    def submit(
+        self, submission: Submission, wait_for: Stage = "credited", *, timeout: float | None = None
+    ) -> list[Payment]:
+        """Sends orders until all reach the stage, or raises `Refused`, `Unknown` or `Pending`.
+
+        Repeating it is always safe. If the same orders may have been sent in some other way, as
+        before a restart, then `Refused` says nothing of that.
+        """
+        signed = submission._call
+        call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
+        answers = self._nodes.answers(call, model.Payments, self._deadline(timeout))
+        try:
+            while not submission.has_reached(wait_for):
+                news = next(answers).payments
+                known = zip(submission.payments or news, news, strict=True)
+                submission.payments = [old if new.state == "unknown" else new for old, new in known]
+        except KedgeError as error:
+            failure = Pending if submission.has_reached("acknowledged") else _failure(call)
+            raise failure(error.reason, error.detail, submission) from None
+        return submission.payments
+
+    def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
+        """Races a payment for its nonce, and gives whichever won. That answer is definite."""
+        deadline = self._deadline(timeout)
+        body = self._sign(key, "orders", [Cancellation(payer=payer, nonce=nonce)], deadline)
+        del body["orders"]
+        return self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
+
+    def open_accounts(
+        self, operator: Key, *openings: Opening, timeout: float | None = None
+    ) -> list[bool]:
+        """Opens accounts of one shard. False means that the number has another owner."""
+        deadline = self._deadline(timeout)
+        call = Call("accounts", self._sign(operator, "openings", openings, deadline))
+        return [it == "open" for it in self._write(call, model.OpeningResults, deadline).results]
+
+    def ledger(self, *, timeout: float | None = None) -> model.Ledger:
+        return self._read(Call("ledger"), model.Ledger, timeout)
+
+    def account(self, account: int, *, timeout: float | None = None) -> model.Account:
+        """An account now, with all that has been acknowledged."""
+        return self._read(Call(f"accounts/{account}"), model.Account, timeout)
+
+    def balances(
+        self, *accounts: int, anchored_height: int | None = None, timeout: float | None = None
+    ) -> model.Balances:
+        """Accounts of any shards at one anchored height, by default the newest."""
+        body = {"accounts": accounts, "anchored_height": anchored_height}
+        return self._read(Call("balances", body), model.Balances, timeout)
+
+    def payment(self, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
+        """What has taken a nonce. `unused` is not a no, because an order may be on its way."""
+        return self._read(Call(f"payments/{payer}/{nonce}"), Payment, timeout)
+
+    def evidence(self, payer: int, nonce: int, *, timeout: float | None = None) -> bytes:
+        """Bytes for `kedge verify` that show what took a nonce, once that is final."""
+        call = Call(f"payments/{payer}/{nonce}/evidence")
+        return self._read(call, model.Evidence, timeout).evidence
+
+    def statement(
+        self, account: int, cursor: str = BEGINNING, *, limit: int = 1000, follow: bool = False
+    ) -> Iterator[model.StatementPage]:
+        """An account's records, oldest first. `cursor` is an earlier page's `next`.
+
+        With `follow` it has no end, and gives an empty page now and then while nothing happens.
+        The client's `timeout` applies to each page.
+        """
+        path = f"accounts/{account}/statement"
+        return self._pages(path, model.StatementPage, cursor, limit, follow)
+
+    def feed(
+        self, shard: int, cursor: str = BEGINNING, *, limit: int = 1000, follow: bool = False
+    ) -> Iterator[model.FeedPage]:
+        """All of a shard's records, in the manner of `statement`."""
+        return self._pages(f"shards/{shard}/feed", model.FeedPage, cursor, limit, follow)
+
+    def _pages(
+        self, path: str, kind: type[P], cursor: str, limit: int, follow: bool
+    ) -> Iterator[P]:
+        while True:
+            page = self._read(Call(path, query={"from": cursor, "limit": limit}), kind, None)
+            yield page
+            cursor = page.next
+            if not page.more:
+                if not follow:
+                    return
+                time.sleep(FOLLOW_PAUSE)
+
+    def _sign(self, key: Key, name: Name, items: Items, deadline: float) -> dict[str, Any]:
+        if self._ledger_id is None:
+            self._ledger_id = self.ledger(timeout=deadline - time.monotonic()).ledger_id
+        return key.sign(self._ledger_id, name, items)
+
+    def _read(self, call: Call, kind: type[M], timeout: float | None) -> M:
+        try:
+            return next(self._nodes.answers(call, kind, self._deadline(timeout)))
+        except KedgeError as error:
+            raise ReadFailed(error.reason, error.detail) from None
+
+    def _write(self, call: Call, kind: type[M], deadline: float) -> M:
+        try:
+            return next(self._nodes.answers(call, kind, deadline))
+        except KedgeError as error:
+            raise _failure(call)(error.reason, error.detail) from None
+
+    def _deadline(self, timeout: float | None) -> float:
+        return time.monotonic() + (self.timeout if timeout is None else timeout)
+
+
+def _failure(call: Call) -> type[KedgeError]:
+    return Unknown if call.doubts else Refused

@@ -1,0 +1,140 @@
+"""Calls that go from node to node until one answers, or the deadline comes."""
+
+import random
+import ssl
+import time
+import tomllib
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from pathlib import Path
+from threading import Thread
+from typing import Any, Self, TypeVar
+
+import httpx
+from pydantic import ValidationError
+
+from .errors import KedgeError
+from .model import Model, Problem
+
+# These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
+HOLD = 2.0
+PATIENCE = 4.0
+CONNECT_PATIENCE = 2.0
+FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
+# No retry begins with less time left. Being cut short would turn a refusal into an unknown.
+LEAST_FOR_RETRY = 0.25
+
+M = TypeVar("M", bound=Model)
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """Where a ledger is: each node's name and address, the certificate to trust, and a token."""
+
+    nodes: dict[str, str]
+    authority: Path
+    token: str = field(repr=False)
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        file = tomllib.loads(Path(path).read_text())
+        return cls(file["nodes"], Path(path).parent / file["authority"], file["token"])
+
+
+@dataclass
+class Call:
+    """A request, and what has come of sending it."""
+
+    path: str
+    body: dict[str, Any] | None = None
+    query: dict[str, str | int] | None = None
+    # One token for each attempt that was begun and not refused. It may have had an effect.
+    doubts: set[object] = field(default_factory=set)
+
+
+class Nodes:
+    def __init__(self, cluster: Cluster, transport: httpx.BaseTransport | None) -> None:
+        self._addresses = cluster.nodes
+        self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
+        self.current = self._names[0]
+        self.http = httpx.Client(
+            verify=ssl.create_default_context(cafile=cluster.authority),
+            headers={"Authorization": f"Bearer {cluster.token}"},
+            limits=httpx.Limits(max_connections=None),
+            transport=transport,
+            trust_env=False,
+        )
+
+    def answers(self, call: Call, model: type[M], deadline: float) -> Iterator[M]:
+        """Sends the call again for each answer wanted. It ends only by raising `KedgeError`."""
+        backoff = FIRST_PAUSE
+        while True:
+            answer = self._attempt(call, model, deadline - time.monotonic())
+            pause = random.uniform(backoff / 2, backoff)
+            backoff = min(2 * backoff, LONGEST_PAUSE)
+            if isinstance(answer, Problem):
+                error = KedgeError(answer.reason, answer.detail)
+                if answer.retry_after_ms is not None:
+                    pause += answer.retry_after_ms / 1000
+                elif answer.outcome == "refused":
+                    raise error
+            else:
+                yield answer
+                error, pause = KedgeError("not_yet", "the deadline came first"), FIRST_PAUSE
+            if time.monotonic() + pause + LEAST_FOR_RETRY > deadline:
+                raise error
+            time.sleep(pause)
+
+    def _attempt(self, call: Call, model: type[M], time_left: float) -> M | Problem:
+        node, attempt = self.current, object()
+        if time_left <= 0:
+            return _unsent("there was no time left to send it")
+        request = self._request(node, call, time_left)
+        call.doubts.add(attempt)
+        try:
+            response = _within(min(PATIENCE, time_left), lambda: self.http.send(request))
+            if response.is_success:
+                return model.model_validate_json(response.content)
+            problem = Problem.model_validate_json(response.content)
+        except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+            problem = _unsent(f"cannot connect to {node}: {error}")
+        except (httpx.HTTPError, OSError, ValidationError) as error:
+            detail = f"no proper answer from {node}: {error!r}"
+            problem = Problem(outcome="unknown", reason="unknown", detail=detail)
+        if problem.outcome == "refused":
+            call.doubts.remove(attempt)
+        if problem.outcome != "refused" or problem.retry_after_ms is not None:
+            self.current = self._names[self._names.index(node) - 1]
+        return problem
+
+    def _request(self, node: str, call: Call, time_left: float) -> httpx.Request:
+        body = call.body
+        if body and "wait_for" in body:
+            body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD, time_left / 2)))}
+        return self.http.build_request(
+            "GET" if body is None else "POST",
+            f"https://{self._addresses[node]}/v1/{call.path}",
+            params=call.query,
+            json=body,
+            timeout=httpx.Timeout(PATIENCE, connect=min(CONNECT_PATIENCE, time_left / 2)),
+            extensions={"sni_hostname": "kedge.internal"},
+        )
+
+
+def _unsent(detail: str) -> Problem:
+    return Problem(outcome="refused", reason="unreachable", detail=detail, retry_after_ms=0)
+
+
+def _within(seconds: float, send: Callable[[], httpx.Response]) -> httpx.Response:
+    """httpx limits each read, but neither a slow trickle nor a name lookup. This limits it all."""
+    future: Future[httpx.Response] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(send())
+        except Exception as error:  # noqa: BLE001 - The caller gets it.
+            future.set_exception(error)
+
+    Thread(target=run, daemon=True).start()
+    return future.result(seconds)

@@ -1,0 +1,64 @@
+"""Keys, and the bytes that they sign, as "Signing" in docs/api.md gives them."""
+
+import os
+import secrets
+import struct
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .model import Cancellation, Opening, Order, Transfer
+
+MAX_BATCH = 4096
+
+Name = Literal["orders", "openings"]
+Items = Sequence[Order] | Sequence[Opening]
+
+
+class Key:
+    """A secret key. Its files are those of `kedge key new`."""
+
+    def __init__(self, secret: bytes) -> None:
+        self._key = Ed25519PrivateKey.from_private_bytes(secret)
+        self.public: bytes = self._key.public_key().public_bytes_raw()
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(secrets.token_bytes(32))
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        return cls(bytes.fromhex(Path(path).read_text()))
+
+    def save(self, path: str | Path) -> None:
+        """Writes a new file that only its owner can read. It never replaces one."""
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
+            os.fsync(file)
+
+    def sign(self, ledger_id: bytes, name: Name, items: Items) -> dict[str, Any]:
+        """The body of a request that carries these items."""
+        return {
+            name: [item.model_dump(mode="json") for item in items],
+            "signer": self.public.hex(),
+            "signature": self._key.sign(signing_bytes(ledger_id, name, items)).hex(),
+        }
+
+
+def signing_bytes(ledger_id: bytes, name: Name, items: Items) -> bytes:
+    if not 1 <= len(items) <= MAX_BATCH:
+        raise ValueError(f"one signature covers 1 to {MAX_BATCH} items, not {len(items)}")
+    head = f"kedge/{name}\0".encode() + ledger_id + struct.pack("<BI", 1, len(items))
+    return head + b"".join(_encode(item) for item in items)
+
+
+def _encode(it: Order | Opening) -> bytes:
+    match it:
+        case Transfer():
+            return struct.pack("<B4Q16s", 0, it.payer, it.nonce, it.payee, it.amount, it.reference)
+        case Cancellation():
+            return struct.pack("<B2Q", 1, it.payer, it.nonce)
+        case Opening():
+            return struct.pack("<Q32s", it.account, it.owner)

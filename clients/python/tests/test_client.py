@@ -1,0 +1,73 @@
+"""Each call, against a running ledger."""
+
+from itertools import chain
+
+import pytest
+
+import kedge
+
+
+def test_a_payment_reaches_each_stage_and_has_evidence(bank, tmp_path):
+    payer, payee = bank.open(0, funds=100), bank.open(1)
+    wallet = bank.wallet(payer)
+    assert wallet.pay(payee, 1, wait_for="acknowledged").record.kind == "sent"
+    assert wallet.pay(payee, 2, wait_for="final").is_final
+    payment = wallet.pay(payee, 3, b"tea")
+    assert payment.state == bank.client.payment(payer, 2).state == "credited"
+    assert payment.delivery.transfer.reference == b"tea" + bytes(13)
+    assert bank.balances(payer, payee) == [94, 6]
+    height = payment.record.anchored_height
+    standings = bank.client.balances(payer, 999_999, anchored_height=height).standings
+    assert [(it.exists, it.balance) for it in standings] == [(True, 94), (False, 0)]
+    (tmp_path / "evidence").write_bytes(bank.client.evidence(payer, 2))
+    assert "tea" in bank.ledger.kedge("verify", tmp_path / "evidence")
+
+
+def test_a_no_from_the_ledger_is_a_state_and_a_mistake_is_an_error(bank):
+    payer = bank.open(0, funds=10)
+    assert bank.wallet(payer).pay(1, 11).record.reason == "insufficient_funds"
+    assert bank.wallet(payer).pay(999_999, 5).state == "returned"
+    with pytest.raises(kedge.Refused, match="not_owner"):
+        kedge.Wallet(bank.client, payer, kedge.Key.generate()).pay(1, 1)
+    with pytest.raises(kedge.ReadFailed, match="no_such_account"):
+        bank.client.account(999_999)
+    opening = kedge.Opening(account=1, owner=bank.key.public)
+    assert bank.client.open_accounts(bank.operator, opening) == [False]
+    assert bank.balances(payer) == [10]
+
+
+def test_whichever_of_a_payment_and_its_cancellation_comes_first_wins(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    late = client.sign(bank.key, kedge.Transfer(payer=payer, nonce=0, payee=2, amount=1))
+    assert client.cancel(bank.key, payer, 0).state == "cancelled"
+    assert client.submit(late)[0].state == "conflict"
+    bank.wallet(payer).pay(2, 3)
+    assert client.cancel(bank.key, payer, 1).state == "credited"
+    assert bank.balances(payer) == [7]
+
+
+def test_statements_and_the_feed_resume_from_a_cursor(bank):
+    client, payer, payee = bank.client, bank.open(0, funds=99), bank.open(1)
+    batch = [kedge.Transfer(payer=payer, nonce=it, payee=payee, amount=1) for it in range(9)]
+    client.submit(client.sign(bank.key, *batch))
+    first = next(client.statement(payee, limit=4))
+    pages = [first, *client.statement(payee, first.next, limit=4)]
+    records = [line.record for page in pages for line in page.lines]
+    assert [it.transfer for it in records if it.credits_payee] == batch
+
+    *_, last = client.feed(client.ledger().shard_of(payee), limit=3)
+    followed = client.feed(1, last.next, follow=True)
+    assert next(followed).records == []
+    bank.wallet(payer).pay(payee, 7)
+    assert next(chain.from_iterable(page.records for page in followed)).transfer.amount == 7
+
+
+def test_a_payment_that_cannot_arrive_is_pending_and_arrives_later(bank):
+    payer, payee = bank.open(0, funds=10), bank.open(1)
+    signed = bank.client.sign(bank.key, kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=4))
+    with bank.ledger.paused(*bank.members(1)[:3]):
+        assert bank.client.submit(signed, "final")[0].state == "in_flight"
+        with pytest.raises(kedge.Pending):
+            bank.client.submit(signed, timeout=1)
+    assert bank.client.submit(signed)[0].state == "credited"
+    assert bank.balances(payer, payee) == [6, 4]

@@ -1,0 +1,98 @@
+"""Refused is told from unknown, against nodes whose every answer is scripted."""
+
+import json
+from threading import Event
+
+import certifi
+import httpx
+import pytest
+
+import kedge
+
+CLUSTER = kedge.Cluster({"a": "a:1", "b": "b:1"}, certifi.where(), "token")
+KEY = kedge.Key.generate()
+TRANSFER = kedge.Transfer(payer=1, nonce=0, payee=2, amount=3)
+READS = {
+    "/v1/ledger": {"ledger_id": "00" * 32, "shards": 1, "supply": "9", "bucket_shards": [0]},
+    "/v1/accounts/1": {"owner": KEY.public.hex(), "balance": "9", "nonce": 0},
+}
+
+
+def problem(status, outcome, reason, **more):
+    return httpx.Response(status, json={"outcome": outcome, "reason": reason, "detail": "", **more})
+
+
+def states(*states):
+    payments = [{"state": state, "is_final": False} for state in states]
+    return httpx.Response(200, json={"payments": payments})
+
+
+FULL = problem(429, "refused", "queue_full", retry_after_ms=1)
+REVOKED = problem(401, "refused", "token_revoked")
+DOUBTS = {
+    "the node does not know": problem(504, "unknown", "unknown"),
+    "a proxy's error": httpx.Response(503, text="no upstream"),
+    "a broken connection": httpx.ReadError("reset"),
+    "a broken write": httpx.WriteError("reset"),
+    "a garbled answer": httpx.Response(200, text='{"payments": [{"sta'),
+    "an unknown state": states("unknown"),
+}
+
+
+def scripted(*script):
+    """A client whose submissions get these answers in turn, and the list of what it sent."""
+    script, sent = list(script), []
+
+    def answer(request):
+        if request.url.path in READS:
+            return httpx.Response(200, json=READS[request.url.path])
+        sent.append((request.url.host, json.loads(request.content)["orders"]))
+        step = script.pop(0)
+        if isinstance(step, Exception):
+            raise step
+        return step() if callable(step) else step
+
+    return kedge.Client(CLUSTER, transport=httpx.MockTransport(answer)), sent
+
+
+def test_it_is_refused_if_every_attempt_was_refused_or_never_sent():
+    client, sent = scripted(FULL, httpx.ConnectError("down"), REVOKED)
+    with pytest.raises(kedge.Refused, match="token_revoked"):
+        client.submit(client.sign(KEY, TRANSFER))
+    assert sent[0] == sent[2] and sent[0][0] != sent[1][0]
+
+
+@pytest.mark.parametrize("doubt", DOUBTS)
+def test_one_unknown_attempt_is_never_forgotten(doubt):
+    client, _ = scripted(DOUBTS[doubt], FULL, REVOKED, REVOKED, states("credited"))
+    signed = client.sign(KEY, TRANSFER)
+    for _ in range(2):
+        with pytest.raises(kedge.Unknown):
+            client.submit(signed)
+    assert client.submit(signed)[0].state == "credited"
+
+
+def test_what_was_acknowledged_is_never_again_in_doubt():
+    client, _ = scripted(states("in_flight", "unknown"), states("unknown", "declined"), REVOKED)
+    signed = client.sign(KEY, TRANSFER, TRANSFER.model_copy(update={"nonce": 1}))
+    with pytest.raises(kedge.Pending):
+        client.submit(signed)
+    assert [payment.state for payment in signed.payments] == ["in_flight", "declined"]
+
+
+def test_a_call_that_never_returns_does_not_hold_the_caller():
+    client, _ = scripted(Event().wait)
+    with pytest.raises(kedge.Unknown):
+        client.submit(client.sign(KEY, TRANSFER), timeout=1)
+
+
+def test_a_wallet_reuses_a_refused_nonce_but_sees_an_unknown_one_through():
+    doubt, credited = DOUBTS["a broken connection"], states("credited")
+    client, sent = scripted(REVOKED, doubt, REVOKED, REVOKED, credited, credited)
+    wallet = kedge.Wallet(client, 1, KEY)
+    for amount, failure in [(1, kedge.Refused), (2, kedge.Unknown), (3, kedge.Refused)]:
+        with pytest.raises(failure):
+            wallet.pay(2, amount)
+    assert wallet.pay(2, 4).state == "credited"
+    orders = [(order["nonce"], order["amount"]) for _, [order] in sent]
+    assert orders == [(0, "1"), *[(0, "2")] * 4, (1, "4")]

@@ -1,0 +1,85 @@
+"""The example shop is killed before each line that it runs."""
+
+import itertools
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from ledger import PATIENCE, ROOT, eventually
+
+SHOP = ROOT / "clients/python/examples/shop.py"
+# Runs the shop, with SIGKILL once its functions have begun the given number of lines.
+KILLER = """
+import os, runpy, signal, sys
+lines, sys.argv = int(sys.argv[1]), sys.argv[2:]
+def trace(frame, event, _):
+    global lines
+    if frame.f_code.co_filename == sys.argv[0] and frame.f_code.co_name != "<module>":
+        lines -= event == "line"
+        return trace if lines else os.kill(os.getpid(), signal.SIGKILL)
+import kedge
+sys.settrace(trace)
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+class Shop:
+    def __init__(self, bank, folder):
+        self.bank, self.folder = bank, folder
+        self.customer, self.till = bank.open(0, funds=1000), bank.open(1)
+        bank.key.save(folder / "key")
+
+    def start(self, order, price=1, killed_at=-1):
+        words = [killed_at, SHOP, self.bank.cluster, "key", order, self.customer, self.till, price]
+        return subprocess.Popen([sys.executable, "-c", KILLER, *map(str, words)], cwd=self.folder)
+
+    def sell(self, *words, **options):
+        return self.start(*words, **options).wait(PATIENCE)
+
+    def shipped(self):
+        return sorted(parcel.name for parcel in self.folder.glob("parcels/*"))
+
+    def credited(self):
+        lines = [line for page in self.bank.client.statement(self.till) for line in page.lines]
+        transfers = [line.record.transfer for line in lines if line.record.credits_payee]
+        return sorted(transfer.reference.rstrip(b"\0").decode() for transfer in transfers)
+
+
+@pytest.fixture
+def shop(bank, tmp_path):
+    return Shop(bank, tmp_path)
+
+
+def test_killed_at_any_line_it_charges_once_and_ships_only_what_is_paid(shop):
+    orders = []
+    for line in itertools.count(1):
+        orders.append(f"order-{line:02}")
+        ending = shop.sell(orders[-1], killed_at=line)
+        assert set(shop.shipped()) <= set(shop.credited())
+        if ending != -signal.SIGKILL:
+            break
+    assert ending == 0 and len(orders) > 15
+    # Some of these were never begun, some have lost their nonce to a later one, and some are paid.
+    # They are run again side by side, so they race for nonces as well.
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(shop.sell, orders)) == {0}
+    assert shop.shipped() == shop.credited() == orders
+    assert shop.bank.balances(shop.customer) == [1000 - len(orders)]
+
+
+def test_killed_with_the_money_in_flight_it_has_not_shipped(shop, bank):
+    with bank.ledger.paused(*bank.members(1)[:3]):
+        with shop.start("tea", 5) as process:
+            eventually(lambda: bank.balances(shop.customer) == [995])
+            process.kill()
+        assert shop.shipped() == []
+    assert shop.sell("tea", 5) == 0
+    assert shop.shipped() == shop.credited() == ["tea"]
+    assert bank.balances(shop.customer) == [995]
+
+
+def test_it_does_not_ship_what_was_declined(shop):
+    assert shop.sell("yacht", 1001) == 1
+    assert shop.shipped() == []

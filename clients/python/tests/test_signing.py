@@ -1,0 +1,49 @@
+import json
+import re
+import subprocess
+
+import pytest
+from ledger import KEDGE, ROOT
+from pydantic import TypeAdapter
+
+import kedge
+from kedge.model import Order
+from kedge.signing import signing_bytes
+
+VECTORS = json.loads((ROOT / "docs/signing-vectors.json").read_text())
+
+
+@pytest.mark.parametrize("vector", VECTORS, ids=lambda vector: vector["name"])
+def test_it_signs_as_the_published_vectors_say(vector):
+    request, ledger_id = vector["request"], bytes.fromhex(vector["ledger_id"])
+    name, kind = ("orders", Order) if "orders" in request else ("openings", kedge.Opening)
+    items = TypeAdapter(list[kind]).validate_json(json.dumps(request[name]))
+    assert signing_bytes(ledger_id, name, items).hex() == vector["signing_bytes"]
+    assert kedge.Key(bytes.fromhex(vector["secret_key"])).sign(ledger_id, name, items) == request
+
+
+def test_the_example_in_the_guide_is_the_first_vector():
+    example = re.search(
+        r"## Signing.*?```text\n(.*?)```", (ROOT / "docs/api.md").read_text(), re.DOTALL
+    )
+    digits = "".join(line.split("   ")[0] for line in example[1].splitlines())
+    assert digits.replace(" ", "") == VECTORS[0]["signing_bytes"]
+
+
+@pytest.mark.parametrize("flaw", [{"amount": -1}, {"amount": 2.5}, {"reference": bytes(17)}])
+def test_what_does_not_fit_is_not_cut_to_fit(flaw):
+    with pytest.raises(ValueError):
+        kedge.Transfer(**{"payer": 1, "nonce": 0, "payee": 2, "amount": 3, **flaw})
+
+
+def test_key_files_are_those_of_the_command_line(tmp_path):
+    def public(*words):
+        return bytes.fromhex(subprocess.check_output([KEDGE, "key", *words], text=True))
+
+    theirs, ours, key = tmp_path / "theirs.key", tmp_path / "ours.key", kedge.Key.generate()
+    assert public("new", theirs) == kedge.Key.load(theirs).public
+    key.save(ours)
+    assert public("show", ours) == key.public
+    assert ours.stat().st_mode & 0o777 == 0o600
+    with pytest.raises(FileExistsError):
+        key.save(theirs)
