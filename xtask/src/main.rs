@@ -21,6 +21,8 @@ const STEPS: &[Step] = &[
     ("docs", || run("cargo doc --workspace --no-deps --document-private-items --keep-going")),
     ("test", || run_from_readme("cargo test --workspace")),
     ("web", web),
+    ("python", python),
+    ("tutorial", || run(".venv/bin/python -m pytest -p no:cacheprovider tests/tutorial")),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
     ("chaos", chaos),
 ];
@@ -71,6 +73,15 @@ fn lock_file() -> Result<()> {
 fn web() -> Result<()> {
     run("cargo build --workspace")?;
     run(".venv/bin/python -m pytest tests/web")
+}
+
+/// The Python client and its shop, as pip installs them.
+fn python() -> Result<()> {
+    run("cargo build --workspace")?;
+    run(".venv/bin/pip install --quiet --no-index --no-build-isolation clients/python/")?;
+    run(".venv/bin/mypy --strict --cache-dir target/mypy clients/python/src")?;
+    run(".venv/bin/mypy --strict --cache-dir target/mypy clients/python/examples")?;
+    run(".venv/bin/python -m pytest clients/python")
 }
 
 /// A minute of real faults. It starts the `kedge` that is built beside it.
