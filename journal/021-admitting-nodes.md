@@ -64,6 +64,9 @@ shard, so the last anchor's own path shows that nothing comes after it.
 relocated 1,016 nodes in the middle of its storms. Beside them went 1,534 forged amendments, 1,476
 replayed ones and 712 rivals, of which 251 won, and 2,020 forged rosters. No seed failed.
 
+In `kedge-lab scenario grow`, preparing, starting and admitting two committees under load took 0.39 s.
+[growing.md](../docs/growing.md#what-it-costs) has the rest, with the one target that was missed.
+
 One case is left to the operator. If a main member moves, and the whole main shard then loses power before
 any colleague has written the new roster down, they need all five to start again and cannot find the
 fifth. `--files-only` gets out of that, and the simulator assumes that it was used.
