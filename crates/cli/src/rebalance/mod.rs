@@ -22,6 +22,8 @@ use crate::{
 
 /// The most buckets that leave or reach one shard at a time: a thirty-second of all accounts.
 const WAVE_BUCKETS: u16 = 128;
+/// A shard that is overloaded, and so most in need of this, can be long in beginning a block.
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a shard is asked whether its buckets have come.
 const POLL: Duration = Duration::from_millis(50);
 /// A hand-over that takes this long is waiting for some committee that is down.
@@ -73,7 +75,7 @@ struct Flow {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    args.target.run(async |connection| {
+    args.target.run_with_timeout(TIMEOUT, async |connection| {
         let client = &connection.client;
         let survey = Survey::take(client).await?;
         let flows = survey.flows();
@@ -91,7 +93,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 pub(crate) fn move_one(args: MoveArgs) -> Result<()> {
-    args.target.run(async |connection| {
+    args.target.run_with_timeout(TIMEOUT, async |connection| {
         let (client, bucket, to) = (&connection.client, args.bucket.bucket(), args.to);
         let operator = operator_key(&connection.cluster)?;
         ensure!(to.index() < client.cut(None).await?.anchors.len(), "there is no shard {to}");
