@@ -188,3 +188,20 @@ fn a_member_that_joins_by_checkpoint_has_the_accounts_that_were_staged() -> Chec
     assert_eq!((run.await_epoch(1, 1)?, run.count("pieces_not_staged")), (1, 0));
     run.finish()
 }
+
+#[test]
+fn a_move_freezes_its_accounts_for_one_block_and_proof_and_delays_no_other_credit() -> Check {
+    let mut plan = Plan::quiet(2);
+    (plan.settings.block.interval_ms, plan.settings.proof.cpu_ms) = (500, 1000);
+    let mut run = Run::started(plan)?;
+    run.pay(2, 1)?;
+    run.begin_move(1);
+    run.await_epoch(0, 1)?;
+    let frozen_at = run.world.now;
+
+    let behind_it = ticket(run.pay(2, 1)?);
+    let credit_wait = run.await_arrival(behind_it)?;
+    assert_eq!(run.home_by(1)?.epoch, Epoch(1));
+    assert!(credit_wait < millis(1600) && run.world.now - frozen_at < millis(1600));
+    run.finish()
+}
