@@ -1,0 +1,113 @@
+# Moving buckets
+
+## The problem
+
+A ledger gets faster only if accounts can move to new shards while it runs. No lock and no two-phase
+commit were allowed, and a block that is acknowledged must always be provable.
+
+The shape was fixed early: a bucket travels as a receipt. That gives exactly-once, the supply check and
+consistent cuts for nothing, because a hand-over takes a number in a channel and counts its total there.
+The main shard's code did not change by a line. The rest of this entry is what that shape left open. The
+options that lost were lost on paper, to the counterexamples given; none of them was built.
+
+## Where in a block
+
+A hand-over names its bucket's root. A member hashes on another thread, after the block is closed.
+
+| | |
+|---|---|
+| at the end | The record cannot be written when the order executes, so a feed and an acknowledgement would have a hole in them. |
+| anywhere, hashing the bucket on the spot | Puts work in proportion to the bucket on the thread that acknowledges payments. |
+| **at the start** | The root is the prior state's, which the verifier's witness has too. |
+
+So a move is void unless only hand-overs have happened in its block, and the leader proposes it straight
+after a seal. It waits for that seal's hashes, once in a wave. The price is that accounts are frozen for a whole
+block's interval before their proof begins. It also makes a bucket in flight easy to read: it is the state
+one block earlier, which the audit, the export and reads at a height all use.
+
+The witness needed no new field. A move *looks at* the bucket's first slot, which brings in its root and
+total. A bucket that is adopted is shown against the hand-over's root instead of the prior root.
+
+## Where the accounts go
+
+| | |
+|---|---|
+| in the bundle | A bucket of 10,000 accounts is 520 KB in a block, and in its proof. A larger one fits no block. |
+| each member fetches its own copy | Whether an adoption can execute then differs between members, and a member that restarts after the source has forgotten can never replay it. |
+| **in the log, and in no block** | Replicated like everything else, and in checkpoints. The verifier never sees them. |
+
+Parcels carry no proofs. Each member adds them to a tree as they come, and the bucket is whole when that
+tree has the root, which also vouches that no account is missing. A liar is found out only at the last parcel.
+That costs one more fetch, and saves a range proof and a second hashing when the block is sealed.
+
+**A wrong first rule:** "an adoption whose accounts are not staged is void". Let the same bundle be in one block
+twice, with the accounts arriving in between. The member voids the first and takes the second. The verifier,
+whose witness has the accounts, takes the first. That block can never be proved. So such a piece is left out
+of the block altogether, and the verifier rejects a block in which it would have happened.
+
+## When others switch
+
+| | |
+|---|---|
+| on the anchored hand-over | A receipt can reach the new home first. That sends it back by its old map, to a shard that may also have switched, and it goes round until the adoption. If the source is down, that is for ever. |
+| **on the anchored adoption** | Each forwarding leads to a higher epoch. Payments to the bucket take a second hop for about three seconds. |
+
+The evidence is a page of the new home's own map. Evidence of each adoption's record would have been 2,048
+inputs, each with three signatures, in every shard's log for one doubling. The whole map is 40 KB, and fits no block of a
+ledger with small limits. So the map's hash became a tree over 64 pages, and a wave of neighbours takes
+about eight.
+
+## A dead destination
+
+We had planned to count forwarded receipts against their sender's window. But then the source stops pulling
+from that sender, whose every payment to the source is soon declined: one dead shard stops traffic between
+two others, against P12. Instead the source tells its senders which buckets are stranded, and they decline
+payments to those alone. In the simulator, with a channel limit of 8 and a payment every 0.2 s, all are declined
+from the twentieth on, while a payment to a bucket that stayed arrives within a second.
+
+## What we had not thought of
+
+- **A move parts a custodian's batch.** It is signed, so it cannot be split, and if its outcome was unknown it
+  must be sent again as it is. Both shards refused it, for ever. Now each shard executes its own part and says
+  where the rest belongs. That also removed the need to refuse orders while a move is in the log: they are
+  void, and their answer is the redirect.
+- **A new client knows only the genesis map,** so every account would depend on its first home for good. A client
+  that finds a shard silent for a second asks another for its map.
+- **An index row from an earlier stay is wrong** once a bucket has been away and come back. The index now has each
+  change to the map, and a row counts only within its stay.
+- **A bucket's accounts must be in the source's archive,** owners and all, or earlier heights cannot be rebuilt.
+
+## What was measured
+
+`scripts/grow.py --proof-ms 50` doubles a ledger of 2 shards and a million accounts under `peak` at 2,000 a
+second. The machine had 32 cores and a load average of 50 to 70 from other work, which is why the proofs were
+cheap. 2,048 buckets moved in 8.4 s. All 149,981 payments were credited, and every balance was right.
+
+| p99, ms | before | while buckets moved | after |
+|---|--:|--:|--:|
+| accounts that stay: acknowledged | 22.2 | 21.3 | 15.9 |
+| accounts that stay: credited across shards | 773 | 744 | 606 |
+| accounts that move: acknowledged | 22.0 | 612 (at most 906) | 15.6 |
+
+With proofs of 1 s on the same machine, the provers starved, and credits took 8 s before anything moved. One
+such run moved all buckets in 71 s, with no payment lost and a moving account waiting up to 12 s. Another, at a load
+average of 119, was stopped unfinished after 170 s. So the figure for real proofs on a quiet machine is still owed. In the simulator,
+with blocks of 0.5 s and proofs of 1 s, a bucket is frozen for 1.52 s, and a receipt behind it in the channel
+takes 1.52 s, which is the floor for any credit.
+
+A bucket of a million accounts, opened with `kedge open` and sent with `kedge move`, moved under load in 8.3 s,
+while ordinary credits were taking up to 7 s for the same reason. The audit passed.
+
+`kedge-lab sim --seeds 0..4000` adopted 26,348 buckets in 1,328 of its runs, forwarded 21,528 receipts, and threw
+away forged accounts in 14 runs. No run in which a bucket moved failed. A scripted run did find that payments were still declined
+for 1.5 s after a stranded bucket had arrived: a warning now counts only while the map points at the shard that gave it.
+
+With no bucket moving, a block costs 64 more small hashes for each summary, and an order a few more reads of
+the map. That has not been timed.
+
+## Not done
+
+A bucket of *any* size does not move freely. Past what can be fetched during one proof, its channel waits, and
+past 2,097,152 accounts it is refused. The remedy is to copy the bucket while it is still in use and send only
+what has changed since. Staging is ready for that, as it trusts nothing but the final root. We left it,
+because the target has 10,000 accounts in a bucket.
