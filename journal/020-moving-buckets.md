@@ -89,11 +89,17 @@ cheap. 2,048 buckets moved in 8.4 s. All 149,981 payments were credited, and eve
 | accounts that stay: credited across shards | 773 | 744 | 606 |
 | accounts that move: acknowledged | 22.0 | 612 (at most 906) | 15.6 |
 
-With proofs of 1 s on the same machine, the provers starved, and credits took 8 s before anything moved. One
-such run moved all buckets in 71 s, with no payment lost and a moving account waiting up to 12 s. Another, at a load
-average of 119, was stopped unfinished after 170 s. So the figure for real proofs on a quiet machine is still owed. In the simulator,
-with blocks of 0.5 s and proofs of 1 s, a bucket is frozen for 1.52 s, and a receipt behind it in the channel
-takes 1.52 s, which is the floor for any credit.
+With proofs of 1 s on the same machine the provers starved, so these runs miss the targets, and the figure for a
+quiet machine is still owed. The two that finished lost no payment. A third, at a load average of 119, was stopped
+unfinished after 170 s.
+
+| credit p99 of accounts that stay, before | while buckets moved | the move took | a moving account's longest wait |
+|--:|--:|--:|--:|
+| 3.7 s | 5.0 s | 35 s | 4.7 s |
+| 13.8 s | 14.6 s | 71 s | 12.2 s |
+
+In the simulator, with blocks of 0.5 s and proofs of 1 s, a bucket is frozen for 1.52 s. A receipt behind it in
+the channel takes 1.52 s too, where the floor is 1.5.
 
 A bucket of a million accounts, opened with `kedge open` and sent with `kedge move`, moved under load in 8.3 s,
 while ordinary credits were taking up to 7 s for the same reason. The audit passed.
