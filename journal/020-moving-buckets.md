@@ -79,7 +79,11 @@ from the twentieth on, while a payment to a bucket that stayed arrives within a 
 
 ## What was measured
 
-`scripts/grow.py --proof-ms 50` doubles a ledger of 2 shards and a million accounts under `peak` at 2,000 a
+On a quiet machine, `kedge-lab scenario grow` moves 2,048 buckets in 18.7 s, and a moving account waits at most
+1.6 s. [growing.md](../docs/growing.md#what-it-costs) has that run, with the one target that it missed.
+
+The other runs were beside other work. `scripts/grow.py --proof-ms 50` (at commit be99fd2; the scenario replaces it)
+doubles a ledger of 2 shards and a million accounts under `peak` at 2,000 a
 second. The machine had 32 cores and a load average of 50 to 70 from other work, which is why the proofs were
 cheap. 2,048 buckets moved in 8.4 s. All 149,981 payments were credited, and every balance was right.
 
@@ -89,8 +93,8 @@ cheap. 2,048 buckets moved in 8.4 s. All 149,981 payments were credited, and eve
 | accounts that stay: credited across shards | 773 | 744 | 606 |
 | accounts that move: acknowledged | 22.0 | 612 (at most 906) | 15.6 |
 
-With proofs of 1 s on the same machine the provers starved, so these runs miss the targets, and the figure for a
-quiet machine is still owed. The two that finished lost no payment. A third, at a load average of 119, was stopped
+With proofs of 1 s on the same machine the provers starved, so these runs miss the targets.
+The two that finished lost no payment. A third, at a load average of 119, was stopped
 unfinished after 170 s.
 
 | credit p99 of accounts that stay, before | while buckets moved | the move took | a moving account's longest wait |
