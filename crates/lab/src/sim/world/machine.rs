@@ -26,8 +26,8 @@ pub(crate) struct Machine {
     pub(crate) index: MemoryIndex,
     pub(crate) clock: Clock,
     pub(crate) soundness: Soundness,
-    /// Where its log was last given a false entry.
-    pub(super) false_entry: Option<LogIndex>,
+    /// How far it had applied, when it last asked for a checkpoint over a false entry.
+    pub(super) diverged_at: Option<LogIndex>,
     /// Whether a write may fail. Otherwise a node has no excuse for stopping.
     pub(crate) is_disk_failing: bool,
     /// How much longer than usual its disk's jobs may take.
@@ -91,7 +91,7 @@ impl Machine {
             index: MemoryIndex::new(),
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },
             soundness: Soundness::Sound,
-            false_entry: None,
+            diverged_at: None,
             is_disk_failing: false,
             disk_delay: Duration::ZERO,
             processor_slowness: 1,

@@ -294,7 +294,13 @@ impl World {
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) -> Check {
         require!(from != to, "contract", "{from} sends to itself");
-        let process = self.machine(from).running();
+        let machine = self.machine(from);
+        if let Message::CatchUp(CatchUp::WantCheckpoint(applied)) = message
+            && machine.soundness == Soundness::Misled
+        {
+            machine.diverged_at = Some(applied);
+        }
+        let process = machine.running();
         process.has_fetched |= matches!(message, Message::CatchUp(CatchUp::WantCheckpoint(_)));
         let cue = Cue::of(&message);
         let votes_blind = cue == Some(Cue::Vote) && process.readiness == Readiness::Waiting;
@@ -392,8 +398,7 @@ impl World {
 
     fn report_syncs(&mut self, node: NodeId) -> Check {
         let entries = self.machine(node).tap.take();
-        if let Some(entry) = entries.iter().find(|entry| liars::is_corrupted(&entry.payload)) {
-            self.machine(node).false_entry = Some(entry.position.index);
+        if entries.iter().any(|entry| liars::is_corrupted(&entry.payload)) {
             self.paths.count(FALSE_ENTRIES);
         }
         entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))

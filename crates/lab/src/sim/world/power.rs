@@ -61,12 +61,13 @@ impl World {
         self.report_syncs(node)
     }
 
-    /// Whether `node`, which has just started, did so from a checkpoint past its false entry.
+    /// Whether `node`, which has just started, did so from a colleague's checkpoint. One of its own
+    /// can be past the false entry too, and then holds what came of it.
     pub(crate) fn has_left_false_entry(&self, node: NodeId) -> bool {
         let machine = &self.machines[&node];
         let checkpoints = Checkpoints::open(Arc::new(machine.disk.clone()), &self.settings.store);
         let newest = checkpoints.ok().and_then(|it| it.list().first().copied());
-        newest.zip(machine.false_entry).is_some_and(|(newest, entry)| newest.index >= entry)
+        newest.zip(machine.diverged_at).is_some_and(|(newest, applied)| newest.index >= applied)
     }
 
     /// Has `node` lose power again in the middle of reading and repairing its disk.
