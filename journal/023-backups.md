@@ -38,9 +38,13 @@ payer and nonce, and a nonce that is kept tells it exactly which of them survive
 
 ## Figures
 
-With `kedge dev --shards 4 --accounts 2000000`, on a machine that was overloaded with other work,
-`kedge backup` took 2.4 s and `kedge restore` 6.8 s. A restore holds every account in memory. We have
-not tried 40 million, nor measured on a quiet machine what a backup does to the waits.
+With `kedge dev --shards 4 --accounts 2000000` under `peak` at 8,000 a second, `kedge backup` took 1.7 s
+and caught 1,848 receipts in flight. `kedge restore` took 3.0 s, and holds every account in memory. We
+have not tried 40 million.
+
+No payment failed. Over ten seconds, acknowledgement p99 was 29 ms without a backup and 32 ms with one, and
+credit p99 2.9 and 4.5 s. The machine was overloaded with other work, more so in the second run, so that
+does not tell what a backup costs the waits.
 
 ## What we got wrong
 

@@ -36,6 +36,11 @@ At first a vouch that came before the two replies was refused, and a scripted te
 instant of a start failed. Any other caller can go to a colleague, but only this member can be vouched for.
 It is now held for half a second, and dropped if the edition has changed meanwhile.
 
+## Figures
+
+With `kedge dev --shards 4` under `peak` at 2,000 a second, five runs of `kedge revoke` each took 0.13 to
+0.14 s, from the start of the command until all 25 nodes had confirmed. No payment failed.
+
 ## What is left
 
 A node that is cut off takes the token until it is back. Refusing everybody whenever the main shard is
