@@ -51,9 +51,12 @@ pub struct Options {
     /// The load. Faults last as long as it does.
     #[command(flatten)]
     pub load: Load,
-    /// How many shards the ledger has.
+    /// How many shards the ledger begins with.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..=8))]
     pub shards: u16,
+    /// Admit no further shard. Otherwise one is admitted a third of the way through.
+    #[arg(long)]
+    pub no_growth: bool,
     /// The CPU time that a block's proof burns.
     #[arg(long, default_value_t = 50)]
     pub proof_ms: u32,
@@ -104,6 +107,7 @@ async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
     let settings = [proof].into_iter().chain(options.set.clone()).collect();
     let shape = Shape { shards: options.shards, verifiers: 1, topology: SETTINGS.into(), settings };
     let (mut fleet, direct) = Fleet::create(kedge, folder, &shape)?;
+    let edition = if options.no_growth { direct.edition } else { fleet.prepare()?.edition.next() };
     let (network, nodes) = Network::interpose(&fleet)?;
     direct.nodes.keys().try_for_each(|&node| fleet.start(node))?;
     // The runner's own questions go round the network, so that it can see what it has cut off.
@@ -115,7 +119,7 @@ async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
         tokio::time::sleep(nemesis::POLL).await;
     }
 
-    let cluster = Cluster { nodes, ..direct };
+    let cluster = Cluster { nodes, edition, ..direct };
     let session = Session::begin(cluster, options.load, &folder.join(HISTORY)).await?;
     let mut nemesis = Nemesis::new(session.clone(), observer, &mut fleet, network.links());
     let raged = record::drive(&session, nemesis.rage(&options.faults)).await;

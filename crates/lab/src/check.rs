@@ -3,7 +3,7 @@
 //! A history ends with the whole ledger, as it was read in the calm. That is not believed either:
 //!
 //! 1. `replay` runs each shard's feed from genesis, by the rules as the documents give them.
-//! 2. `cuts` tests every anchored height against that replay.
+//! 2. `cuts` tests every anchored height against that replay, and `moves` where each receipt was sent.
 //! 3. `answers`, `lists` and `past` test that each answer is true of some prefix of the feed, and
 //!    work out how long that prefix must be, and may be.
 //! 4. `senders` tests that each order in the feed was sent, and not refused.
@@ -14,6 +14,8 @@
 mod answers;
 mod cuts;
 mod lists;
+mod model;
+mod moves;
 mod past;
 mod replay;
 mod senders;
@@ -26,7 +28,7 @@ use std::{collections::BTreeMap, fmt, io, path::PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use self::{answers::Judge, replay::Model, senders::Senders, timeline::Timeline};
+use self::{answers::Judge, model::Model, senders::Senders, timeline::Timeline};
 use crate::{
     Findings,
     history::{self, Answer, Failure, Operation, Promise, Seen},
@@ -106,6 +108,7 @@ where
     if let Some(truth) = truth {
         let model = Model::replay(truth, &mut report);
         cuts::check(&model, &mut report);
+        moves::check_routes(&model, &mut report);
         let mut timeline = Timeline::new(&model);
         senders.check(&model, &mut timeline, &mut report);
         for (number, operation) in (0..).zip(open()?) {
@@ -153,7 +156,12 @@ impl Report {
             }
             Seen::Fault { kind, .. } => return *self.faults.entry(kind.clone()).or_default() += 1,
             Seen::Open { .. } => "openings sent",
-            Seen::Order { .. } | Seen::Delivery { .. } | Seen::Outcome(..) => "read: statuses",
+            Seen::Move { .. } => "moves ordered",
+            Seen::Departure { .. } => "read: departures of buckets",
+            Seen::Travellers { .. } => "read: buckets in flight",
+            Seen::Order { .. } | Seen::NotTaken(..) | Seen::Delivery { .. } | Seen::Outcome(..) => {
+                "read: statuses"
+            }
             Seen::Final(_) => "read: notices of finality",
             Seen::Account { .. } => "read: accounts",
             Seen::Statement { .. } => "read: pages of statements",

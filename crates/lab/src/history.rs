@@ -19,6 +19,10 @@ pub type Micros = u64;
 pub type Shard = u16;
 /// An account's number.
 pub type Account = u64;
+/// A bucket's number.
+pub type Bucket = u64;
+/// How many moves a bucket has made.
+pub type Epoch = u64;
 /// A public key.
 pub type Owner = [u8; 32];
 
@@ -70,6 +74,12 @@ plain_data! {
         /// Orders under one signature. Those that are `forged` must never take effect.
         Submit { orders: Vec<(Order, Answer)>, forged: bool },
         Open { account: Account, owner: Owner, answer: Opening },
+        /// The operator's order to move buckets, each from the home of that epoch.
+        Move { buckets: Vec<(Bucket, Epoch)>, destination: Shard, failure: Option<Failure> },
+        /// The block in which a bucket had left the home of an epoch, and for which shard.
+        Departure { stay: (Bucket, Epoch), left: Option<(u64, Shard)> },
+        /// Nothing had taken this nonce on this shard.
+        NotTaken(Shard, OrderId),
         /// What had taken a nonce.
         Order { id: OrderId, entry: Option<Entry> },
         /// What had become of a receipt.
@@ -80,15 +90,17 @@ plain_data! {
         Outcome(OrderId, Outcome),
         Account { account: Account, found: Option<(Owner, Standing)> },
         /// Lines, each with the balance after it.
-        Statement { account: Account, page: Page<(Entry, u64)> },
+        Statement { account: Account, page: Page<(Entry, u64), (Epoch, Place)> },
         Feed { shard: Shard, page: Page<Entry> },
         /// An anchored height, which was given as the newest if none was `asked` for.
         Cut { asked: Option<u64>, cut: Cut },
         Standings { at: At, accounts: Vec<(Account, Option<Standing>)> },
         /// All of a shard's accounts after a block.
         Export { shard: Shard, height: u64, accounts: Vec<(Account, Owner, Standing)> },
-        /// All the receipts in flight at an anchored height, by their transfers.
-        InFlight { anchored: u64, receipts: Vec<(Ticket, Transfer)> },
+        /// All that was in flight at an anchored height: receipts, by their transfers, and buckets.
+        InFlight { anchored: u64, receipts: Vec<(Ticket, Transfer)>, buckets: Vec<(Ticket, HandOver)> },
+        /// All the accounts of a bucket that was in flight at an anchored height.
+        Travellers { anchored: u64, bucket: Bucket, accounts: Vec<(Account, Owner, Standing)> },
         /// Evidence of a record, which was valid against the genesis.
         Evidence { shard: Shard, place: Place, fact: Fact, anchored: u64 },
         /// A sensible question had no answer.
@@ -185,6 +197,7 @@ plain_data! {
     /// A record as a client is shown it.
     #[derive(Copy)]
     pub struct Entry {
+        pub shard: Shard,
         pub place: Place,
         pub fact: Fact,
         pub time: u64,
@@ -201,7 +214,17 @@ plain_data! {
         Paid(Transfer),
         Sent(Transfer, Ticket),
         Received { transfer: Transfer, is_return: bool, ticket: Ticket, delivery: Delivery },
-        Moved { bucket: u64, epoch: u64, total: u64, ticket: Ticket, is_adoption: bool },
+        HandedOver(HandOver, Ticket),
+        Adopted(HandOver, Ticket),
+    }
+
+    /// A bucket on its way to the home of `epoch`.
+    #[derive(Copy)]
+    pub struct HandOver {
+        pub bucket: Bucket,
+        pub epoch: Epoch,
+        pub root: [u8; 32],
+        pub total: u64,
     }
 
     /// Why a transfer moved no money.
@@ -239,19 +262,19 @@ plain_data! {
     }
 
     /// A request for part of a list, and its answer.
-    pub struct Page<T> {
-        pub from: Place,
+    pub struct Page<T, Cursor = Place> {
+        pub from: Cursor,
         pub limit: u32,
         pub items: Vec<T>,
-        pub next: Place,
+        pub next: Cursor,
         pub more: bool,
     }
 
     /// A point in the past.
     #[derive(Copy)]
     pub enum At {
-        /// After this block of the account's shard.
-        Block(u64),
+        /// After this block of this shard, which held the account then.
+        Block(Shard, u64),
         /// At this anchored height.
         Anchored(u64),
     }
@@ -299,6 +322,8 @@ plain_data! {
         Refusal,
         #[display("payments, declines and returns follow the rules")]
         Rules,
+        #[display("a bucket moves whole, when ordered, and has one home at a time")]
+        Moves,
         #[display("a statement has each of its account's records once, in order")]
         Statement,
         #[display("the feed has each record once, in order")]
@@ -325,7 +350,9 @@ impl Fact {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(Order::Pay(it)),
-            Self::Opened(..) | Self::Received { .. } | Self::Moved { .. } => None,
+            Self::Opened(..) | Self::Received { .. } | Self::HandedOver(..) | Self::Adopted(..) => {
+                None
+            }
         }
     }
 }

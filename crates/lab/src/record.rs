@@ -8,6 +8,7 @@
 
 mod calm;
 mod door;
+mod movers;
 mod payers;
 mod readers;
 mod reads;
@@ -51,6 +52,9 @@ pub struct Load {
     /// About how many orders a second to send while all is well. The default suits this machine.
     #[arg(long, default_value_t = default_rate(), value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// How many moves of buckets to keep under way. Nobody else may move any meanwhile, unless it is 0.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(..=8))]
+    pub movers: u64,
     /// How long the ledger may take to heal, or a healed member to answer.
     #[arg(long, default_value_t = 180)]
     pub patience_seconds: u64,
@@ -89,12 +93,14 @@ pub(crate) async fn drive(
     eprintln!("the load begins");
     let (mut writers, mut readers) = (JoinSet::new(), JoinSet::new());
     payers::spawn(session, &mut writers);
+    movers::spawn(session, &mut writers);
     readers::spawn(session, &mut readers);
     storm.await?;
 
     eprintln!("the load ends, and the ledger is left to heal");
     session.wind_down();
-    let settled = session.in_time("settling every unknown order", writers.join_all()).await;
+    let settled =
+        session.in_time("settling every unknown order and move", writers.join_all()).await;
     readers.shutdown().await;
     calm::read_everything(session, settled.map(drop)).await.unwrap_or_else(alarm);
     Ok(())

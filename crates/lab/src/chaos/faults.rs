@@ -18,6 +18,10 @@ use crate::local::network::{Condition, Dialler};
 pub enum Fault {
     /// SIGKILL for a shard's leader.
     KillLeader,
+    /// SIGKILL for the leader of a shard that has just been ordered to hand buckets over.
+    KillSourceLeader,
+    /// SIGKILL for the leader of the shard that is to adopt them.
+    KillDestinationLeader,
     /// SIGKILL for one or two of a shard's followers, which are its provers.
     KillProvers,
     /// SIGKILL for the main shard's leader.
@@ -109,12 +113,18 @@ impl Fault {
         matches!(self, Self::WakeDeposedLeader | Self::ForgetfulMajority)
     }
 
+    pub(super) fn needs_move(self) -> bool {
+        matches!(self, Self::KillSourceLeader | Self::KillDestinationLeader)
+    }
+
     pub(super) fn aim(self, scene: &mut Scene) -> Plan {
         let members = match self {
             Self::KillLeader | Self::KillProvers | Self::CutFromMain | Self::CutBetweenShards => {
                 scene.shard()
             }
             Self::CutClients | Self::HoldAnswers => scene.shard(),
+            Self::KillSourceLeader => scene.end_of_move(0),
+            Self::KillDestinationLeader => scene.end_of_move(1),
             Self::KillMainLeader | Self::KillVerifiers => scene.main(),
             _ if scene.dice.random_bool(0.25) => scene.main(),
             _ => scene.shard(),
@@ -130,6 +140,7 @@ impl Fault {
         let plan = Plan::default();
         match self {
             Self::KillLeader | Self::KillMainLeader => Plan { killed: leader, ..plan },
+            _ if self.needs_move() => Plan { killed: leader, ..plan },
             Self::KillProvers => Plan { killed: followers, ..plan },
             Self::KillVerifiers => {
                 let killed = scene.all(|it| it == members[1] || matches!(it, NodeId::Verifier(_)));
@@ -248,6 +259,8 @@ pub(super) struct Scene<'a> {
     pub(super) statuses: &'a BTreeMap<NodeId, Status>,
     /// Faults that come together mostly hit one shard, where they can combine.
     pub(super) focus: ShardId,
+    /// The source and the destination of the move that was last ordered.
+    pub(super) moving: Option<[ShardId; 2]>,
     pub(super) dice: &'a mut ChaCha8Rng,
 }
 
@@ -265,6 +278,11 @@ impl Scene<'_> {
             Some(&NodeId::Shard(other, _)) if self.dice.random_bool(0.4) => other,
             _ => self.focus,
         };
+        self.leader_first(Seat::ALL.map(|seat| NodeId::Shard(shard, seat)))
+    }
+
+    fn end_of_move(&mut self, end: usize) -> Vec<NodeId> {
+        let shard = self.moving.map_or(self.focus, |ends| ends[end]);
         self.leader_first(Seat::ALL.map(|seat| NodeId::Shard(shard, seat)))
     }
 

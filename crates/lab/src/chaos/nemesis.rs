@@ -18,7 +18,10 @@ use kedge_service::{Readiness, Status};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{
     disks,
@@ -38,6 +41,8 @@ pub(super) const POLL: Duration = Duration::from_millis(100);
 const MAX_DAMAGED: usize = 2;
 /// How long a node has to say how it is, when a fault is waiting to be aimed.
 const GLANCE: Duration = Duration::from_millis(200);
+/// How long a fault waits for a move to begin. If none does, the last one is likely to be stuck halfway.
+const MOVE_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Nemesis<'a> {
     session: Arc<Session>,
@@ -72,13 +77,13 @@ impl<'a> Nemesis<'a> {
     /// `kinds` named, it uses them all.
     pub(super) async fn rage(&mut self, kinds: &[Fault]) -> Result<()> {
         let kinds = if kinds.is_empty() { Fault::value_variants() } else { kinds };
-        let end = Instant::now() + Duration::from_secs(self.session.load.seconds);
+        let (start, length) = (Instant::now(), Duration::from_secs(self.session.load.seconds));
         let (mut deck, mut is_healed) = (Vec::new(), true);
         self.rest(1000..2000).await;
         for node in self.fleet.nodes.clone() {
             self.back_up(node)?;
         }
-        while Instant::now() < end {
+        while start.elapsed() < length || !self.fleet.prepared.is_empty() {
             if deck.len() < 3 {
                 let mut more = kinds.repeat(3_usize.div_ceil(kinds.len()));
                 more.shuffle(&mut self.dice);
@@ -87,7 +92,11 @@ impl<'a> Nemesis<'a> {
             let count = self.dice.random_range(1..=3);
             let together = deck.iter().rev().take(count).take_while(|it| !it.is_ambush()).count();
             let hand = deck.split_off(deck.len() - together.max(1));
-            self.round(hand, is_healed).await?;
+            if start.elapsed() > length / 3 && !self.fleet.prepared.is_empty() {
+                self.round_with_admission(hand, is_healed).await?;
+            } else {
+                self.round(hand, is_healed).await?;
+            }
             for death in self.fleet.deaths() {
                 self.session.alarm(Promise::Healing, death);
             }
@@ -103,16 +112,38 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// The new committee starts and is admitted while the round's faults come, some of them its own.
+    async fn round_with_admission(&mut self, hand: Vec<Fault>, was_healed: bool) -> Result<()> {
+        let (newcomers, since) = (self.fleet.prepared.clone(), Instant::now());
+        eprintln!("{:7.2} s  a committee is being admitted", self.session.elapsed().as_secs_f64());
+        self.fleet.start_newcomers()?;
+        let (operator, patience) =
+            (self.fleet.operator(), self.session.load.patience_seconds.to_string());
+        let admission =
+            spawn_blocking(move || operator(&["admit", "--dir=.", "--timeout", &patience]));
+        newcomers.into_iter().try_for_each(|node| self.back_up(node))?;
+        self.round(hand, was_healed).await?;
+        match admission.await? {
+            Ok(()) => self
+                .session
+                .note(since, Seen::Fault { kind: "admit-committee".into(), detail: String::new() }),
+            Err(error) => self.session.alarm(Promise::Healing, format!("{error:#}")),
+        }
+        Ok(())
+    }
+
     async fn round(&mut self, hand: Vec<Fault>, was_healed: bool) -> Result<()> {
-        let shards: Vec<_> = self.observer.genesis().registry.shards().collect();
+        let shards: Vec<_> = self.observer.known_roster().shards().collect();
         let focus = shards[self.dice.random_range(..shards.len())];
         let mut active = Vec::new();
         for fault in hand {
             let statuses = &self.glance().await;
+            let moving = if fault.needs_move() { self.await_move().await } else { None };
             let plan = fault.aim(&mut Scene {
                 nodes: &self.fleet.nodes,
                 statuses,
                 focus,
+                moving,
                 dice: &mut self.dice,
             });
             let begun = if fault.is_ambush() {
@@ -143,6 +174,15 @@ impl<'a> Nemesis<'a> {
             self.session.note(since, Seen::Fault { kind: fault.name(), detail });
         }
         Ok(())
+    }
+
+    /// Waits until a move is ordered, and then until it has come to some step or other.
+    async fn await_move(&mut self) -> Option<[ShardId; 2]> {
+        let mut moves = self.session.latest_move.subscribe();
+        let _ = timeout(MOVE_WAIT, moves.changed()).await;
+        let ends = *moves.borrow();
+        self.rest(0..600).await;
+        ends
     }
 
     /// Lets the committee move on without those who are paused or cut off, before the rest of it.
@@ -273,7 +313,8 @@ impl<'a> Nemesis<'a> {
 
     /// Waits until each shard has anchored a block that it had not yet sealed.
     async fn progress(&self, except: Option<ShardId>) -> Result<()> {
-        let shards = || self.observer.genesis().registry.shards().filter(|&it| Some(it) != except);
+        let roster = &self.observer.known_roster();
+        let shards = || roster.shards().filter(|&it| Some(it) != except);
         let heights = |height: fn(&Status) -> Height| async move {
             let statuses = self.statuses(GLANCE * 5).await;
             let highest = |shard| {
@@ -290,11 +331,21 @@ impl<'a> Nemesis<'a> {
         let sealed = self.session.eventually(|| heights(|it| it.sealed)).await?;
         let has_moved_on = || async {
             for (shard, anchored) in heights(|it| it.anchored).await? {
-                ensure!(anchored > sealed[&shard], "shard {shard} is still at block {anchored}");
+                let is_fine = anchored > sealed[&shard] || self.is_idle(shard).await?;
+                ensure!(is_fine, "shard {shard} is still at block {anchored}");
             }
             Ok(())
         };
         self.session.eventually(has_moved_on).await
+    }
+
+    /// Whether a shard that was admitted later answers that it has no account, and so nothing to seal.
+    async fn is_idle(&self, shard: ShardId) -> Result<bool> {
+        if self.observer.genesis().registry.committee(shard).is_some() {
+            return Ok(false);
+        }
+        let holdings = self.observer.with_timeout(GLANCE * 5).holdings(shard).await?;
+        Ok(holdings.populations.iter().all(|&it| it == 0))
     }
 
     /// Looks at every node. A damaged one was killed first, so only its new self can answer.

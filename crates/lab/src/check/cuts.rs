@@ -2,7 +2,7 @@
 
 use super::{
     Broken, Report,
-    replay::{Model, Totals},
+    model::{Model, Totals},
     require,
 };
 use crate::history::{Cut, Header, Promise::*};
@@ -16,9 +16,12 @@ pub(super) fn check(model: &Model, report: &mut Report) {
 }
 
 fn check_cut(model: &Model, height: usize, cut: &Cut) -> Result<(), Broken> {
-    let is_whole = cut.height == height as u64 && cut.headers.len() == model.feeds.len();
-    require!(is_whole, P8, "anchored height {height} is {cut:?}");
+    // A shard is in every cut from its admission on.
     let earlier = &model.cuts[height.saturating_sub(1)];
+    let fewest =
+        if height + 1 == model.cuts.len() { model.feeds.len() } else { earlier.headers.len() };
+    let is_whole = (fewest..=model.feeds.len()).contains(&cut.headers.len());
+    require!(cut.height == height as u64 && is_whole, P8, "anchored height {height} is {cut:?}");
     let goes_on =
         earlier.headers.iter().zip(&cut.headers).all(|(old, new)| old.height <= new.height);
     require!(goes_on, P3, "{cut:?} names an older block than {earlier:?}");
@@ -38,23 +41,24 @@ fn check_cut(model: &Model, height: usize, cut: &Cut) -> Result<(), Broken> {
 fn all_is_final(model: &Model) -> Result<(), Broken> {
     for shard in model.shards() {
         let Some(last) = model.feed(shard).len().checked_sub(1) else { continue };
-        let is_final = model.anchoring(shard, last) < model.cuts.len();
+        let is_final = model.anchoring((shard, last)) < model.cuts.len();
         require!(is_final, Healing, "the last records of shard {shard} never became final");
     }
     Ok(())
 }
 
-/// A credit needs the main block that anchors its debit, so it can only be in a later one.
+/// A credit needs the main block that anchors its debit, so it can only be in a later one. So does
+/// an adoption.
 fn credits_follow_anchors(model: &Model) -> Result<(), Broken> {
     for (&(source, destination), channel) in &model.channels {
         for (sent, received) in channel.sent.iter().zip(&channel.received) {
-            let debit = model.anchoring(source, sent.position);
-            let credit = model.anchoring(destination, received.position);
-            let id = sent.transfer.id;
+            let debit = model.anchoring((source, sent.position));
+            let credit = model.anchoring((destination, received.position));
+            let cargo = sent.cargo;
             require!(
                 debit < credit,
                 P5,
-                "{id} left at anchored height {debit}, and came at {credit}"
+                "{cargo:?} left at anchored height {debit}, and came at {credit}"
             );
         }
     }

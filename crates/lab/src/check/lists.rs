@@ -2,24 +2,28 @@
 
 use super::{
     answers::{Judge, Verdict, is_same},
+    model::Spot,
     require,
 };
-use crate::history::{Account, Entry, Page, Promise, Shard};
+use crate::history::{Account, Entry, Epoch, Page, Place, Promise, Shard};
 
 impl Judge<'_, '_> {
-    pub(super) fn statement(&mut self, account: Account, page: &Page<(Entry, u64)>) -> Verdict {
-        let (shard, promise) = (self.model.home(account), Promise::Statement);
+    pub(super) fn statement(
+        &mut self,
+        account: Account,
+        page: &Page<(Entry, u64), (Epoch, Place)>,
+    ) -> Verdict {
+        let promise = Promise::Statement;
         let lines = self.model.accounts.get(&account).map_or(&[][..], |life| &life.lines);
-        let [first, next] = [page.from, page.next].map(|place| {
-            let position = self.model.position(shard, place);
-            lines.partition_point(|line| line.0 < position)
+        let [first, next] = [page.from, page.next].map(|cursor| {
+            lines.partition_point(|line| (line.epoch, self.model.record(line.spot).place) < cursor)
         });
-        let positions = lines[first..].iter().map(|line| line.0);
-        self.page(shard, page, |line| &line.0, positions, promise)?;
+        self.page(page, |line| &line.0, lines[first..].iter().map(|line| line.spot), promise)?;
         require!(next == first + page.items.len(), promise, "the cursor skips or repeats lines");
-        for ((entry, said), (_, standing)) in page.items.iter().zip(&lines[first..]) {
-            let (place, balance) = (entry.place, standing.balance);
+        for ((entry, said), line) in page.items.iter().zip(&lines[first..]) {
+            let (place, balance) = (entry.place, line.standing.balance);
             require!(*said == balance, promise, "after {place} the balance was {balance}");
+            require!(line.epoch == lines[first].epoch, promise, "it has lines of two homes");
         }
         Ok(())
     }
@@ -27,39 +31,39 @@ impl Judge<'_, '_> {
     pub(super) fn feed(&mut self, shard: Shard, page: &Page<Entry>) -> Verdict {
         let promise = Promise::Feed;
         let [first, next] = [page.from, page.next].map(|place| self.model.position(shard, place));
-        self.page(shard, page, |entry| entry, first..self.model.feed(shard).len(), promise)?;
+        let due = (first..self.model.feed(shard).len()).map(|position| (shard, position));
+        self.page(page, |entry| entry, due, promise)?;
         require!(next == first + page.items.len(), promise, "the cursor skips or repeats records");
         Ok(())
     }
 
     /// The page holds the first of the records at `due`, and no others.
-    fn page<T>(
+    fn page<T, Cursor>(
         &mut self,
-        shard: Shard,
-        page: &Page<T>,
+        page: &Page<T, Cursor>,
         entry: impl Fn(&T) -> &Entry,
-        mut due: impl Iterator<Item = usize>,
+        mut due: impl Iterator<Item = Spot>,
         promise: Promise,
     ) -> Verdict {
         require!(page.items.len() <= page.limit as usize, promise, "the page is too long");
         let (mut last, mut last_anchored) = (None, None);
         for shown in page.items.iter().map(entry) {
             last = due.next();
-            let truth = last.map(|position| &self.model.feed(shard)[position]);
+            let truth = last.map(|spot| self.model.record(spot));
             let is_due = truth.is_some_and(|truth| is_same(truth, shown));
             require!(is_due, promise, "it has {shown:?} in the place of {truth:?}");
-            if let (Some(position), Some(height)) = (last, shown.anchored)
+            if let (Some(spot), Some(height)) = (last, shown.anchored)
                 && last_anchored.replace((shown.place.height, height))
                     != Some((shown.place.height, height))
             {
-                self.anchored(shard, position, height)?;
+                self.anchored(spot, height)?;
             }
         }
-        if let Some(position) = last {
-            self.saw(shard, position);
+        if let Some(spot) = last {
+            self.saw(spot);
         }
         if !page.more {
-            self.missed(shard, due.next());
+            self.missed(due.next());
         }
         Ok(())
     }

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use super::{
     Broken,
     answers::{Judge, Verdict},
+    model::{Cargo, Life, Stay, bucket},
     require,
 };
 use crate::history::{
-    Account, At, Cut, Fact, Owner, Place, Promise::*, Shard, Standing, Ticket, Transfer,
+    Account, At, Bucket, Cut, Fact, HandOver, Owner, Place, Promise::*, Shard, Standing, Ticket,
+    Transfer,
 };
 
 impl Judge<'_, '_> {
@@ -32,8 +34,7 @@ impl Judge<'_, '_> {
             self.timeline.anchored_at_least(height as usize, self.end(P3));
         }
         for &(account, said) in accounts {
-            let length = self.length(self.model.home(account), at)?;
-            let truth = self.model.accounts.get(&account).and_then(|life| life.after(length));
+            let truth = self.standing(account, at)?;
             require!(said == truth, P8, "account {account} stood at {truth:?}, not {said:?}");
         }
         Ok(())
@@ -46,10 +47,36 @@ impl Judge<'_, '_> {
         accounts: &[(Account, Owner, Standing)],
     ) -> Verdict {
         let length = self.model.length(shard, height);
-        let mut due: BTreeMap<_, _> = (self.model.accounts.iter())
-            .filter(|(account, _)| self.model.home(**account) == shard)
-            .filter_map(|(account, life)| Some((*account, (life.owner, life.after(length)?))))
-            .collect();
+        let is_there = |account| self.model.held(account, shard, length).is_some();
+        self.roll(At::Block(shard, height), is_there, accounts)
+    }
+
+    pub(super) fn travellers(
+        &mut self,
+        anchored: u64,
+        its: Bucket,
+        accounts: &[(Account, Owner, Standing)],
+    ) -> Verdict {
+        for &Stay { shard, .. } in self.model.homes(its) {
+            let is_there = self.model.held(its, shard, self.length(shard, anchored)?).is_some();
+            require!(!is_there, P8, "bucket {its} was on shard {shard}");
+        }
+        self.roll(At::Anchored(anchored), |account| bucket(account) == its, accounts)
+    }
+
+    /// `accounts` are all those that existed and are wanted, as they stood.
+    fn roll(
+        &self,
+        at: At,
+        is_wanted: impl Fn(Account) -> bool,
+        accounts: &[(Account, Owner, Standing)],
+    ) -> Verdict {
+        let mut due = BTreeMap::new();
+        for (&account, Life { owner, .. }) in
+            self.model.accounts.iter().filter(|it| is_wanted(*it.0))
+        {
+            due.extend(self.standing(account, at)?.map(|it| (account, (*owner, it))));
+        }
         for &(account, owner, said) in accounts {
             let truth = due.remove(&account);
             let standing = truth.map(|it| it.1);
@@ -64,24 +91,29 @@ impl Judge<'_, '_> {
     }
 
     /// With the exports of that height, this is an audit.
-    pub(super) fn in_flight(&mut self, anchored: u64, receipts: &[(Ticket, Transfer)]) -> Verdict {
+    pub(super) fn in_flight(
+        &mut self,
+        anchored: u64,
+        receipts: &[(Ticket, Transfer)],
+        buckets: &[(Ticket, HandOver)],
+    ) -> Verdict {
         let mut due = BTreeMap::new();
         for (&(source, destination), channel) in &self.model.channels {
-            let sent = self.length(source, At::Anchored(anchored))?;
-            let received = self.length(destination, At::Anchored(anchored))?;
+            let sent = self.length(source, anchored)?;
+            let received = self.length(destination, anchored)?;
             let first = channel.received.partition_point(|it| it.position < received);
             let receipts = (0..).zip(&channel.sent).skip(first);
             for (sequence, receipt) in receipts.take_while(|(_, it)| it.position < sent) {
-                due.insert(Ticket { source, destination, sequence }, receipt.transfer);
+                due.insert(Ticket { source, destination, sequence }, receipt.cargo);
             }
         }
-        for (ticket, transfer) in receipts {
-            let truth = due.remove(ticket);
-            require!(
-                truth == Some(*transfer),
-                P4,
-                "what was in flight as {ticket:?} was {truth:?}"
-            );
+        let receipts =
+            receipts.iter().map(|&(ticket, it)| (ticket, [Cargo::Credit(it), Cargo::Return(it)]));
+        let buckets = buckets.iter().map(|&(ticket, it)| (ticket, [Cargo::Bucket(it); 2]));
+        for (ticket, either) in receipts.chain(buckets) {
+            let truth = due.remove(&ticket);
+            let is_true = truth.is_some_and(|it| either.contains(&it));
+            require!(is_true, P4, "what was in flight as {ticket:?} was {truth:?}");
         }
         require!(due.is_empty(), P4, "{:?} was in flight too", due.first_key_value());
         Ok(())
@@ -98,18 +130,35 @@ impl Judge<'_, '_> {
         let truth = self.model.feed(shard).get(position);
         let is_true = truth.is_some_and(|it| (it.place, &it.fact) == (place, fact));
         require!(is_true, Evidence, "the ledger has {truth:?}");
-        self.anchored(shard, position, anchored)
+        self.anchored((shard, position), anchored)
     }
 
-    fn length(&self, shard: Shard, at: At) -> Result<usize, Broken> {
-        let height = match at {
-            At::Block(height) => height,
-            At::Anchored(height) => {
-                let cut = self.model.cuts.get(height as usize);
-                let header = cut.and_then(|cut| cut.headers.get(usize::from(shard)));
-                header.ok_or_else(|| Broken(P3, format!("height {height} is not anchored")))?.height
+    /// At an anchored height, an account that is in flight stands as it left.
+    fn standing(&self, account: Account, at: At) -> Result<Option<Standing>, Broken> {
+        let life = self.model.accounts.get(&account);
+        match at {
+            At::Block(shard, height) => {
+                let length = self.model.length(shard, height);
+                let elsewhere = || Broken(P8, format!("account {account} was not on that shard"));
+                let now = (self.model.held(account, shard, length).ok_or_else(elsewhere)?, length);
+                Ok(life.and_then(|life| life.after(|line| (line.epoch, line.spot.1) < now)))
             }
-        };
-        Ok(self.model.length(shard, height))
+            At::Anchored(height) => {
+                self.anchored_cut(height)?;
+                let is_anchored = |spot| self.model.anchoring(spot) as u64 <= height;
+                Ok(life.and_then(|life| life.after(|line| is_anchored(line.spot))))
+            }
+        }
+    }
+
+    /// How many of a shard's records an anchored height has. It has none before its admission.
+    fn length(&self, shard: Shard, anchored: u64) -> Result<usize, Broken> {
+        let header = self.anchored_cut(anchored)?.headers.get(usize::from(shard));
+        Ok(header.map_or(0, |it| self.model.length(shard, it.height)))
+    }
+
+    fn anchored_cut(&self, height: u64) -> Result<&Cut, Broken> {
+        let cut = self.model.cuts.get(height as usize);
+        cut.ok_or_else(|| Broken(P3, format!("height {height} is not anchored")))
     }
 }

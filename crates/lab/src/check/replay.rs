@@ -1,76 +1,29 @@
 //! Runs each shard's feed from genesis, testing every record against the rules.
 //!
-//! A record's *position* is the number of records before it in its shard's feed.
+//! The shards take turns. Each runs until it adopts a bucket that is not handed over yet, so an
+//! account's lines are replayed in order, from home to home.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::{Broken, Report, require};
+use super::{
+    Broken, Report,
+    model::{BUCKETS, Cargo, Channel, Life, Line, Model, Passage, Stay, Totals, bucket},
+    require,
+};
 use crate::history::{
-    Account, Cut, Decline, Delivery, Entry, Fact, OrderId, Owner, Place, Promise::*, Shard,
+    Account, Decline, Delivery, Entry, Epoch, Fact, HandOver, OrderId, Place, Promise::*, Shard,
     Standing, Ticket, Transfer, Truth,
 };
-
-const BUCKETS: u64 = 4096;
-
-/// All that ever happened, arranged for looking things up.
-pub(super) struct Model {
-    pub(super) supply: u64,
-    pub(super) own: std::ops::Range<Account>,
-    pub(super) feeds: Vec<Vec<Entry>>,
-    pub(super) cuts: Vec<Cut>,
-    pub(super) accounts: FxHashMap<Account, Life>,
-    /// The position of what took each nonce.
-    pub(super) orders: FxHashMap<OrderId, usize>,
-    /// By source and destination.
-    pub(super) channels: BTreeMap<(Shard, Shard), Channel>,
-    /// For each shard, its sums at genesis and then after each record.
-    pub(super) totals: Vec<Vec<Totals>>,
-}
-
-/// One account's whole past.
-pub(super) struct Life {
-    pub(super) owner: Owner,
-    /// How it stood at genesis, if it existed.
-    pub(super) origin: Option<Standing>,
-    /// The position of each line of its statement, and how it stood afterwards.
-    pub(super) lines: Vec<(usize, Standing)>,
-}
-
-/// The receipts from one shard to another, by sequence number.
-#[derive(Default)]
-pub(super) struct Channel {
-    pub(super) sent: Vec<Passage>,
-    pub(super) received: Vec<Passage>,
-}
-
-/// A receipt as it passed one end of its channel.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Passage {
-    pub(super) position: usize,
-    pub(super) transfer: Transfer,
-    is_return: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Totals {
-    pub(super) balances: u128,
-    pub(super) sent: u128,
-    pub(super) received: u128,
-}
-
-impl Life {
-    /// How it stood once its shard had `length` records.
-    pub(super) fn after(&self, length: usize) -> Option<Standing> {
-        let lines = &self.lines[..self.lines.partition_point(|line| line.0 < length)];
-        lines.last().map(|line| line.1).or(self.origin)
-    }
-}
 
 impl Model {
     pub(super) fn replay(truth: Truth, report: &mut Report) -> Self {
         let Truth { supply, own, origin, feeds, cuts } = truth;
+        let founders = cuts.first().map_or(0, |it| it.headers.len()).clamp(1, feeds.len().max(1));
+        let first_home = |bucket| {
+            vec![Stay { shard: (bucket % founders as u64) as Shard, came: None, left: None }]
+        };
         let mut model = Self {
             supply,
             own: own.0..own.1,
@@ -78,28 +31,30 @@ impl Model {
             feeds,
             cuts,
             accounts: FxHashMap::default(),
+            stays: (0..BUCKETS).map(first_home).collect(),
             orders: FxHashMap::default(),
             channels: BTreeMap::new(),
         };
+        let mut residents = vec![Vec::new(); BUCKETS as usize];
         for (account, owner, standing) in origin {
-            let home = usize::from(model.home(account));
+            let home = usize::from(model.homes(account)[0].shard);
             model.totals[home][0].balances += u128::from(standing.balance);
             model.accounts.insert(account, Life { owner, origin: Some(standing), lines: vec![] });
+            residents[bucket(account) as usize].push(account);
         }
-        for shard in model.shards() {
-            for position in 0..model.feed(shard).len() {
-                let Entry { place, fact, .. } = model.feed(shard)[position];
-                let totals = model.totals[usize::from(shard)][position];
-                let mut step = Step { model: &mut model, shard, position, totals };
-                let (placed, applied) = (step.check_place(place), step.apply(fact));
-                let totals = step.totals;
-                model.totals[usize::from(shard)].push(totals);
-                if let Err(Broken(promise, why)) = placed.and(applied) {
-                    let what = format!("shard {shard} has {fact:?} at {place}, but {why}");
-                    report.add(Broken(promise, what), []);
-                }
-                report.cover(kind(&fact));
+        while let Some((shard, position)) = model.next_turn() {
+            let entry @ Entry { place, fact, .. } = model.feed(shard)[position];
+            let totals = model.totals[usize::from(shard)][position];
+            let residents = &mut residents;
+            let mut step = Step { model: &mut model, residents, shard, position, totals };
+            let (placed, applied) = (step.check_place(entry), step.apply(fact));
+            let totals = step.totals;
+            model.totals[usize::from(shard)].push(totals);
+            if let Err(Broken(promise, why)) = placed.and(applied) {
+                let what = format!("shard {shard} has {fact:?} at {place}, but {why}");
+                report.add(Broken(promise, what), []);
             }
+            report.cover(kind(&fact));
         }
         for (ends, channel) in &model.channels {
             channel.check(ends).unwrap_or_else(|broken| report.add(broken, []));
@@ -107,40 +62,12 @@ impl Model {
         model
     }
 
-    pub(super) fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
-        0..self.feeds.len() as Shard
-    }
-
-    pub(super) fn home(&self, account: Account) -> Shard {
-        (account % BUCKETS % self.feeds.len() as u64) as Shard
-    }
-
-    pub(super) fn feed(&self, shard: Shard) -> &[Entry] {
-        self.feeds.get(usize::from(shard)).map_or(&[], Vec::as_slice)
-    }
-
-    /// How many of a shard's records come before `place`.
-    pub(super) fn position(&self, shard: Shard, place: Place) -> usize {
-        self.feed(shard).partition_point(|entry| entry.place < place)
-    }
-
-    /// How many records a shard's blocks hold, up to and including this one.
-    pub(super) fn length(&self, shard: Shard, height: u64) -> usize {
-        self.feed(shard).partition_point(|entry| entry.place.height <= height)
-    }
-
-    /// The first anchored height that includes the record at `position`. If none does, it is the
-    /// one past the last.
-    pub(super) fn anchoring(&self, shard: Shard, position: usize) -> usize {
-        let height = self.feed(shard)[position].place.height;
-        let header = |cut: &Cut| cut.headers.get(usize::from(shard)).map(|it| it.height);
-        self.cuts.partition_point(|cut| header(cut) < Some(height))
-    }
-
-    /// Where a receipt arrived, on its destination.
-    pub(super) fn arrival(&self, ticket: Ticket) -> Option<usize> {
-        let channel = self.channels.get(&(ticket.source, ticket.destination))?;
-        channel.received.get(ticket.sequence as usize).map(|it| it.position)
+    /// The next record of a shard that need not wait. If all must, one goes ahead, and fails.
+    fn next_turn(&self) -> Option<(Shard, usize)> {
+        let next = self.shards().map(|it| (it, self.totals[usize::from(it)].len() - 1));
+        next.filter(|&(shard, position)| position < self.feed(shard).len()).min_by_key(|&spot| {
+            matches!(self.record(spot).fact, Fact::Adopted(_, it) if self.departure(it).is_none())
+        })
     }
 }
 
@@ -148,8 +75,8 @@ impl Channel {
     /// Just what went in has come out.
     fn check(&self, (source, destination): &(Shard, Shard)) -> Result<(), Broken> {
         for sequence in 0..self.sent.len().max(self.received.len()) {
-            let [sent, received] = [&self.sent, &self.received]
-                .map(|end| end.get(sequence).map(|it| (it.transfer, it.is_return)));
+            let [sent, received] =
+                [&self.sent, &self.received].map(|end| end.get(sequence).map(|it| it.cargo));
             require!(
                 sent == received,
                 if received.is_none() { P10 } else { P5 },
@@ -164,6 +91,8 @@ impl Channel {
 /// The replay of one record.
 struct Step<'a> {
     model: &'a mut Model,
+    /// The accounts of each bucket.
+    residents: &'a mut [Vec<Account>],
     shard: Shard,
     position: usize,
     totals: Totals,
@@ -171,7 +100,8 @@ struct Step<'a> {
 
 impl Step<'_> {
     /// A block may have no records, so heights may be skipped. Indexes may not.
-    fn check_place(&self, place: Place) -> Result<(), Broken> {
+    fn check_place(&self, Entry { shard, place, .. }: Entry) -> Result<(), Broken> {
+        require!(shard == self.shard, Feed, "it names shard {shard}");
         let earlier = &self.model.feed(self.shard)[..self.position];
         let last = earlier.last().map(|entry| entry.place).unwrap_or_default();
         let follows = place == Place { index: last.index + 1, ..last };
@@ -185,8 +115,9 @@ impl Step<'_> {
             Fact::Opened(account, owner) => {
                 require!(self.is_local(account), Rules, "the account belongs elsewhere");
                 require!(self.standing(account).is_none(), Rules, "the account is open already");
-                let lines = vec![(self.position, Standing::default())];
-                self.model.accounts.insert(account, Life { owner, origin: None, lines });
+                self.model.accounts.insert(account, Life { owner, origin: None, lines: vec![] });
+                self.residents[bucket(account) as usize].push(account);
+                self.set(account, Standing::default());
                 Ok(())
             }
             Fact::Cancelled(id) => self.take_nonce(id).map(drop),
@@ -206,32 +137,81 @@ impl Step<'_> {
                 self.credit(transfer.payee, transfer.amount)
             }
             Fact::Sent(transfer, ticket) => {
-                let sent = self.send(ticket, transfer, false);
+                let sent = self.send(ticket, Cargo::Credit(transfer));
                 self.debit(transfer).and(sent)
             }
-            Fact::Moved { .. } => Err(Broken(Rules, "no bucket was to move".into())),
             Fact::Received { transfer, is_return, ticket, delivery } => {
-                self.receive(ticket, transfer, is_return)?;
+                let cargo =
+                    if is_return { Cargo::Return(transfer) } else { Cargo::Credit(transfer) };
+                self.receive(ticket, cargo)?;
                 let owed = if is_return { transfer.id.payer } else { transfer.payee };
                 match delivery {
                     Delivery::Credited => self.credit(owed, transfer.amount),
+                    Delivery::Forwarded(onward) => self.send(onward, cargo),
                     Delivery::Returned(onward) => {
-                        require!(self.standing(owed).is_none(), Rules, "account {owed} exists");
-                        self.send(onward, transfer, true)
+                        self.check_absent(owed)?;
+                        self.send(onward, Cargo::Return(transfer))
                     }
-                    Delivery::Refunded | Delivery::Forwarded(_) => {
-                        Err(Broken(Rules, "no bucket has moved".into()))
+                    Delivery::Refunded => {
+                        self.check_absent(owed)?;
+                        self.credit(transfer.id.payer, transfer.amount)
                     }
                 }
             }
+            Fact::HandedOver(it, ticket) => {
+                let sent = self.send(ticket, Cargo::Bucket(it));
+                self.hand_over(it).and(sent)
+            }
+            Fact::Adopted(it, ticket) => {
+                let received = self.receive(ticket, Cargo::Bucket(it));
+                self.adopt(it).and(received)
+            }
         }
+    }
+
+    fn hand_over(&mut self, HandOver { bucket, epoch, total, .. }: HandOver) -> Result<(), Broken> {
+        require!(bucket < BUCKETS && self.is_local(bucket), Moves, "the bucket is not there");
+        let (held, due) = (self.money_in(bucket), self.epoch(bucket) + 1);
+        self.model.stays[bucket as usize][due as usize - 1].left = Some(self.position);
+        self.totals.balances = self.totals.balances.saturating_sub(held);
+        require!(held == total.into(), P4, "its accounts had {held}");
+        require!(epoch == due, Moves, "its next epoch was {due}");
+        let feed = self.model.feed(self.shard);
+        let is_early = feed[self.position].place.index == 0
+            || feed[..self.position]
+                .last()
+                .is_some_and(|it| matches!(it.fact, Fact::HandedOver(..)));
+        require!(is_early, Moves, "it is not among the first records of its block");
+        Ok(())
+    }
+
+    fn adopt(&mut self, HandOver { bucket, epoch, .. }: HandOver) -> Result<(), Broken> {
+        let is_in_flight = self.model.homes(bucket).last().is_some_and(|it| it.left.is_some());
+        require!(bucket < BUCKETS && is_in_flight, Moves, "the bucket was not in flight");
+        let stay = Stay { shard: self.shard, came: Some(self.position), left: None };
+        self.model.stays[bucket as usize].push(stay);
+        self.totals.balances += self.money_in(bucket);
+        require!(epoch == self.epoch(bucket), Moves, "its next epoch was {}", self.epoch(bucket));
+        Ok(())
+    }
+
+    fn money_in(&self, bucket: u64) -> u128 {
+        let standings = self.residents[bucket as usize].iter().filter_map(|&it| self.standing(it));
+        standings.map(|it| u128::from(it.balance)).sum()
+    }
+
+    /// Only an account's home can tell that it does not exist.
+    fn check_absent(&self, account: Account) -> Result<(), Broken> {
+        require!(self.is_local(account), Rules, "account {account} belongs elsewhere");
+        require!(self.standing(account).is_none(), Rules, "account {account} exists");
+        Ok(())
     }
 
     /// Gives the payer's balance.
     fn take_nonce(&mut self, id: OrderId) -> Result<u64, Broken> {
         let standing = self.existing(id.payer)?;
         self.set(id.payer, Standing { nonce: id.nonce.saturating_add(1), ..standing });
-        let earlier = self.model.orders.insert(id, self.position);
+        let earlier = self.model.orders.insert(id, (self.shard, self.position));
         require!(earlier.is_none(), Idempotency, "that nonce was used before");
         require!(id.nonce == standing.nonce, P6, "the payer's next nonce was {}", standing.nonce);
         Ok(standing.balance)
@@ -255,40 +235,47 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn send(&mut self, ticket: Ticket, transfer: Transfer, is_return: bool) -> Result<(), Broken> {
-        let destination =
-            self.model.home(if is_return { transfer.id.payer } else { transfer.payee });
-        require!(destination != self.shard, Rules, "the money is owed on this shard");
+    /// Whether the destination is a right one is for `moves` to say, once all homes are known.
+    fn send(&mut self, ticket: Ticket, cargo: Cargo) -> Result<(), Broken> {
+        let destination = ticket.destination;
+        let is_owed_here = cargo.owed().is_some_and(|it| self.is_local(it));
+        require!(
+            destination != self.shard && !is_owed_here,
+            Rules,
+            "the money is owed on this shard"
+        );
         let sent = &mut self.model.channels.entry((self.shard, destination)).or_default().sent;
         let due = Ticket { source: self.shard, destination, sequence: sent.len() as u64 };
-        sent.push(Passage { position: self.position, transfer, is_return });
-        self.totals.sent += u128::from(transfer.amount);
+        sent.push(Passage { position: self.position, cargo });
+        self.totals.sent += u128::from(cargo.amount());
         require!(ticket == due, P5, "the next receipt to leave was {due:?}");
         Ok(())
     }
 
-    fn receive(
-        &mut self,
-        ticket: Ticket,
-        transfer: Transfer,
-        is_return: bool,
-    ) -> Result<(), Broken> {
+    fn receive(&mut self, ticket: Ticket, cargo: Cargo) -> Result<(), Broken> {
         let channel = self.model.channels.entry((ticket.source, self.shard)).or_default();
         let due =
             Ticket { destination: self.shard, sequence: channel.received.len() as u64, ..ticket };
         require!(ticket == due, P5, "the next receipt to arrive was {due:?}");
-        channel.received.push(Passage { position: self.position, transfer, is_return });
-        self.totals.received += u128::from(transfer.amount);
+        channel.received.push(Passage { position: self.position, cargo });
+        self.totals.received += u128::from(cargo.amount());
         Ok(())
     }
 
     fn is_local(&self, account: Account) -> bool {
-        self.model.home(account) == self.shard
+        self.model
+            .homes(account)
+            .last()
+            .is_some_and(|it| it.shard == self.shard && it.left.is_none())
+    }
+
+    fn epoch(&self, account: Account) -> Epoch {
+        self.model.homes(account).len() as Epoch - 1
     }
 
     fn standing(&self, account: Account) -> Option<Standing> {
         let life = self.model.accounts.get(&account).filter(|_| self.is_local(account))?;
-        life.lines.last().map(|line| line.1).or(life.origin)
+        life.lines.last().map(|line| line.standing).or(life.origin)
     }
 
     fn existing(&self, account: Account) -> Result<Standing, Broken> {
@@ -297,9 +284,10 @@ impl Step<'_> {
 
     /// A record is one line of a statement, however often it touches the account.
     fn set(&mut self, account: Account, standing: Standing) {
+        let (epoch, spot) = (self.epoch(account), (self.shard, self.position));
         if let Some(Life { lines, .. }) = self.model.accounts.get_mut(&account) {
-            lines.pop_if(|line| line.0 == self.position);
-            lines.push((self.position, standing));
+            lines.pop_if(|line| line.spot == spot);
+            lines.push(Line { epoch, spot, standing });
         }
     }
 }
@@ -313,8 +301,13 @@ fn kind(fact: &Fact) -> &'static str {
         Fact::Declined(_, Decline::DestinationBusy) => "ledger: declined, destination busy",
         Fact::Paid(_) => "ledger: paid within a shard",
         Fact::Sent(..) => "ledger: sent to another shard",
-        Fact::Received { delivery: Delivery::Credited, .. } => "ledger: received and credited",
-        Fact::Moved { .. } => "ledger: bucket moved",
-        Fact::Received { .. } => "ledger: received and returned",
+        Fact::Received { delivery, .. } => match delivery {
+            Delivery::Credited => "ledger: received and credited",
+            Delivery::Returned(_) => "ledger: received and returned",
+            Delivery::Refunded => "ledger: received and refunded",
+            Delivery::Forwarded(_) => "ledger: received and forwarded",
+        },
+        Fact::HandedOver(..) => "ledger: buckets handed over",
+        Fact::Adopted(..) => "ledger: buckets adopted",
     }
 }

@@ -5,12 +5,12 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Broken, Report,
-    replay::Model,
+    model::Model,
     timeline::{Timeline, Witness},
 };
 use crate::history::{
-    Account, Answer, Fact, Failure, Micros, Node, Opening, Operation, Order, Owner, Promise, Seen,
-    Shard, Via,
+    Account, Answer, Bucket, Epoch, Fact, Failure, Micros, Node, Opening, Operation, Order, Owner,
+    Promise, Seen, Shard, Via,
 };
 
 const SEATS: usize = 5;
@@ -18,6 +18,8 @@ const SEATS: usize = 5;
 #[derive(Default)]
 pub(super) struct Senders {
     attempts: FxHashMap<Wish, Attempts>,
+    /// The first epoch from which each bucket was ordered to move. Nobody else moves it after that.
+    moved: FxHashMap<Bucket, Epoch>,
     outages: Vec<Outage>,
 }
 
@@ -25,6 +27,7 @@ pub(super) struct Senders {
 enum Wish {
     Order(Order),
     Opening(Account, Owner),
+    Move(Bucket, Epoch, Shard),
 }
 
 #[derive(Default)]
@@ -64,6 +67,15 @@ impl Senders {
                 let is_refused = matches!(answer, Opening::Failed(it) if is_refusal(it));
                 attempt(Wish::Opening(*account, *owner), is_refused);
             }
+            Seen::Move { buckets, destination, failure } => {
+                for &(bucket, epoch) in buckets {
+                    attempt(
+                        Wish::Move(bucket, epoch, *destination),
+                        failure.as_ref().is_some_and(is_refusal),
+                    );
+                    self.moved.entry(bucket).and_modify(|it| *it = epoch.min(*it)).or_insert(epoch);
+                }
+            }
             Seen::NoMajority { shard, seats } => {
                 let during = operation.invoked..operation.completed;
                 self.outages.push(Outage { number, during, shard: *shard, seats: seats.clone() });
@@ -75,16 +87,22 @@ impl Senders {
     pub(super) fn check(&self, model: &Model, timeline: &mut Timeline, report: &mut Report) {
         for shard in model.shards() {
             for (position, entry) in model.feed(shard).iter().enumerate() {
-                let (account, wish) = match (entry.fact, entry.fact.order()) {
-                    (Fact::Opened(account, owner), _) => (account, Wish::Opening(account, owner)),
-                    (_, Some(order)) => (order.id().payer, Wish::Order(order)),
+                let (is_own, wish) = match (entry.fact, entry.fact.order()) {
+                    (Fact::Opened(account, owner), _) => {
+                        (model.own.contains(&account), Wish::Opening(account, owner))
+                    }
+                    (Fact::HandedOver(it, ticket), _) => (
+                        self.moved.get(&it.bucket).is_some_and(|&first| first < it.epoch),
+                        Wish::Move(it.bucket, it.epoch.saturating_sub(1), ticket.destination),
+                    ),
+                    (_, Some(order)) => (model.own.contains(&order.id().payer), Wish::Order(order)),
                     (_, None) => continue,
                 };
                 let attempts = self.attempts.get(&wish);
                 if let Some((time, number)) = attempts.and_then(|it| it.first_possible) {
                     let witness = Witness { number, time, promise: Promise::Refusal };
                     timeline.feed_at_most(shard, position, witness);
-                } else if model.own.contains(&account) {
+                } else if is_own {
                     let what = format!("shard {shard} has {entry:?}, which no attempt allows");
                     report
                         .add(Broken(Promise::Refusal, what), attempts.and_then(|it| it.impossible));
@@ -98,7 +116,7 @@ impl Senders {
         let (sent, _) = self.attempts.get(&Wish::Order(order))?.first_possible?;
         let covers = |outage: &&Outage| {
             let is_cut_off = match answer.via {
-                Via::Member(Node::Shard(_, seat)) => outage.seats.contains(&seat),
+                Via::Member(Node::Shard(its, seat)) if its == shard => outage.seats.contains(&seat),
                 _ => outage.seats.len() == SEATS,
             };
             let is_during = [sent, answer.completed].iter().all(|it| outage.during.contains(it));

@@ -1,5 +1,6 @@
 //! One short history in which every promise holds, and a way to spoil it for each rule.
 
+mod moving;
 mod spoiled;
 
 use super::*;
@@ -37,43 +38,51 @@ fn place(height: u64, index: u32) -> Place {
     Place { height, index }
 }
 
-fn entry(height: u64, index: u32, fact: Fact) -> Entry {
-    Entry { place: place(height, index), fact, time: height, anchored: None }
+fn entry(shard: u16, height: u64, index: u32, fact: Fact) -> Entry {
+    Entry { shard, place: place(height, index), fact, time: height, anchored: None }
 }
 
 fn received(transfer: Transfer, ticket: Ticket, delivery: Delivery) -> Fact {
     Fact::Received { transfer, is_return: ticket.source == 1, ticket, delivery }
 }
 
+/// From each shard's height, balances, and money sent and received.
+fn cuts(headers: &[&[(u64, u128, u128, u128)]]) -> Vec<Cut> {
+    let header = |(height, balances, sent, received)| Header { height, balances, sent, received };
+    let cut = |(height, it): (u64, &&[_])| Cut {
+        height,
+        hash: KEY,
+        headers: it.iter().copied().map(header).collect(),
+    };
+    (0..).zip(headers).map(cut).collect()
+}
+
 fn truth() -> Truth {
     let first = vec![
-        entry(1, 0, Fact::Opened(AMY, KEY)),
-        entry(1, 1, Fact::Paid(LOCAL)),
-        entry(1, 2, Fact::Sent(ACROSS, ticket(0, 0))),
-        entry(1, 3, Fact::Sent(ASTRAY, ticket(0, 1))),
-        entry(2, 0, received(ASTRAY, ticket(1, 0), Delivery::Credited)),
+        entry(0, 1, 0, Fact::Opened(AMY, KEY)),
+        entry(0, 1, 1, Fact::Paid(LOCAL)),
+        entry(0, 1, 2, Fact::Sent(ACROSS, ticket(0, 0))),
+        entry(0, 1, 3, Fact::Sent(ASTRAY, ticket(0, 1))),
+        entry(0, 2, 0, received(ASTRAY, ticket(1, 0), Delivery::Credited)),
     ];
     let second = vec![
-        entry(1, 0, received(ACROSS, ticket(0, 0), Delivery::Credited)),
-        entry(1, 1, received(ASTRAY, ticket(0, 1), Delivery::Returned(ticket(1, 0)))),
-        entry(1, 2, Fact::Declined(OVERDRAFT, Decline::InsufficientFunds)),
-        entry(1, 3, Fact::Cancelled(CANCELLED.id)),
+        entry(1, 1, 0, received(ACROSS, ticket(0, 0), Delivery::Credited)),
+        entry(1, 1, 1, received(ASTRAY, ticket(0, 1), Delivery::Returned(ticket(1, 0)))),
+        entry(1, 1, 2, Fact::Declined(OVERDRAFT, Decline::InsufficientFunds)),
+        entry(1, 1, 3, Fact::Cancelled(CANCELLED.id)),
     ];
-    let header = |(height, balances, sent, received)| Header { height, balances, sent, received };
-    let headers = [
-        [(0, 100, 0, 0), (0, 0, 0, 0)],
-        [(1, 65, 35, 0), (0, 0, 0, 0)],
-        [(1, 65, 35, 0), (1, 30, 5, 35)],
-        [(2, 70, 35, 5), (1, 30, 5, 35)],
-    ];
-    let cut =
-        |(height, it): (u64, [_; 2])| Cut { height, hash: KEY, headers: it.map(header).into() };
+    let cuts = cuts(&[
+        &[(0, 100, 0, 0), (0, 0, 0, 0)],
+        &[(1, 65, 35, 0), (0, 0, 0, 0)],
+        &[(1, 65, 35, 0), (1, 30, 5, 35)],
+        &[(2, 70, 35, 5), (1, 30, 5, 35)],
+    ]);
     Truth {
         supply: 100,
         own: (0, 10),
         origin: vec![(ANN, KEY, standing(0, 100)), (BOB, KEY, standing(0, 0))],
         feeds: vec![first, second],
-        cuts: (0..).zip(headers).map(cut).collect(),
+        cuts,
     }
 }
 
@@ -81,8 +90,12 @@ fn submit(order: Order, answer: Answer) -> Seen {
     Seen::Submit { orders: vec![(order, answer)], forged: false }
 }
 
-fn page<T>(items: Vec<T>, next: Place) -> Page<T> {
-    Page { from: Place::default(), limit: 9, items, next, more: false }
+fn paid(transfer: Transfer, entry: Entry) -> Seen {
+    submit(Order::Pay(transfer), Answer::Recorded(entry))
+}
+
+fn page<T, Cursor: Default>(items: Vec<T>, next: Cursor) -> Page<T, Cursor> {
+    Page { from: Cursor::default(), limit: 9, items, next, more: false }
 }
 
 /// A history whose operations have names, and follow one another in time.
@@ -95,7 +108,6 @@ impl Story {
     fn new() -> Self {
         let truth = truth();
         let [first, second] = [&truth.feeds[0], &truth.feeds[1]];
-        let paid = |transfer, entry| submit(Order::Pay(transfer), Answer::Recorded(entry));
         let failed = |transfer, failure| submit(Order::Pay(transfer), Answer::Failed(failure));
         let account = |account, it| Seen::Account { account, found: Some((KEY, it)) };
         let newest = |height: usize| Seen::Cut { asked: None, cut: truth.cuts[height].clone() };
@@ -125,11 +137,11 @@ impl Story {
             ("resend", paid(ACROSS, Entry { anchored: Some(1), ..first[2] })),
             ("returned", Seen::Outcome(ASTRAY.id, Outcome::Returned)),
             ("cut 3", newest(3)),
-            ("statement", Seen::Statement { account: ANN, page: page(lines, place(2, 1)) }),
+            ("statement", Seen::Statement { account: ANN, page: page(lines, (0, place(2, 1))) }),
             ("feed", Seen::Feed { shard: 1, page: page(second.clone(), place(2, 0)) }),
             ("standings", Seen::Standings { at: At::Anchored(1), accounts: at_one }),
             ("export", Seen::Export { shard: 0, height: 1, accounts: export }),
-            ("audit", Seen::InFlight { anchored: 1, receipts }),
+            ("audit", Seen::InFlight { anchored: 1, receipts, buckets: vec![] }),
             (
                 "evidence",
                 Seen::Evidence { shard: 0, place: place(1, 1), fact: first[1].fact, anchored: 1 },
@@ -153,16 +165,15 @@ impl Story {
         self.steps.insert(self.position(until) + 1, step);
     }
 
-    /// Step `n` lasts from `10 n + 1` to `10 n + 9`, and is asked of seat 0.
+    /// Step `n` lasts from `10 n + 1` to `10 n + 9`, and is asked of seat 0 of shard 0, but
+    /// for Bob's account.
     fn operations(&self) -> Vec<Operation> {
         let steps = self.steps.iter().map(|step| step.1.clone());
         let steps = steps.chain([Seen::Truth(Box::new(self.truth.clone()))]);
-        let via = Via::Member(Node::Shard(0, 0));
-        let timed = |(n, seen): (u64, _)| Operation {
-            via,
-            invoked: 10 * n + 1,
-            completed: 10 * n + 9,
-            seen,
+        let timed = |(n, seen): (u64, _)| {
+            let shard = u16::from(matches!(seen, Seen::Account { account: BOB, .. }));
+            let via = Via::Member(Node::Shard(shard, 0));
+            Operation { via, invoked: 10 * n + 1, completed: 10 * n + 9, seen }
         };
         (0_u64..).zip(steps).map(timed).collect()
     }

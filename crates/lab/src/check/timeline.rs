@@ -4,7 +4,7 @@
 //! and often that it was *at most* some value when the call was made. No "at least" may come
 //! before a smaller "at most".
 
-use super::{Broken, Report, replay::Model};
+use super::{Broken, Report, model::Model};
 use crate::history::{Fact, Micros, Promise, Shard};
 
 pub(super) struct Timeline<'a> {
@@ -36,10 +36,11 @@ impl<'a> Timeline<'a> {
             let mut needs = vec![0];
             for entry in model.feed(shard) {
                 let debit = || {
-                    let Fact::Received { ticket, .. } = entry.fact else { return None };
-                    let channel = model.channels.get(&(ticket.source, shard))?;
-                    let sent = channel.sent.get(ticket.sequence as usize)?;
-                    Some(model.anchoring(ticket.source, sent.position))
+                    let (Fact::Received { ticket, .. } | Fact::Adopted(_, ticket)) = entry.fact
+                    else {
+                        return None;
+                    };
+                    Some(model.anchoring(model.departure(ticket)?))
                 };
                 needs.push(debit().unwrap_or(0).max(needs[needs.len() - 1]));
             }

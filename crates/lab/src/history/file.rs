@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::Operation;
 
-const MAGIC: [u8; 16] = *b"kedge history 1\n";
+const MAGIC: [u8; 16] = *b"kedge history 2\n";
 /// With this many operations waiting for the disk, clients wait too.
 const QUEUE_OPERATIONS: usize = 1 << 16;
 

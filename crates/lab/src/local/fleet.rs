@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::Cluster;
-use kedge_ledger::NodeId;
+use kedge_ledger::{NodeId, SEATS};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// No node here lies or has a twin, and a damaged disk must be noticed by its own node. So a log
@@ -43,6 +43,8 @@ pub(crate) struct Fleet {
     /// The loopback address of every node. It is this run's own, and so are the 254 after it.
     pub(crate) host: Ipv4Addr,
     pub(crate) nodes: Vec<NodeId>,
+    /// A committee that has its folders, and has been neither started nor admitted.
+    pub(crate) prepared: Vec<NodeId>,
     /// Nodes that are started from now on share so many cores, and use no others.
     pub(crate) cores: Option<usize>,
     kedge: PathBuf,
@@ -75,6 +77,7 @@ impl Fleet {
         let fleet = Self {
             host,
             nodes: cluster.nodes.keys().copied().collect(),
+            prepared: Vec::new(),
             cores: None,
             kedge,
             folder: folder.into(),
@@ -97,8 +100,19 @@ impl Fleet {
         addresses(self.host).skip(self.nodes.len())
     }
 
+    /// Prepares one more committee, and gives the cluster file that lists it.
+    pub(crate) fn prepare(&mut self) -> Result<Cluster> {
+        let machines: Vec<_> = self.spare_addresses().take(SEATS).collect();
+        self.operator()(&["prepare", "--dir=.", "--committee", &machines.join(",")])?;
+        let cluster = Cluster::load(&self.folder.join("cluster.toml"))?;
+        self.prepared =
+            cluster.nodes.keys().copied().filter(|it| !self.nodes.contains(it)).collect();
+        Ok(cluster)
+    }
+
     /// Starts the nodes that have been prepared since the ledger was made.
     pub(crate) fn start_newcomers(&mut self) -> Result<()> {
+        self.prepared.clear();
         for node in Cluster::load(&self.folder.join("cluster.toml"))?.nodes.into_keys() {
             if !self.nodes.contains(&node) {
                 self.nodes.push(node);

@@ -75,9 +75,15 @@ impl Network {
         let _context = handle.enter();
 
         let file = |node| fleet.folder(node).join("peers.toml");
-        let direct: Addresses = toml::from_str(&fs::read_to_string(file(fleet.nodes[0]))?)?;
+        let nodes = [&fleet.nodes[..], &fleet.prepared].concat();
+        let mut direct: Addresses =
+            toml::from_str(&fs::read_to_string(file(nodes[nodes.len() - 1]))?)?;
+        if !fleet.prepared.is_empty() {
+            // The admission names the committee's own addresses, which must not displace the relays.
+            direct.edition = direct.edition.next();
+        }
         let (mut links, mut for_clients) = (BTreeMap::new(), BTreeMap::new());
-        let diallers = fleet.nodes.iter().copied().map(Dialler::Node).chain([Dialler::Clients]);
+        let diallers = nodes.iter().copied().map(Dialler::Node).chain([Dialler::Clients]);
         for (dialler, offset) in diallers.zip(1..) {
             let host = Ipv4Addr::from_bits(fleet.host.to_bits() + offset);
             let mut relayed = direct.clone();

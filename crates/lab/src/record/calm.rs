@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, MainHeight, NodeId, Place, Seat, ShardId};
-use kedge_service::{Cursor, MAX_PAGE, Query, Readiness, Reply, Request};
+use kedge_service::{MAX_PAGE, Query, Readiness, Reply, Request};
 
 use super::{
     session::{OWN_ACCOUNTS, Route, Session},
@@ -60,8 +60,9 @@ pub(crate) async fn ailment(client: &Client) -> Option<String> {
 
 /// The newest cut, if it has all the records and no money in flight.
 async fn quiet_cut(session: &Session) -> Result<Cut> {
+    session.office.roster().await?;
     let cut = session.cut(None, None).await?;
-    for (&shard, anchor) in session.shards.iter().zip(&cut.anchors) {
+    for (shard, anchor) in ShardId::first(cut.anchors.len()).zip(&cut.anchors) {
         let from = Place { height: anchor.header.height().next(), index: 0 };
         let rest = session.client.feed(shard, from, 1).await?;
         ensure!(rest.items.is_empty() && !rest.more, "shard {shard} is not final from {from} on");
@@ -84,37 +85,31 @@ async fn read_every_member(session: &Session, last: Cut) -> Result<()> {
     let read = |node| async move {
         let read = match node {
             NodeId::Main(_) => cuts(session, Some(node), last.height).await.map(drop),
-            NodeId::Shard(shard, _) => read_member(session, node, shard, audited).await,
+            NodeId::Shard(shard, seat) => read_member(session, shard, seat, audited).await,
             NodeId::Verifier(_) => Ok(()),
         };
         read.with_context(|| format!("{node} is healthy, but did not give all its history"))
     };
-    let members =
-        session.shards.iter().flat_map(|&it| Seat::ALL.map(|seat| NodeId::Shard(it, seat)));
+    let members = session.shards().flat_map(|it| Seat::ALL.map(|seat| NodeId::Shard(it, seat)));
     join_all(members.chain(Seat::ALL.map(NodeId::Main)).map(read)).await.into_iter().collect()
 }
 
-async fn read_member(
-    session: &Session,
-    node: NodeId,
-    shard: ShardId,
-    audited: &[Cut],
-) -> Result<()> {
-    let route = Route::Member(node);
+async fn read_member(session: &Session, shard: ShardId, seat: Seat, audited: &[Cut]) -> Result<()> {
+    let route = Route::Member(NodeId::Shard(shard, seat));
     feed(session, route, shard).await?;
-    for cut in audited {
-        let height = cut.anchors[shard.index()].header.height();
-        insist(session, route, shard, Query::SnapshotAt(height)).await?;
+    for anchor in audited.iter().filter_map(|cut| cut.anchors.get(shard.index())) {
+        insist(session, route, shard, Query::SnapshotAt(anchor.header.height())).await?;
     }
+    // The same seat of each later home gives the rest of a statement, so every member gives its part.
     let accounts = (0..session.opened.load(Ordering::Relaxed)).map(|index| session.account(index));
-    let accounts = accounts.filter(|&account| session.client.shard_of(account) == shard);
-    let read = |account| statement(session, route, shard, account);
+    let accounts = accounts.filter(|&account| session.first_home(account) == shard);
+    let read = |account| statement(session, seat, account);
     stream::iter(accounts).map(read).buffer_unordered(QUESTIONS).try_collect().await
 }
 
 async fn truth(session: &Session) -> Result<Truth> {
     let mut feeds = Vec::new();
-    for &shard in &session.shards {
+    for shard in session.shards() {
         feeds.push(feed(session, Route::Client, shard).await?);
     }
     let newest = session.eventually(|| async { Ok(session.cut(None, None).await?) }).await?;
@@ -122,7 +117,12 @@ async fn truth(session: &Session) -> Result<Truth> {
     Ok(Truth {
         supply: session.client.genesis().supply.0,
         own: (session.first_account, session.first_account + OWN_ACCOUNTS),
-        origin: session.audit(&cuts[0]).await?.iter().flat_map(translate::accounts).collect(),
+        origin: session
+            .audit(&cuts[0])
+            .await?
+            .iter()
+            .flat_map(|it| translate::accounts(it.accounts()))
+            .collect(),
         feeds,
         cuts: cuts.iter().map(translate::cut).collect(),
     })
@@ -151,22 +151,20 @@ async fn feed(session: &Session, route: Route, shard: ShardId) -> Result<Vec<Ent
     }
 }
 
-async fn statement(
-    session: &Session,
-    route: Route,
-    shard: ShardId,
-    account: AccountId,
-) -> Result<()> {
-    let mut from = Cursor::default();
+async fn statement(session: &Session, seat: Seat, account: AccountId) -> Result<()> {
+    let mut bookmark = session.bookmark(account);
     loop {
-        let query = Query::Statement { account, from, limit: MAX_PAGE };
-        let reply = insist(session, route, shard, query).await?;
-        let Reply::Statement(page) = reply else { bail!("{reply:?} is not a page") };
-        if !page.more {
+        let turn = move || async move {
+            let mut next = bookmark;
+            Ok((session.turn_page(&mut next, seat, MAX_PAGE).await?, next))
+        };
+        let turned = session.eventually(turn).await;
+        let (more, next) = turned.with_context(|| format!("{bookmark:?} had no answer"))?;
+        if !more {
             return Ok(());
         }
-        ensure!(page.next > from, "the statement of account {account} is stuck at {from}");
-        from = page.next;
+        ensure!(next.from > bookmark.from, "the statement is stuck at {bookmark:?}");
+        bookmark = next;
     }
 }
 

@@ -125,7 +125,7 @@ impl Door {
         let mut pages = answer(self.stub.clone().follow_feed(self.signed(request))).await?;
         while let Some(page) = answer(async { pages.message().await.map(Response::new) }).await? {
             let page: Page<Recorded> = page.try_into().map_err(garbled)?;
-            let seen = translate::page((*from, MAX_PAGE), &page, translate::entry);
+            let seen = translate::feed(*from, MAX_PAGE, &page);
             call.note(Seen::Feed { shard: translate::shard(shard), page: seen });
             *from = page.next;
         }

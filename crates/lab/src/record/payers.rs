@@ -13,8 +13,8 @@ use std::{
 use futures_util::future::join_all;
 use kedge_client::{Error, Stage};
 use kedge_ledger::{
-    AccountId, Amount, NodeId, Nonce, Opening, Order, OrderId, Orders, Reference, Seat, SecretKey,
-    ShardId, Signed, Transfer,
+    AccountId, Amount, Home, NodeId, Nonce, Opening, Order, OrderId, Orders, Reference, Seat,
+    SecretKey, Signed, Transfer,
 };
 use kedge_service::{Refusal, Reply, Request};
 use rand::{RngExt, seq::SliceRandom};
@@ -35,11 +35,12 @@ const FORTUNE: u64 = 100_000_000;
 /// About how many orders there are in a round, to turn a rate of orders into one of rounds.
 const ORDERS_PER_ROUND: f64 = 2.5;
 /// The wait after a failure.
-const BACKOFF: Duration = Duration::from_millis(100);
+pub(super) const BACKOFF: Duration = Duration::from_millis(100);
 
 /// Opens the founders' accounts, and pays the rich ones from the treasury.
 pub(super) async fn fund(session: &Arc<Session>) {
     let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    session.client.refresh_map().await;
     for account in (0..FOUNDERS).map(|index| session.account(index)) {
         by_shard
             .entry(session.client.shard_of(account))
@@ -118,7 +119,8 @@ struct Payer {
     dice: ChaCha8Rng,
     index: u64,
     account: AccountId,
-    shard: ShardId,
+    /// Each payer learns of a move by itself, so that a former home still gets orders.
+    home: Home,
     key: SecretKey,
     /// Every nonce below this is known to be used.
     nonce: u64,
@@ -130,15 +132,15 @@ struct Payer {
 
 impl Payer {
     fn new(session: Arc<Session>, account: AccountId, index: u64) -> Self {
-        let (dice, shard) =
-            (session.dice("payer", account.get()), session.client.shard_of(account));
+        let dice = session.dice("payer", account.get());
+        let home = session.client.map().home(account.bucket());
         let key = session.trial.key(account);
         Self {
             session,
             dice,
             index,
             account,
-            shard,
+            home,
             key,
             nonce: 0,
             doubted: 0,
@@ -195,7 +197,7 @@ impl Payer {
 
     /// If the balance that was read is not all spendable, the payment is falsely declined.
     async fn spend_everything(&mut self) -> Vec<Attempt> {
-        let route = self.session.any_route(self.shard, &mut self.dice);
+        let route = self.session.any_route(self.home.shard, &mut self.dice);
         let Some(balance) = self.read_balance(route).await else { return Vec::new() };
         let amount = (balance + u64::from(self.dice.random_bool(0.2))).max(1);
         let payee = any_account(&self.session, &mut self.dice);
@@ -239,6 +241,9 @@ impl Payer {
             let Some(error) = answers.into_iter().find_map(Result::err) else { continue };
             match (error, attempt.route) {
                 (Error::Refused(Refusal::NotLeader(seat)), _) => self.leader = seat,
+                (Error::Refused(Refusal::Elsewhere(home)), _) if home.epoch > self.home.epoch => {
+                    self.home = home
+                }
                 (_, Route::Member(_)) if self.dice.random() => self.leader = self.leader.next(),
                 _ => sleep(BACKOFF).await,
             }
@@ -248,7 +253,7 @@ impl Payer {
     }
 
     async fn read_balance(&mut self, route: Route) -> Option<u64> {
-        let reply = self.session.ask(route, self.shard, Request::Account(self.account)).await;
+        let reply = self.session.ask(route, self.home.shard, Request::Account(self.account)).await;
         let Ok(Reply::Account(Some(account))) = reply else { return None };
         self.nonce = self.nonce.max(account.nonce.0);
         Some(account.balance.0)
@@ -269,8 +274,8 @@ impl Payer {
     fn route(&mut self) -> Route {
         match self.dice.random_range(0..100) {
             0..50 => Route::Client,
-            50..85 => Route::Member(NodeId::Shard(self.shard, self.leader)),
-            85..92 => Route::Member(NodeId::Shard(self.shard, any_seat(&mut self.dice))),
+            50..85 => Route::Member(NodeId::Shard(self.home.shard, self.leader)),
+            85..92 => Route::Member(NodeId::Shard(self.home.shard, any_seat(&mut self.dice))),
             _ => self.session.any_door(&mut self.dice),
         }
     }

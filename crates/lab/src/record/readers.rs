@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use kedge_client::{Error, Stage};
 use kedge_ledger::{Height, MainHeight, NodeId, Nonce, OrderId, Place, Seat, ShardId};
 use kedge_service::{Cursor, MAX_PAGE, Query, Reply, Request};
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
     task::JoinSet,
@@ -34,9 +34,7 @@ pub(super) fn spawn(session: &Arc<Session>, tasks: &mut JoinSet<()>) {
     tasks.spawn(keep_asking(own(), "newest", orders_per_second / 60.0, ask_for_the_newest_cut));
     tasks.spawn(keep_asking(own(), "past", orders_per_second / 150.0, ask_about_a_height));
     tasks.spawn(audit(own()));
-    for &shard in &session.shards {
-        tasks.spawn(follow_feed(own(), shard));
-    }
+    tasks.spawn(follow_feeds(own()));
     for index in 0..FOLLOWED_STATEMENTS {
         tasks.spawn(follow_statement(own(), index));
     }
@@ -60,31 +58,39 @@ async fn keep_asking<F: Future<Output = Result<(), Error>> + Send + 'static>(
 }
 
 async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Result<(), Error> {
-    let shard = session.shards[dice.random_range(..session.shards.len())];
+    let Some(shard) = session.shards().choose(&mut dice) else { return Ok(()) };
     let Some(Memory { orders, recorded }) = session.recall(shard, &mut dice) else { return Ok(()) };
     let (Some(order), place) = (recorded.record.order(), recorded.place) else { return Ok(()) };
     let (id, limit) = (order.id(), dice.random_range(1..20));
-    let (shard, request) = match (dice.random_range(0..20), recorded.record.departure()) {
+    // Its payer may have moved since, and both the old home and the new are asked.
+    let home = session.office.map().home(id.payer.bucket());
+    let either = if dice.random() { shard } else { home.shard };
+    let (shard, request) = match (dice.random_range(0..21), recorded.record.departure()) {
         (0..3, _) => {
-            let route = session.any_route(shard, &mut dice);
+            let route = session.any_route(either, &mut dice);
             let (stage, timeout) = (Stage::Acknowledged, ATTEMPT);
             session.submit(Attempt { route, orders, stage, timeout, forged: false }).await;
             return Ok(());
         }
-        (3..6, _) => (shard, Request::Order(id)),
-        (6, _) => (shard, Request::Order(OrderId { nonce: Nonce(id.nonce.0 + 1), ..id })),
+        (3..6, _) => (either, Request::Order(id)),
+        (6, _) => (either, Request::Order(OrderId { nonce: Nonce(id.nonce.0 + 1), ..id })),
         (7, _) => (shard, Request::Query(Query::Feed { from: place, limit })),
-        (8, _) => (
-            shard,
-            Request::Query(Query::Statement { account: id.payer, from: place.into(), limit }),
-        ),
+        (8, _) => {
+            let place = if home.shard == shard { place } else { Place::default() };
+            let from = Cursor { epoch: home.epoch, place };
+            (home.shard, Request::Query(Query::Statement { account: id.payer, from, limit }))
+        }
         (9, _) => (shard, Request::Query(Query::RecordEvidence(place))),
         (10..13, Some((ticket, _))) => (ticket.destination, Request::Delivery(ticket)),
         (13..16, _) => {
             let account = any_account(&session, &mut dice);
             (session.client.shard_of(account), Request::Account(account))
         }
-        _ => (shard, Request::Account(id.payer)),
+        (20, _) => {
+            let route = Route::Member(NodeId::Shard(either, any_seat(&mut dice)));
+            return session.ask(route, either, Request::Query(Query::Taken(id))).await.map(drop);
+        }
+        _ => (either, Request::Account(id.payer)),
     };
     session.ask(session.any_route(shard, &mut dice), shard, request).await.map(drop)
 }
@@ -112,9 +118,10 @@ async fn ask_about_a_height(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
             call.failing("balances", session.doors[&node].balances(call, &accounts).await)
         }
         route @ Route::Member(_) => {
+            let Some(anchor) = cut.anchors.get(shard.index()) else { return Ok(()) };
             accounts.retain(|&account| session.client.shard_of(account) == shard);
             // The blocks just past the cut may be sealed and not anchored, or not even sealed.
-            let height = cut.anchors[shard.index()].header.height().0 + dice.random_range(0..3);
+            let height = anchor.header.height().0 + dice.random_range(0..3);
             let query = Query::AccountsAt { height: Height(height), accounts };
             session.ask(route, shard, Request::Query(query)).await.map(drop)
         }
@@ -128,6 +135,17 @@ async fn audit(session: Arc<Session>) {
         if let Ok(cut) = session.cut(None, None).await {
             let _ = session.audit(&cut).await;
         }
+    }
+}
+
+/// Follows each shard's feed, from when it is known to be admitted.
+async fn follow_feeds(session: Arc<Session>) {
+    let mut followers = JoinSet::new();
+    loop {
+        for shard in session.shards().skip(followers.len()) {
+            followers.spawn(follow_feed(session.clone(), shard));
+        }
+        sleep(POLL).await;
     }
 }
 
@@ -154,16 +172,12 @@ async fn follow_feed(session: Arc<Session>, shard: ShardId) {
 }
 
 async fn follow_statement(session: Arc<Session>, index: u64) {
-    let (mut dice, mut from) = (session.dice("statement", index), Cursor::default());
-    let account = session.account(index * index * index);
-    let shard = session.client.shard_of(account);
+    let mut dice = session.dice("statement", index);
+    let mut bookmark = session.bookmark(session.account(index * index * index));
     for seat in Seat::ALL.into_iter().cycle() {
-        let query = Query::Statement { account, from, limit: dice.random_range(1..200) };
-        let page =
-            session.ask(Route::Member(NodeId::Shard(shard, seat)), shard, Request::Query(query));
-        if let Ok(Ok(Reply::Statement(page))) = timeout(ATTEMPT / 5, page).await {
-            from = page.next;
-        }
+        let page = session.turn_page(&mut bookmark, seat, dice.random_range(1..200));
+        // Its failure is in the history already.
+        let _ = timeout(ATTEMPT / 5, page).await;
         sleep(POLL).await;
     }
 }

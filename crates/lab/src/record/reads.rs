@@ -2,17 +2,31 @@
 
 use kedge_client::{Cut, Error, Outcome as Fate};
 use kedge_ledger::{
-    AccountId, Bundle, Evidence, MainHeight, NodeId, Record, ShardId, Snapshot, Ticket,
+    AccountId, Bundle, Evidence, MainHeight, NodeId, Record, Seat, ShardId, Snapshot, Ticket,
 };
-use kedge_service::{Line, Page, Query, Reply, Request};
+use kedge_service::{Cursor, Query, Reply, Request};
 
 use super::{
     session::{Call, Route, Session},
     translate,
 };
-use crate::history::{At, Outcome, Seen};
+use crate::history::{At, Outcome, Promise, Seen};
+
+/// How far a statement has been read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bookmark {
+    pub(super) account: AccountId,
+    /// The home of the cursor's epoch.
+    pub(super) shard: ShardId,
+    pub(super) from: Cursor,
+}
 
 impl Session {
+    /// The beginning of a statement.
+    pub(super) fn bookmark(&self, account: AccountId) -> Bookmark {
+        Bookmark { account, shard: self.first_home(account), from: Cursor::default() }
+    }
+
     /// Asks about `shard`. What a route has no call for is asked through the client.
     pub(super) async fn ask(
         &self,
@@ -76,7 +90,8 @@ impl Session {
         account: AccountId,
     ) -> Result<(), Error> {
         let call = self.call(Route::Member(node));
-        let anchor = &cut.anchors[self.client.shard_of(account).index()];
+        let NodeId::Shard(shard, _) = node else { return Ok(()) };
+        let Some(anchor) = cut.anchors.get(shard.index()) else { return Ok(()) };
         let query = Query::BalanceInclusion { height: anchor.header.height(), account };
         let reply = self.client.node(node).ask(Request::Query(query.clone())).await;
         let standing = reply.and_then(|reply| {
@@ -90,37 +105,79 @@ impl Session {
             is_valid.then_some(Some(standing)).ok_or_else(|| garbled("evidence of a balance"))
         });
         let accounts = vec![(account.get(), call.failing(format_args!("{query:?}"), standing)?)];
-        call.note(Seen::Standings { at: At::Anchored(cut.height.0), accounts });
+        let at = At::Block(translate::shard(shard), anchor.header.height().0);
+        call.note(Seen::Standings { at, accounts });
         Ok(())
     }
 
-    /// Reads every account and every receipt in flight at `cut`, as an auditor does.
+    /// Asks one seat of the bookmark's shard for a page, and moves the bookmark on, to the account's
+    /// next home if need be. Gives whether there may be more.
+    pub(super) async fn turn_page(
+        &self,
+        bookmark: &mut Bookmark,
+        seat: Seat,
+        limit: u32,
+    ) -> Result<bool, Error> {
+        let Bookmark { account, shard, from } = *bookmark;
+        let ask = |query| {
+            self.ask(Route::Member(NodeId::Shard(shard, seat)), shard, Request::Query(query))
+        };
+        let Reply::Statement(page) = ask(Query::Statement { account, from, limit }).await? else {
+            return Err(garbled("page"));
+        };
+        if page.next.epoch > from.epoch {
+            let Reply::Departure(Some((_, next))) =
+                ask(Query::Departure(account.bucket(), from.epoch)).await?
+            else {
+                self.alarm(
+                    Promise::Moves,
+                    format!("{bookmark:?} led to {}, but the bucket has not left", page.next),
+                );
+                return Err(Error::Unknown);
+            };
+            bookmark.shard = next;
+        }
+        bookmark.from = page.next;
+        Ok(page.more)
+    }
+
+    /// Reads every account, and all that is in flight, at `cut`, as an auditor does.
     pub(super) async fn audit(&self, cut: &Cut) -> Result<Vec<Snapshot>, Error> {
-        let (mut snapshots, mut receipts) = (Vec::new(), Vec::new());
+        let (mut snapshots, mut receipts, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         let (call, client) =
             (self.call(Route::Client), self.client.with_timeout(self.load.patience()));
-        for &shard in &self.shards {
+        let (shards, anchored) = (|| ShardId::first(cut.anchors.len()), cut.height.0);
+        for shard in shards() {
             let state = call.failing("an export", client.snapshot(cut, shard).await)?;
             call.note(export(shard, state.sealed()));
             snapshots.push(state.sealed().clone());
         }
-        for &source in &self.shards {
+        for source in shards() {
             let count =
                 |shard: ShardId| snapshots[shard.index()].books().channel(source).received.count;
-            let others = self.shards.iter().filter(|&&shard| shard != source);
-            let counts = others.map(|&shard| (shard, count(shard))).collect();
+            let counts = shards().filter(|&it| it != source).map(|it| (it, count(it))).collect();
             let bundles = client.in_flight(cut, source, counts).await;
-            for Evidence { claim, .. } in call.failing("receipts in flight", bundles)? {
-                let Bundle { destination, first, receipts: bundled, .. } = claim;
-                let numbered =
-                    std::iter::successors(Some(first), |it| Some(it.next())).zip(bundled);
-                for (sequence, receipt) in numbered.filter(|it| it.0 >= count(destination)) {
-                    let ticket = translate::ticket(Ticket { source, destination, sequence });
-                    receipts.push((ticket, translate::transfer(*receipt.transfer())));
+            let bundles = call.failing("receipts in flight", bundles)?;
+            let residents =
+                call.failing("buckets in flight", client.handed_over(&bundles).await)?;
+            let mut residents = residents.iter();
+            for Evidence { claim, .. } in &bundles {
+                let &Bundle { destination, first, .. } = claim;
+                let sequences = || std::iter::successors(Some(first), |it| Some(it.next()));
+                let ticket = |sequence| translate::ticket(Ticket { source, destination, sequence });
+                let is_due = |sequence| sequence >= count(destination);
+                for (sequence, it) in sequences().zip(&claim.receipts).filter(|it| is_due(it.0)) {
+                    receipts.push((ticket(sequence), translate::transfer(*it.transfer())));
+                }
+                let moving = sequences().zip(claim.hand_overs.iter().zip(&mut residents));
+                for (sequence, (it, residents)) in moving.filter(|it| is_due(it.0)) {
+                    buckets.push((ticket(sequence), translate::hand_over(*it)));
+                    let accounts = translate::accounts(residents.of(it.bucket));
+                    call.note(Seen::Travellers { anchored, bucket: it.bucket.get(), accounts });
                 }
             }
         }
-        call.note(Seen::InFlight { anchored: cut.height.0, receipts });
+        call.note(Seen::InFlight { anchored, receipts, buckets });
         Ok(snapshots)
     }
 
@@ -160,7 +217,14 @@ impl Session {
                 let found = found.map(|it| (it.owner.0, translate::standing(it.standing())));
                 Seen::Account { account: account.get(), found }
             }
-            (Request::Order(id), Reply::Record(it)) => {
+            (Request::Query(Query::Taken(id)), Reply::Record(None)) => {
+                Seen::NotTaken(shard, translate::id(*id))
+            }
+            (Request::Query(Query::Departure(bucket, epoch)), Reply::Departure(left)) => {
+                let left = left.map(|(height, to)| (height.0, translate::shard(to)));
+                Seen::Departure { stay: (bucket.get(), epoch.0), left }
+            }
+            (Request::Order(id) | Request::Query(Query::Taken(id)), Reply::Record(it)) => {
                 Seen::Order { id: translate::id(*id), entry: it.map(translate::entry) }
             }
             (Request::Delivery(ticket), Reply::Record(it)) => Seen::Delivery {
@@ -170,17 +234,12 @@ impl Session {
             (
                 &Request::Query(Query::Statement { account, from, limit }),
                 Reply::Statement(page),
-            ) => {
-                let line = |line: Line| (translate::entry(line.recorded), line.balance.0);
-                let page =
-                    Page { items: page.items.clone(), next: page.next.place, more: page.more };
-                Seen::Statement {
-                    account: account.get(),
-                    page: translate::page((from.place, limit), &page, line),
-                }
-            }
+            ) => Seen::Statement {
+                account: account.get(),
+                page: translate::statement(from, limit, page),
+            },
             (&Request::Query(Query::Feed { from, limit }), Reply::Feed(page)) => {
-                Seen::Feed { shard, page: translate::page((from, limit), page, translate::entry) }
+                Seen::Feed { shard, page: translate::feed(from, limit, page) }
             }
             (
                 Request::Query(Query::AccountsAt { height, accounts }),
@@ -189,7 +248,7 @@ impl Session {
                 let pairs = accounts.iter().zip(standings);
                 let accounts =
                     pairs.map(|(id, it)| (id.get(), it.map(translate::standing))).collect();
-                Seen::Standings { at: At::Block(height.0), accounts }
+                Seen::Standings { at: At::Block(shard, height.0), accounts }
             }
             (Request::Query(Query::SnapshotAt(height)), Reply::Snapshot(snapshot))
                 if snapshot.books().height == *height =>
@@ -225,7 +284,7 @@ impl Call<'_> {
 
 fn export(shard: ShardId, snapshot: &Snapshot) -> Seen {
     let (shard, height) = (translate::shard(shard), snapshot.books().height.0);
-    Seen::Export { shard, height, accounts: translate::accounts(snapshot) }
+    Seen::Export { shard, height, accounts: translate::accounts(snapshot.accounts()) }
 }
 
 fn outcome(fate: Fate) -> Outcome {

@@ -15,9 +15,15 @@ use kedge_client::{Client, Cluster, Trial};
 use kedge_ledger::{AccountId, NodeId, Orders, Seat, SecretKey, ShardId, Signed};
 use kedge_service::Recorded;
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{Load, door::Door, translate};
 use crate::history::{Operation, Promise, Seen, Via, Writer};
@@ -35,11 +41,14 @@ const MEMORIES: usize = 512;
 pub(crate) struct Session {
     pub(crate) history: Writer,
     pub(crate) load: Load,
+    /// The source and the destination of the move that was last ordered.
+    pub(crate) latest_move: watch::Sender<Option<[ShardId; 2]>>,
     pub(super) client: Client,
+    /// The operator's client. It is another, so that the first has to find out about each move.
+    pub(super) office: Client,
     pub(super) doors: BTreeMap<NodeId, Door>,
     pub(super) trial: Trial,
     pub(super) operator: SecretKey,
-    pub(super) shards: Vec<ShardId>,
     pub(super) first_account: u64,
     /// How many of its accounts the recorder has begun to open.
     pub(super) opened: AtomicU64,
@@ -47,7 +56,7 @@ pub(crate) struct Session {
     start: Instant,
     is_winding_down: AtomicBool,
     /// By shard. The last is the newest.
-    memories: Vec<Mutex<Vec<Memory>>>,
+    memories: Mutex<BTreeMap<ShardId, Vec<Memory>>>,
 }
 
 /// A submission that was acknowledged, and one of its records.
@@ -97,18 +106,23 @@ impl Session {
             first_account += OWN_ACCOUNTS;
         }
         let door = |&node| Ok((node, Door::new(&cluster, node)?));
-        let shards: Vec<_> = cluster.genesis.registry.shards().collect();
+        let office = Client::connect(&cluster)?.with_timeout(load.patience());
+        office.roster().await?;
+        for shard in office.known_roster().shards() {
+            office.holdings(shard).await?;
+        }
         Ok(Arc::new(Self {
             history: Writer::create(out)
                 .with_context(|| format!("cannot write {}", out.display()))?,
             load,
+            latest_move: watch::Sender::new(None),
             client: client.with_timeout(ATTEMPT),
+            office: office.with_timeout(ATTEMPT),
             doors: cluster.nodes.keys().map(door).collect::<Result<_>>()?,
             nodes: cluster.nodes.keys().copied().collect(),
             trial: cluster.trial.context("the cluster file has no trial accounts")?,
             operator: cluster.operator.context("the cluster file has no operator's key")?,
-            memories: shards.iter().map(|_| Mutex::default()).collect(),
-            shards,
+            memories: Mutex::default(),
             first_account,
             opened: AtomicU64::new(0),
             start: Instant::now(),
@@ -175,7 +189,19 @@ impl Session {
     }
 
     pub(super) fn any_door(&self, dice: &mut ChaCha8Rng) -> Route {
-        Route::Door(self.nodes[dice.random_range(..self.nodes.len())])
+        let roster = self.office.known_roster();
+        let admitted = self.nodes.iter().filter(|&&node| roster.key(node).is_some());
+        admitted.choose(dice).map_or(Route::Client, |&node| Route::Door(node))
+    }
+
+    /// Those that are known to be admitted.
+    pub(super) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        ShardId::first(self.office.known_roster().committees.len())
+    }
+
+    /// Where a bucket was at genesis.
+    pub(super) fn first_home(&self, account: AccountId) -> ShardId {
+        self.client.genesis().map().shard_of(account)
     }
 
     /// Any way to ask about `shard`.
@@ -188,8 +214,9 @@ impl Session {
     }
 
     /// Keeps every submission at first, and ever fewer of the old as more come.
-    pub(super) fn remember(&self, shard: ShardId, memory: Memory) {
-        let mut memories = self.memories[shard.index()].lock();
+    pub(super) fn remember(&self, memory: Memory) {
+        let mut memories = self.memories.lock();
+        let memories = memories.entry(memory.recorded.shard).or_default();
         if memories.len() == MEMORIES {
             let lot = memory.recorded.time.0 as usize % (64 * MEMORIES);
             memories.swap_remove(lot.min(MEMORIES - 1));
@@ -199,7 +226,8 @@ impl Session {
 
     /// Mostly the newest, which is what a stale member would lack.
     pub(super) fn recall(&self, shard: ShardId, dice: &mut ChaCha8Rng) -> Option<Memory> {
-        let memories = self.memories[shard.index()].lock();
+        let memories = self.memories.lock();
+        let memories = memories.get(&shard)?;
         if dice.random_bool(0.6) { memories.last() } else { memories.choose(dice) }.cloned()
     }
 

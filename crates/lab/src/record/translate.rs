@@ -1,12 +1,12 @@
 //! From the ledger's types to the history's, field by field.
 
 use kedge_client::{Cut, Error};
-use kedge_ledger::{self as ledger, Format, NodeId, Receipt, Record, ShardId, Snapshot};
-use kedge_service::{self as service, Recorded};
+use kedge_ledger::{self as ledger, Format, NodeId, Receipt, Record, ShardId};
+use kedge_service::{self as service, Cursor, Line, Recorded};
 
 use crate::history::{
-    self, Account, Answer, Decline, Delivery, Entry, Fact, Failure, Header, Node, Order, OrderId,
-    Owner, Page, Place, Shard, Standing, Ticket, Transfer,
+    self, Account, Answer, Decline, Delivery, Entry, Epoch, Fact, Failure, HandOver, Header, Node,
+    Order, OrderId, Owner, Page, Place, Shard, Standing, Ticket, Transfer,
 };
 
 pub(super) fn node(node: NodeId) -> Node {
@@ -49,13 +49,25 @@ pub(super) fn standing(ledger::Standing { balance, nonce }: ledger::Standing) ->
     Standing { nonce: nonce.0, balance: balance.0 }
 }
 
-pub(super) fn accounts(snapshot: &Snapshot) -> Vec<(Account, Owner, Standing)> {
-    snapshot.accounts().map(|(id, it)| (id.get(), it.owner.0, standing(it.standing()))).collect()
+pub(super) fn accounts(
+    accounts: impl Iterator<Item = (ledger::AccountId, ledger::Account)>,
+) -> Vec<(Account, Owner, Standing)> {
+    accounts.map(|(id, it)| (id.get(), it.owner.0, standing(it.standing()))).collect()
+}
+
+pub(super) fn hand_over(ledger::HandOver { bucket, epoch, summary }: ledger::HandOver) -> HandOver {
+    HandOver { bucket: bucket.get(), epoch: epoch.0, root: summary.root.0, total: summary.total.0 }
 }
 
 pub(super) fn entry(it: Recorded) -> Entry {
     let anchored = it.anchored.map(|height| height.0);
-    Entry { place: place(it.place), fact: fact(it.record), time: it.time.0, anchored }
+    Entry {
+        shard: shard(it.shard),
+        place: place(it.place),
+        fact: fact(it.record),
+        time: it.time.0,
+        anchored,
+    }
 }
 
 pub(super) fn fact(record: Record) -> Fact {
@@ -65,13 +77,8 @@ pub(super) fn fact(record: Record) -> Fact {
         Record::Declined(it, why) => Fact::Declined(transfer(it), decline(why)),
         Record::Paid(it) => Fact::Paid(transfer(it)),
         Record::Sent(it, by) => Fact::Sent(transfer(it), ticket(by)),
-        Record::HandedOver(it, by) | Record::Adopted(it, by) => Fact::Moved {
-            bucket: it.bucket.get(),
-            epoch: it.epoch.0,
-            total: it.summary.total.0,
-            ticket: ticket(by),
-            is_adoption: matches!(record, Record::Adopted(..)),
-        },
+        Record::HandedOver(it, by) => Fact::HandedOver(hand_over(it), ticket(by)),
+        Record::Adopted(it, by) => Fact::Adopted(hand_over(it), ticket(by)),
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
             is_return: matches!(receipt, Receipt::Return(_)),
@@ -104,13 +111,19 @@ pub(super) fn failure(error: &Error) -> Failure {
     }
 }
 
-pub(super) fn page<T: Copy, U>(
-    (from, limit): (ledger::Place, u32),
-    page: &service::Page<T>,
-    item: impl Fn(T) -> U,
-) -> Page<U> {
-    let items = page.items.iter().copied().map(item).collect();
+pub(super) fn feed(from: ledger::Place, limit: u32, page: &service::Page<Recorded>) -> Page<Entry> {
+    let items = page.items.iter().copied().map(entry).collect();
     Page { from: place(from), limit, items, next: place(page.next), more: page.more }
+}
+
+pub(super) fn statement(
+    from: Cursor,
+    limit: u32,
+    page: &service::Page<Line, Cursor>,
+) -> Page<(Entry, u64), (Epoch, Place)> {
+    let items = page.items.iter().map(|it| (entry(it.recorded), it.balance.0)).collect();
+    let [from, next] = [from, page.next].map(|it| (it.epoch.0, place(it.place)));
+    Page { from, limit, items, next, more: page.more }
 }
 
 pub(super) fn cut(cut: &Cut) -> history::Cut {

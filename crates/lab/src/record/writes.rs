@@ -7,7 +7,7 @@ use std::{
 
 use kedge_client::{Error, EventKind, Stage, Submission};
 use kedge_ledger::{Input, Opening, Openings, OrderId, Orders, Signed};
-use kedge_service::{Answer, Opened, Recorded, Reply};
+use kedge_service::{Answer, Opened, Recorded, Refusal, Reply};
 use tokio::sync::oneshot;
 
 use super::{
@@ -43,7 +43,7 @@ impl Session {
                 Route::Member(node) => {
                     let input = Input::Orders((*attempt.orders).clone());
                     session.client.node(node).submit(&input).await.map(|reply| match reply {
-                        Reply::Orders(answers) => answers.into_iter().map(Ok).collect(),
+                        Reply::Orders(answers) => answers.into_iter().map(settled).collect(),
                         _ => Vec::new(),
                     })
                 }
@@ -77,6 +77,14 @@ impl Session {
             call.note(Seen::Open { account: account.get(), owner: owner.0, answer });
         }
         result.is_ok()
+    }
+}
+
+/// An order that is sent elsewhere has been refused here.
+fn settled(answer: Answer) -> Result<Answer, Error> {
+    match answer {
+        Answer::Elsewhere(home) => Err(Refusal::Elsewhere(home).into()),
+        _ => Ok(answer),
     }
 }
 
@@ -140,8 +148,7 @@ impl Call<'_> {
             pairs.map(|(order, answer)| (translate::order(*order), translate::answer(answer)));
         self.note(Seen::Submit { orders: pairs.collect(), forged: *forged });
         if let Some(&Ok(Answer::Recorded(recorded))) = answers.last().filter(|_| !forged) {
-            let shard = self.session.client.shard_of(orders.body.0[0].id().payer);
-            self.session.remember(shard, Memory { orders: orders.clone(), recorded });
+            self.session.remember(Memory { orders: orders.clone(), recorded });
         }
     }
 }

@@ -4,15 +4,16 @@ use super::*;
 use crate::history::Promise::*;
 
 macro_rules! spoiled {
-    ($($name:ident: $promise:ident, $reason:literal, $spoil:expr;)*) => {
+    ($story:path; $($name:ident: $promise:ident, $reason:literal, $spoil:expr;)*) => {
         $(#[test]
         fn $name() {
-            let (mut story, spoil): (_, fn(&mut Story)) = (Story::new(), $spoil);
+            let (mut story, spoil): (_, fn(&mut Story)) = ($story(), $spoil);
             spoil(&mut story);
             assert_broken(&story.operations(), $promise, $reason);
         })*
     };
 }
+pub(super) use spoiled;
 
 /// Changes part of a step, which must match the pattern.
 macro_rules! edit {
@@ -21,34 +22,36 @@ macro_rules! edit {
         $change;
     }};
 }
+pub(super) use edit;
 
-fn assert_broken(operations: &[Operation], promise: Promise, reason: &str) {
+pub(super) fn assert_broken(operations: &[Operation], promise: Promise, reason: &str) {
     let report = report(operations);
     let is_expected = |it: &Violation| it.promise == promise && it.what.contains(reason);
     assert!(report.violations.iter().any(is_expected), "{report}");
 }
 
 impl Story {
-    fn answer(&mut self, name: &str) -> &mut Answer {
+    pub(super) fn answer(&mut self, name: &str) -> &mut Answer {
         let Seen::Submit { orders, .. } = self.step(name) else {
             panic!("{name} is no submission")
         };
         &mut orders[0].1
     }
 
-    fn fact(&mut self, shard: usize, position: usize) -> &mut Fact {
+    pub(super) fn fact(&mut self, shard: usize, position: usize) -> &mut Fact {
         &mut self.truth.feeds[shard][position].fact
     }
 }
 
 // The ledger's own records.
 spoiled! {
+    Story::new;
     a_double_credit: P5, "the next receipt to arrive", |it| {
         let again = it.truth.feeds[1][0].fact;
-        it.truth.feeds[1].push(entry(1, 4, again));
+        it.truth.feeds[1].push(entry(1, 1, 4, again));
     };
     a_credit_that_was_never_sent: P5, "sent None", |it| {
-        it.truth.feeds[1].push(entry(1, 4, received(ACROSS, ticket(0, 2), Delivery::Credited)));
+        it.truth.feeds[1].push(entry(1, 1, 4, received(ACROSS, ticket(0, 2), Delivery::Credited)));
     };
     a_credit_of_another_amount: P5, "as receipt 0", |it| {
         *it.fact(1, 0) = received(pay(ANN, 1, BOB, 29), ticket(0, 0), Delivery::Credited);
@@ -72,11 +75,13 @@ spoiled! {
     a_credit_to_nobody: Rules, "no account 9",
         |it| *it.fact(1, 1) = received(ASTRAY, ticket(0, 1), Delivery::Credited);
     an_account_opened_twice: Rules, "open already", |it| *it.fact(0, 0) = Fact::Opened(ANN, KEY);
+    a_record_that_names_another_shard: Feed, "it names shard 0", |it| it.truth.feeds[1][3].shard = 0;
     a_gap_in_the_ledger: Feed, "the record before it", |it| it.truth.feeds[1][3].place.index = 4;
 }
 
 // Anchored heights.
 spoiled! {
+    Story::new;
     money_from_nowhere: P4, "does not add up", |it| it.truth.cuts[2].headers[1].balances += 1;
     totals_that_are_not_the_records: P4, "add up to", |it| {
         it.truth.cuts[2].headers[0].balances -= 1;
@@ -93,15 +98,16 @@ spoiled! {
 
 // Answers to writes.
 spoiled! {
+    Story::new;
     a_lost_acknowledgement: P3, "was shown", |it| it.truth.feeds[1].truncate(3);
     a_lost_opening: P3, "does not exist", |it| edit!(it, "open", Seen::Open { account, .. } => *account = 6);
     an_opening_that_is_falsely_taken: Idempotency, "the owner",
         |it| edit!(it, "open", Seen::Open { answer, .. } => *answer = Opening::Taken);
     a_resend_with_another_place: Idempotency, "was shown",
-        |it| *it.answer("resend") = Answer::Recorded(entry(2, 0, *it.fact(0, 2)));
+        |it| *it.answer("resend") = Answer::Recorded(entry(0, 2, 0, *it.fact(0, 2)));
     a_resend_with_another_outcome: Idempotency, "was shown", |it| {
         let declined = Fact::Declined(ACROSS, Decline::DestinationBusy);
-        *it.answer("resend") = Answer::Recorded(entry(1, 2, declined));
+        *it.answer("resend") = Answer::Recorded(entry(0, 1, 2, declined));
     };
     a_resend_in_conflict_with_itself: Idempotency, "not in conflict",
         |it| *it.answer("resend") = Answer::Conflict(it.truth.feeds[0][2]);
@@ -123,6 +129,7 @@ spoiled! {
 
 // Real time.
 spoiled! {
+    Story::new;
     a_stale_balance: P7, "cannot have had", |it| it.delay("Ann early", "across");
     a_stale_status: P7, "cannot have had", |it| it.delay("unused", "local");
     a_stale_absence: P7, "cannot have had", |it| it.delay("no Amy", "open");
@@ -143,14 +150,15 @@ spoiled! {
 
 // Lists, the past, and evidence.
 spoiled! {
+    Story::new;
     a_dropped_statement_line: Statement, "in the place of",
         |it| edit!(it, "statement", Seen::Statement { page, .. } => page.items.remove(1));
     a_wrong_running_balance: Statement, "the balance was 60",
         |it| edit!(it, "statement", Seen::Statement { page, .. } => page.items[1].1 = 61);
     a_statement_whose_cursor_repeats: Statement, "the cursor",
-        |it| edit!(it, "statement", Seen::Statement { page, .. } => page.next = place(2, 0));
+        |it| edit!(it, "statement", Seen::Statement { page, .. } => page.next.1 = place(2, 0));
     a_statement_that_ends_too_soon: P7, "cannot have had", |it| {
-        edit!(it, "statement", Seen::Statement { page, .. } => page.next = page.items.remove(3).0.place);
+        edit!(it, "statement", Seen::Statement { page, .. } => page.next.1 = page.items.remove(3).0.place);
     };
     a_gap_in_the_feed: Feed, "in the place of",
         |it| edit!(it, "feed", Seen::Feed { page, .. } => page.items.remove(2));
