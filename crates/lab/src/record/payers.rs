@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -16,7 +17,7 @@ use kedge_ledger::{
     AccountId, Amount, Home, NodeId, Nonce, Opening, Order, OrderId, Orders, Reference, Seat,
     SecretKey, Signed, Transfer,
 };
-use kedge_service::{Refusal, Reply, Request};
+use kedge_service::{Answer, Refusal, Reply, Request};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::{task::JoinSet, time::sleep};
@@ -30,6 +31,8 @@ use super::{
 const FOUNDERS: u64 = 768;
 /// The most that are opened during the load, while payments to them are on their way.
 const NEWCOMERS: u64 = 256;
+/// The accounts that share one key. They are in the buckets of the busiest founders.
+const WARDS: Range<u64> = 4096..4112;
 /// Every third founder starts with this. The others start with nothing, and spend all they get.
 const FORTUNE: u64 = 100_000_000;
 /// About how many orders there are in a round, to turn a rate of orders into one of rounds.
@@ -41,7 +44,7 @@ pub(super) const BACKOFF: Duration = Duration::from_millis(100);
 pub(super) async fn fund(session: &Arc<Session>) {
     let mut by_shard = BTreeMap::<_, Vec<_>>::new();
     session.client.refresh_map().await;
-    for account in (0..FOUNDERS).map(|index| session.account(index)) {
+    for account in (0..FOUNDERS).chain(WARDS).map(|index| session.account(index)) {
         by_shard
             .entry(session.client.shard_of(account))
             .or_default()
@@ -56,8 +59,11 @@ pub(super) async fn fund(session: &Arc<Session>) {
 
     let mut treasury = Payer::new(session.clone(), AccountId::TREASURY, 0);
     while treasury.read_balance(Route::Client).await.is_none() {}
-    let rich: Vec<_> =
-        (0..FOUNDERS).filter(|&it| is_rich(it)).map(|it| session.account(it)).collect();
+    let rich: Vec<_> = (0..FOUNDERS)
+        .chain(WARDS)
+        .filter(|&it| is_rich(it))
+        .map(|it| session.account(it))
+        .collect();
     for payees in rich.chunks(64) {
         let nonces = treasury.nonce..;
         let grants =
@@ -74,6 +80,28 @@ pub(super) fn spawn(session: &Arc<Session>, tasks: &mut JoinSet<()>) {
         tasks.spawn(Payer::new(session.clone(), session.account(index), index).run());
     }
     tasks.spawn(welcome_newcomers(session.clone()));
+    tasks.spawn(custodian(session.clone()));
+}
+
+/// Signs for several payers at once, wherever they live. What fails is abandoned.
+async fn custodian(session: Arc<Session>) {
+    let mut dice = session.dice("custodian", 0);
+    let mut wards: Vec<_> =
+        WARDS.map(|it| Payer::new(session.clone(), session.account(it), it)).collect();
+    while !session.is_winding_down() {
+        pause(20.0, &mut dice).await;
+        wards.shuffle(&mut dice);
+        let batch = &mut wards[..dice.random_range(2..6)];
+        let orders: Vec<_> = batch.iter_mut().map(|it| it.payment(it.nonce)).collect();
+        batch[0].home = session.client.map().home(batch[0].account.bucket());
+        let attempt = Attempt { timeout: ATTEMPT / 10, ..batch[0].attempt(orders.clone()) };
+        for ((ward, order), answer) in
+            batch.iter_mut().zip(orders).zip(session.submit(attempt).await)
+        {
+            ward.learn(&order, &answer);
+        }
+    }
+    join_all(wards.iter_mut().map(Payer::settle)).await;
 }
 
 async fn welcome_newcomers(session: Arc<Session>) {
@@ -96,12 +124,17 @@ async fn welcome_newcomers(session: Arc<Session>) {
 }
 
 fn opening(session: &Session, account: AccountId) -> Opening {
-    Opening { account, owner: session.trial.key(account).public() }
+    Opening { account, owner: key(session, account).public() }
+}
+
+fn key(session: &Session, account: AccountId) -> SecretKey {
+    let is_ward = WARDS.contains(&account.get().wrapping_sub(session.first_account));
+    session.trial.key(if is_ward { session.account(WARDS.start) } else { account })
 }
 
 /// Neighbours are on different shards, so this goes by runs of accounts.
 fn is_rich(index: u64) -> bool {
-    index < FOUNDERS && (index / 8).is_multiple_of(3)
+    (index < FOUNDERS && (index / 8).is_multiple_of(3)) || WARDS.contains(&index)
 }
 
 /// One of the accounts that have been opened or are about to be, and more often an early one.
@@ -134,7 +167,7 @@ impl Payer {
     fn new(session: Arc<Session>, account: AccountId, index: u64) -> Self {
         let dice = session.dice("payer", account.get());
         let home = session.client.map().home(account.bucket());
-        let key = session.trial.key(account);
+        let key = key(&session, account);
         Self {
             session,
             dice,
@@ -162,6 +195,11 @@ impl Payer {
                 round.iter_mut().for_each(|attempt| attempt.route = self.route());
             }
         }
+        self.settle().await;
+    }
+
+    /// Cancels every nonce that is still unknown.
+    async fn settle(&mut self) {
         while self.nonce < self.doubted {
             let cancels = (self.nonce..self.doubted).map(|nonce| self.cancel(nonce)).collect();
             let attempt = Attempt { route: Route::Client, ..self.attempt(cancels) };
@@ -231,12 +269,7 @@ impl Payer {
         let mut failed = Vec::new();
         for (attempt, answers) in round.into_iter().zip(answers) {
             for (order, answer) in attempt.orders.body.0.iter().zip(&answers) {
-                let next = order.id().nonce.0 + 1;
-                match answer {
-                    Ok(_) => self.nonce = self.nonce.max(next),
-                    Err(Error::Unknown) => self.doubted = self.doubted.max(next),
-                    Err(_) => {}
-                }
+                self.learn(order, answer);
             }
             let Some(error) = answers.into_iter().find_map(Result::err) else { continue };
             match (error, attempt.route) {
@@ -250,6 +283,15 @@ impl Payer {
             failed.extend((!attempt.forged).then_some(attempt));
         }
         failed
+    }
+
+    fn learn(&mut self, order: &Order, answer: &Result<Answer, Error>) {
+        let next = order.id().nonce.0 + 1;
+        match answer {
+            Ok(_) => self.nonce = self.nonce.max(next),
+            Err(Error::Unknown) => self.doubted = self.doubted.max(next),
+            Err(_) => {}
+        }
     }
 
     async fn read_balance(&mut self, route: Route) -> Option<u64> {
