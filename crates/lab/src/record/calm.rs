@@ -24,6 +24,8 @@ use crate::history::{Entry, Promise, Seen, Truth};
 const QUESTIONS: usize = 4;
 /// Into how many parts the audited heights divide the ledger's past.
 const AUDITS: u64 = 4;
+/// How many accounts are asked about in one read at a height.
+const ACCOUNTS_PER_READ: usize = 64;
 
 /// Even a ledger that has not healed is read if it can be, so that its answers are still checked.
 pub(super) async fn read_everything(session: &Session, settled: Result<()>) -> Result<()> {
@@ -79,6 +81,11 @@ async fn read_every_member(session: &Session, last: Cut) -> Result<()> {
         let cut =
             session.eventually(|| async { Ok(session.cut(None, Some(height)).await?) }).await?;
         session.audit(&cut).await.with_context(|| format!("the audit at {height} failed"))?;
+        // An export steps back from the present, but this is answered from the index.
+        for accounts in opened(session).collect::<Vec<_>>().chunks(ACCOUNTS_PER_READ) {
+            let read = || async { Ok(session.standings(&cut, accounts).await?) };
+            session.eventually(read).await.with_context(|| format!("no balances at {height}"))?;
+        }
         audited.push(cut);
     }
     let audited = &audited;
@@ -101,10 +108,13 @@ async fn read_member(session: &Session, shard: ShardId, seat: Seat, audited: &[C
         insist(session, route, shard, Query::SnapshotAt(anchor.header.height())).await?;
     }
     // The same seat of each later home gives the rest of a statement, so every member gives its part.
-    let accounts = (0..session.opened.load(Ordering::Relaxed)).map(|index| session.account(index));
-    let accounts = accounts.filter(|&account| session.first_home(account) == shard);
+    let accounts = opened(session).filter(|&account| session.first_home(account) == shard);
     let read = |account| statement(session, seat, account);
     stream::iter(accounts).map(read).buffer_unordered(QUESTIONS).try_collect().await
+}
+
+fn opened(session: &Session) -> impl Iterator<Item = AccountId> {
+    (0..session.opened.load(Ordering::Relaxed)).map(|index| session.account(index))
 }
 
 async fn truth(session: &Session) -> Result<Truth> {
