@@ -70,6 +70,44 @@ We had guessed that one to three random faults at a time would stumble on the cl
 minute they did not. So two schedules are now played on purpose, as *ambushes*, and a fifth of the
 submissions have a deadline that ends in mid-fault. One of the ambushes then found bug 2.
 
+## While buckets move
+
+The rules for moves were written from the documents and the public interface, by somebody who had written
+none of Kedge and had not read the transition function or the shard's code.
+
+An account's lines now lie in several feeds. So the shards are replayed in turns, each until it adopts a
+bucket that is not handed over yet. Real time needs nothing new: an answer shows one line and lacks the
+next, wherever each is. No feed shows when a shard hears of a move, so a receipt's destination cannot be
+predicted. It is bounded instead, by what was anchored and by where that shard has sent before.
+
+Moves go on all through a run, instead of being a kind of fault, so that every fault meets some. Each of
+these runs also admitted a committee. They are debug builds on a very busy machine, and the recorder grew
+between them. None broke a promise, and none was repeated.
+
+| Seeds | Seconds | | Operations | Faults | Buckets moved |
+|--:|--:|---|--:|--:|--:|
+| 1, 2 | 40 | | 389,085 | 26 | 1,530 |
+| 3, 4 | 100 | only lost leaders, committees and disks | 580,254 | 84 | 4,247 |
+| 5 | 100 | channels of 64; 6,099 payments declined as busy | 279,058 | 46 | 2,554 |
+| 1 | 60 | as in CI, on two cores | 111,503 | 9 | 446 |
+| 6, 7 | 120 | | 722,201 | 100 | 5,482 |
+| 8 | 120 | two shards, eight movers, proofs of 400 ms | 270,748 | 42 | 3,476 |
+| 9 to 11 | 70 | with batches whose payers part | 587,418 | 95 | 7,334 |
+| 12, 13 | 40 | | 215,447 | 32 | 2,426 |
+| 14, 15 | 120 | | 690,290 | 99 | 5,367 |
+| 16, 17 | 120 | mostly lost majorities, ambushes, and cuts between committees | 545,079 | 68 | 5,402 |
+
+We planted three bugs, and ran seed 1 for 20 s at 1,000 orders a second.
+
+| Planted | Result |
+|---|---|
+| a new home calls a nonce unused that was used at an earlier one | P7: 33 violations |
+| a former home denies that the bucket has left, so statements end there | statements, P7 and others: 10,356 |
+| a read at an earlier height overlooks that the bucket has left since | **missed**, and then P8: 16 |
+
+The third spoils only accounts that were idle, and the readers mostly ask about busy ones. So the calm now
+reads every account at each audited height.
+
 ## On separate machines
 
 [The results](../docs/fault-testing.md#on-separate-machines) are of four runs at f000ca0, each beside
