@@ -158,9 +158,11 @@ impl Run {
     /// Some payment that is not complete and final, and does not need the shard that is `down`.
     fn unfinished_payment(&self, down: Option<ShardId>) -> Option<String> {
         let Self { world, clients, .. } = self;
-        if let Some(errand) =
-            clients.unfinished().find(|it| !down.is_some_and(|down| clients.needs(it, down)))
-        {
+        let errand = match down {
+            Some(down) => clients.unfinished_without(down),
+            None => clients.unfinished().next(),
+        };
+        if let Some(errand) = errand {
             return Some(format!("a client still waits for {errand:?}"));
         }
         for shard in world.shards().into_iter().filter(|&shard| Some(shard) != down) {

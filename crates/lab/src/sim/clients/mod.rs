@@ -8,7 +8,8 @@ mod wallets;
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Checked, Height, Input, MAX_SHARDS, NodeId, Record, Seat, ShardId, Ticket,
+    AccountId, BucketId, Checked, Height, Input, MAX_SHARDS, NodeId, Order, OrderId, Record, Seat,
+    ShardId, Ticket,
 };
 use kedge_service::{Answer, Failure, Query, Recorded, Refusal, Reply, Request, RequestId};
 
@@ -103,14 +104,23 @@ impl Clients {
         waiting.chain(self.attempts.values())
     }
 
-    /// Whether `errand` may have to wait for `shard`. If that has a part in some move, it may hold
-    /// the bucket, an old outcome, an earlier nonce of a batch, or the word of where a payer went.
-    pub(super) fn needs(&self, errand: &Errand, shard: ShardId) -> bool {
+    /// An unfinished errand that has no need of the shard that is `down`.
+    pub(super) fn unfinished_without(&self, down: ShardId) -> Option<&Errand> {
+        let (mut waiting, mut others): (Vec<_>, Vec<_>) =
+            self.unfinished().partition(|errand| self.needs(errand, down));
+        // A batch waits as a whole, and so do the later nonces of every payer in it.
+        while let Some(batch) = waiting.pop() {
+            waiting.extend(others.extract_if(.., |errand| errand.comes_after(batch)));
+        }
+        others.first().copied()
+    }
+
+    /// A bucket that was ordered to or from `shard` may be there, or an old outcome of its accounts,
+    /// or the word of where it went.
+    fn needs(&self, errand: &Errand, shard: ShardId) -> bool {
         errand.shard() == shard
-            || match errand {
-                Errand::Follow(ticket) => ticket.source == shard,
-                Errand::Submit(..) | Errand::Ask(..) => self.mover.concerns(shard),
-            }
+            || matches!(errand, Errand::Follow(ticket) if ticket.source == shard)
+            || errand.buckets().into_iter().any(|bucket| self.mover.concerns(bucket, shard))
     }
 
     pub(super) fn is_loading(&self, now: Time) -> bool {
@@ -305,6 +315,33 @@ impl Errand {
             Input::Openings(signed) => Some(signed.body.0[0].account),
             _ => None,
         }
+    }
+
+    /// The buckets that it cannot finish without.
+    fn buckets(&self) -> Vec<BucketId> {
+        match self {
+            Self::Submit(_, input, ..) => match input.as_ref() {
+                Input::Move(order) => order.signed.body.buckets.iter().map(|it| it.0).collect(),
+                Input::Openings(it) => it.body.0.iter().map(|it| it.account.bucket()).collect(),
+                _ => self.orders().map(|id| id.payer.bucket()).collect(),
+            },
+            Self::Ask(_, Query::Taken(id)) => vec![id.payer.bucket()],
+            Self::Ask(_, Query::Departure(bucket, _)) => vec![*bucket],
+            Self::Ask(..) | Self::Follow(_) => Vec::new(),
+        }
+    }
+
+    fn orders(&self) -> impl Iterator<Item = OrderId> {
+        let orders = match self {
+            Self::Submit(_, input, ..) if let Input::Orders(it) = input.as_ref() => &it.body.0[..],
+            _ => &[],
+        };
+        orders.iter().map(Order::id)
+    }
+
+    /// Whether it has a later nonce of one of the payers of `other`.
+    fn comes_after(&self, other: &Self) -> bool {
+        self.orders().any(|id| other.orders().any(|it| it.payer == id.payer && it.nonce < id.nonce))
     }
 
     fn request(&self) -> Request {

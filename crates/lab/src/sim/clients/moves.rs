@@ -39,10 +39,13 @@ impl Mover {
         }
     }
 
-    /// Whether any order has named `shard`.
-    pub(super) fn concerns(&self, shard: ShardId) -> bool {
-        let to = |input: &Checked| matches!(input.as_ref(), Input::Move(it) if it.signed.body.destination == shard);
-        self.orders.iter().any(|(source, input)| *source == shard || to(input))
+    /// Whether `bucket` has been ordered to or from `shard`.
+    pub(super) fn concerns(&self, bucket: BucketId, shard: ShardId) -> bool {
+        self.orders.iter().any(|(source, input)| {
+            let Input::Move(order) = input.as_ref() else { return false };
+            let Move { destination, buckets } = &order.signed.body;
+            [*source, *destination].contains(&shard) && buckets.iter().any(|it| it.0 == bucket)
+        })
     }
 }
 
