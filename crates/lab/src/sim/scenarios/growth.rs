@@ -1,10 +1,12 @@
 //! The roster changes while nodes are down, cut off or wiped.
 
+use kedge_host::{Effect, Event};
 use kedge_ledger::{
     AmendmentError, Clause, Edition, Height, MainHeight, NodeId, Seat, SecretKey,
     testing::{account, location, shard},
 };
 use kedge_service::{Readiness, Refusal, Reply, Request};
+use kedge_wire::{Gossip, Message, Moving, ToShard, ToVerifier};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, refusal, ticket};
 use crate::sim::{
@@ -67,6 +69,31 @@ fn a_node_that_nobody_has_admitted_is_not_listened_to() -> Check {
     run.grow(Growth::Shard)?;
     run.leader(committee(1))?;
     run.finish()
+}
+
+#[test]
+fn a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [verifier, ..]) = run.leader_and_followers(Committee::Main)?;
+    let member = run.leader(committee(0))?;
+    let informed = [Committee::Main.members(), committee(1).members()].concat();
+    run.world.network.separate(&[verifier], &informed, Time::MAX);
+    run.world.network.separate(&committee(0).members(), &informed, Time::MAX);
+    run.grow(Growth::Shard)?;
+    let news = Gossip::Roster(run.world.roster_evidence.clone().expect("it was confirmed"));
+
+    let proof = ToVerifier { height: Height(1), proof: Default::default() };
+    let moves = ToShard::Moving(Moving::Epochs(1));
+    let stranger = committee(1).members()[0];
+    let is_gossip = |it: &Effect| matches!(it, Effect::Send { message: Message::Gossip(_), .. });
+    for (node, message) in [(verifier, Message::from(proof)), (member, moves.into())] {
+        let mut say =
+            |message| run.world.reaction(node, Event::Message { from: stranger, message });
+        assert!(say(message.clone()).iter().all(is_gossip), "{node} heeds {message:?}");
+        assert!(matches!(say(news.clone().into())[..], [Effect::Roster(_), ..]));
+        assert!(!say(message.clone()).iter().all(is_gossip), "{node} ignores {message:?}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -199,6 +199,16 @@ impl World {
         }
     }
 
+    /// What `node` wants done on account of `event`. None of it is carried out.
+    #[cfg(test)]
+    pub(super) fn reaction(&mut self, node: NodeId, event: Event) -> Vec<Effect> {
+        let now = self.machines[&node].clock.read(self.now);
+        let host = &mut self.machine(node).running().host;
+        host.handle(now, event);
+        host.advance(now);
+        std::iter::from_fn(|| host.poll()).collect()
+    }
+
     pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
         self.machines.get_mut(&node).expect("the node is in the registry")
     }
