@@ -91,7 +91,9 @@ fn audit_every_height(dev: &Dev) {
         assert_eq!((&audit["ok"], figure("height")), (&json!(true), height));
         assert_eq!(figure("balances") + figure("in_flight"), figure("supply"));
         let books = Books::export(dev, &["--at", &height.to_string()]);
-        assert_eq!(books.0.values().map(|it| it.0).sum::<i128>(), figure("balances").into());
+        let in_accounts = figure("balances") + figure("moving_balances");
+        assert_eq!(books.0.values().map(|it| it.0).sum::<i128>(), in_accounts.into());
+        assert_eq!(books.0.len() as u64, figure("accounts"));
         in_flight += figure("in_flight");
     }
     assert!(in_flight > 0, "no height in the middle of the run was audited");

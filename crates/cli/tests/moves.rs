@@ -51,6 +51,8 @@ async fn audit_every_height(dev: &Dev) -> MainHeight {
         let (ids, standings): (Vec<_>, Vec<_>) =
             export.iter().map(|(id, it)| (id, Some(it))).unzip();
         assert_eq!(ids.len() as u64, audit.accounts);
+        let exported: u128 = export.iter().map(|(_, it)| u128::from(it.balance)).sum();
+        assert_eq!(exported, audit.balances + audit.moving_balances);
         assert_eq!(client.accounts_at(&cut, &ids).await.unwrap(), standings);
     }
     found.expect("a hand-over is anchored before its adoption")

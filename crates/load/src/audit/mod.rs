@@ -41,6 +41,8 @@ pub struct Audit {
     pub accounts: u64,
     /// How many of them were between two shards.
     pub moving: u64,
+    /// The part of `in_flight` that is theirs. An export lists them with the other accounts.
+    pub moving_balances: u128,
     /// How many receipts that was.
     pub receipts: u64,
     /// Stands for every account's balance and nonce.
@@ -98,6 +100,7 @@ pub async fn audit<S: Source>(
         in_flight: receipts.amount + moving.amount,
         accounts: accounts.count + moving.count,
         moving: moving.count,
+        moving_balances: moving.amount,
         receipts: receipts.count,
         fingerprint,
         findings: findings.iter().map(Finding::to_string).collect(),
