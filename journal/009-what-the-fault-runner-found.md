@@ -81,7 +81,8 @@ next, wherever each is. No feed shows when a shard hears of a move, so a receipt
 predicted. It is bounded instead, by what was anchored and by where that shard has sent before.
 
 Moves go on all through a run, instead of being a kind of fault, so that every fault meets some. Each of
-these runs also admitted a committee. They are debug builds on a very busy machine, and the recorder grew
+these runs also admitted a committee, which is counted as a fault.
+They are debug builds on a very busy machine, and the recorder grew
 between them. None broke a promise, and none was repeated.
 
 | Seeds | Seconds | | Operations | Faults | Buckets moved |
@@ -96,6 +97,7 @@ between them. None broke a promise, and none was repeated.
 | 12, 13 | 40 | | 215,447 | 32 | 2,426 |
 | 14, 15 | 120 | | 690,290 | 99 | 5,367 |
 | 16, 17 | 120 | mostly lost majorities, ambushes, and cuts between committees | 545,079 | 68 | 5,402 |
+| 21 to 23 | 120 | the last check, at 810ff7f | 1,963,704 | 173 | 12,806 |
 
 We planted three bugs, and ran seed 1 for 20 s at 1,000 orders a second.
 
@@ -107,6 +109,14 @@ We planted three bugs, and ran seed 1 for 20 s at 1,000 orders a second.
 
 The third spoils only accounts that were idle, and the readers mostly ask about busy ones. So the calm now
 reads every account at each audited height.
+
+Not checked: moves under lost power or on separate machines, buckets of more than one parcel, HTTP, and
+revoked tokens. The runner's docs have [the whole list](../docs/fault-testing.md#what-this-does-not-test).
+
+The review also read the changes to the simulator's and the committee's tests since f000ca0. None is now
+weaker than what it replaced. Two were for a time. Once a stopped shard had taken part in any move, P12
+excused every submission (mended in afe566b). And a misled member's own checkpoint counted as a cure
+(fe6bdc2). Both had been mended by others.
 
 ## On separate machines
 
