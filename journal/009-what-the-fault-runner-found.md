@@ -114,9 +114,8 @@ Not checked: moves under lost power or on separate machines, buckets of more tha
 revoked tokens. The runner's docs have [the whole list](../docs/fault-testing.md#what-this-does-not-test).
 
 The review also read the changes to the simulator's and the committee's tests since f000ca0. None is now
-weaker than what it replaced. Two were for a time. Once a stopped shard had taken part in any move, P12
-excused every submission (mended in afe566b). And a misled member's own checkpoint counted as a cure
-(fe6bdc2). Both had been mended by others.
+weaker than what it replaced. One was for a time: once a stopped shard had taken part in any move, P12
+excused every submission. The review overlooked that, and afe566b mended it.
 
 ## On separate machines
 
