@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Draws the plots of docs/performance.md from docs/results. It needs matplotlib."""
+
+import json
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+DOCS = Path(__file__).parent.parent / "docs"
+CAPACITY_P99_MS = 2000
+# Means over the five minutes at the full target, from the members' logs. The last two are what is
+# left of the time to the anchor, and of the median credit wait.
+STAGES_MS = {"wait for the seal": 250, "seal": 12, "prove": 1069, "verify": 44, "anchor": 32, "the rest": 21}
+
+plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "kedge", "figure.figsize": (7, 3.6)})
+plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "legend.frameon": False})
+
+
+def read(name):
+    return [json.loads(line) for line in (DOCS / "results" / name).open()]
+
+
+def save(name, **labels):
+    plt.gca().set(**labels)
+    plt.tight_layout()
+    plt.savefig(DOCS / "plots" / f"{name}.svg", metadata={"Date": None})
+    plt.close()
+
+
+def points(runs, workload, shards):
+    """Each run's rate and credit p99, if it left nothing incomplete."""
+    return sorted(
+        (run["run"]["recipe"]["rate"], run["credit_ms"]["p99"])
+        for run in runs
+        if (run["run"]["recipe"]["workload"], run["run"]["shards"]) == (workload, shards)
+        and run["credited"] == run["offered"]
+    )
+
+
+def scaling(runs):
+    sizes = [2, 4, 8, 16]
+    for workload in ("peak", "scatter"):
+        rates = [
+            max(rate for rate, p99 in points(runs, workload, shards) if p99 <= CAPACITY_P99_MS)
+            for shards in sizes
+        ]
+        plt.plot(sizes, [rate / 1000 for rate in rates], "o-", label=workload)
+    plt.plot([0, 16], [0, 320], ":", color="grey", label="20,000 a second a shard")
+    plt.legend()
+    save("scaling", xlabel="shards", xticks=sizes, ylabel="capacity, thousands a second")
+
+
+def wait_against_load(runs):
+    for shards in (4, 8, 16, 64):
+        rates, waits = zip(*points(runs, "peak", shards))
+        plt.plot([rate / shards / 1000 for rate in rates], waits, "o-", label=f"{shards} shards")
+    plt.axhline(1500, linestyle=":", color="grey", label="the floor")
+    plt.legend()
+    save("wait-against-load", xlabel="thousands a second a shard", ylabel="credit p99, ms")
+
+
+def stages():
+    plt.bar_label(plt.barh(list(STAGES_MS), list(STAGES_MS.values())), padding=3)
+    plt.gca().invert_yaxis()
+    save("stages", xlabel="ms, for a typical payment at the full target")
+
+
+def power_loss(run):
+    steps = [step for step in run["timeline"] if step["offered_per_s"]]
+    for key, label in (("credit_p99_ms", "credited"), ("ack_p99_ms", "acknowledged")):
+        plt.plot([step["from_s"] for step in steps], [step[key] for step in steps], label=label)
+    plt.legend()
+    save("power-loss", xlabel="seconds", ylabel="p99 of each second's payments, ms")
+
+
+curve, full = read("scaling.jsonl"), read("full-target.jsonl")
+scaling(curve)
+wait_against_load(curve + [run for run in full if run["ledger"] == "second"])
+stages()
+power_loss(next(run for run in full if run["name"] == "power loss"))
