@@ -20,6 +20,8 @@ pub(super) struct Senders {
     attempts: FxHashMap<Wish, Attempts>,
     /// The first epoch from which each bucket was ordered to move. Nobody else moves it after that.
     moved: FxHashMap<Bucket, Epoch>,
+    /// Only the fault runner notes faults, and on its ledger nobody else has ever moved a bucket.
+    is_sole_operator: bool,
     outages: Vec<Outage>,
 }
 
@@ -76,6 +78,7 @@ impl Senders {
                     self.moved.entry(bucket).and_modify(|it| *it = epoch.min(*it)).or_insert(epoch);
                 }
             }
+            Seen::Fault { .. } => self.is_sole_operator = true,
             Seen::NoMajority { shard, seats } => {
                 let during = operation.invoked..operation.completed;
                 self.outages.push(Outage { number, during, shard: *shard, seats: seats.clone() });
@@ -92,7 +95,8 @@ impl Senders {
                         (model.own.contains(&account), Wish::Opening(account, owner))
                     }
                     (Fact::HandedOver(it, ticket), _) => (
-                        self.moved.get(&it.bucket).is_some_and(|&first| first < it.epoch),
+                        self.is_sole_operator
+                            || self.moved.get(&it.bucket).is_some_and(|&first| first < it.epoch),
                         Wish::Move(it.bucket, it.epoch.saturating_sub(1), ticket.destination),
                     ),
                     (_, Some(order)) => (model.own.contains(&order.id().payer), Wish::Order(order)),

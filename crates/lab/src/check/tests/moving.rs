@@ -156,6 +156,10 @@ spoiled! {
     a_refund_from_a_payee_that_exists: Rules, "account 2 exists", |it| *it.fact(2, 3) = came(CHASING, by(0, 2, 2), Delivery::Refunded);
     a_nonce_used_again_at_a_new_home: Idempotency, "used before", |it| *it.fact(2, 5) = Fact::Paid(EARLY);
     a_move_that_nobody_ordered: Refusal, "no attempt allows", |it| it.steps.retain(|it| it.0 != "move back");
+    a_bucket_that_the_fault_runner_never_moved: Refusal, "no attempt allows", |it| {
+        it.steps.retain(|it| it.0 != "move Bob");
+        it.steps.push(("fault", Seen::Fault { kind: "kill-leader".into(), detail: String::new() }));
+    };
     a_shard_that_drops_out_of_a_cut: P8, "anchored height 2 is", |it| it.truth.cuts[2].headers.truncate(2);
 }
 
