@@ -27,15 +27,11 @@ fn sheet(numbers: impl Iterator<Item = u64>) -> String {
     format!("{HEADER}\n{lines}")
 }
 
-fn ask(dev: &Dev, args: &[&str]) -> Value {
-    serde_json::from_str(&succeed(dev.kedge(args).args(["--json", "--timeout", "100"]))).unwrap()
-}
-
 /// Checks that payouts 1 to `count` have each reached their payees once.
 fn assert_paid_once(dev: &Dev, count: u64) {
     let mut received = BTreeMap::<u64, u32>::new();
     for payee in 10..20 {
-        let statement = ask(dev, &["statement", &payee.to_string(), "--limit", "10000"]);
+        let statement = dev.ask(&format!("statement {payee} --limit 10000"));
         for line in statement["lines"].as_array().unwrap() {
             *received.entry(line["amount"].as_u64().unwrap()).or_default() += 1;
         }
@@ -121,7 +117,7 @@ fn every_bad_line_is_named_before_any_money_moves() {
     refuse(&mut pay(&dev, "bad.csv", "1,3,5,good\n"), "line 1 must name the columns");
     let mut stranger = pay(&dev, "bad.csv", &sheet(1..=1));
     refuse(stranger.args(["--key", "operator/operator.key"]), "line 2: the key is not that of");
-    assert_eq!(ask(&dev, &["balance", "1"])["accounts"][0]["nonce"], 1);
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 1);
 }
 
 #[test]
@@ -133,4 +129,20 @@ fn a_reference_that_was_declined_or_returned_is_still_to_be_paid() {
     }
     succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=2)));
     assert_paid_once(&dev, 2);
+}
+
+#[test]
+fn payments_into_the_account_are_not_taken_for_its_own() {
+    let dev = Dev::start(&[]);
+    // Accounts 1 and 3 share a shard, so one record is in both statements, with the nonce of 3.
+    succeed(&mut dev.command_line("pay 3 1 5"));
+    succeed(&mut dev.command_line("pay 1 11 1 --reference run-1"));
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=1)));
+    assert_paid_once(&dev, 1);
+
+    for reference in ["run-2", "run-3"] {
+        succeed(&mut dev.command_line(&format!("pay 3 1 5 --reference {reference}")));
+    }
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=3)));
+    assert_paid_once(&dev, 3);
 }

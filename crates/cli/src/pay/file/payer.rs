@@ -8,8 +8,7 @@ use kedge_ledger::{
     Account, AccountId, Nonce, Order, Orders, Receipt, Record, Reference, SecretKey, Signed,
     Transfer,
 };
-use kedge_service::Cursor;
-use kedge_service::{MAX_PAGE, Recorded};
+use kedge_service::{Cursor, MAX_PAGE, Recorded};
 
 use crate::pay::Request;
 
@@ -100,7 +99,9 @@ impl Payer {
     /// A payment that was declined or has come back leaves its reference unpaid.
     fn note(&mut self, recorded: Recorded) {
         let record = recorded.record;
-        if let Some(order) = record.order().filter(|order| order.id().nonce >= self.next) {
+        // A payment from the same shard is in the statement too, with the other payer's nonce.
+        let own = record.order().filter(|order| order.id().payer == self.id);
+        if let Some(order) = own.filter(|order| order.id().nonce >= self.next) {
             self.unseen += order.id().nonce.0 - self.next.0;
             self.next = order.id().nonce.next();
             if let (Order::Pay(transfer), Some(_)) = (order, record.debit()) {
