@@ -6,8 +6,8 @@ use kedge_api::{
     AccountChunk, Error, HEARTBEAT, Malformed, Scope,
     proto::{self, node_server::Node, part},
 };
-use kedge_ledger::{Format, Input};
-use kedge_service::{Query, Reply, Request};
+use kedge_ledger::{Format, Input, check_inputs};
+use kedge_service::{Query, Refusal, Reply, Request};
 use prost::Message;
 use tokio::{sync::mpsc, time::timeout};
 use tonic::{Response, Status, Streaming};
@@ -51,6 +51,14 @@ impl Node for Service {
         caller.may(if matches!(input, Input::Orders(_)) { Scope::Pay } else { Scope::Operate })?;
         let (limits, usage) = (&self.0.limits, &caller.usage);
         let submit = async {
+            // A move is how an overload ends, so it does not queue with orders, to be shed with them.
+            if let Input::Move(_) = input {
+                let (responder, answer) = once(limits.control.take(&usage.holdings, 1)?);
+                let checked = check_inputs(&self.0.genesis, [input]).remove(0);
+                checked.sound().map_err(Refusal::from)?;
+                self.0.backend.ask(vec![Call { request: Request::Submit(checked), responder }]);
+                return answer.await;
+            }
             let (responder, answer) =
                 once(limits.orders.take(&usage.holdings, input.size().operations as usize)?);
             self.0.checker.check(caller.id, vec![(input, responder)]);
