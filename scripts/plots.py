@@ -73,6 +73,24 @@ def power_loss(run):
     save("power-loss", xlabel="seconds", ylabel="p99 of each second's payments, ms")
 
 
+def growth(run, window=3):
+    """Throughput while a ledger grows. `marks` in the report says what was done at which second."""
+    steps = [step for step in run["timeline"] if step["offered_per_s"]]
+    # Blocks become final whole, so single seconds are uneven.
+    windows = [steps[at : at + window] for at in range(len(steps) - window + 1)]
+    times = [steps[0]["from_s"] + window / 2 for steps in windows]
+    lines = (("offered", "offered", ":"), ("acked", "acknowledged", "-"), ("final", "final", "-"))
+    for key, label, style in lines:
+        rates = [sum(step[f"{key}_per_s"] for step in steps) / window / 1000 for steps in windows]
+        plt.plot(times, rates, style, label=label)
+    for name, second in run["marks"].items():
+        plt.axvline(second, color="grey", linewidth=0.8)
+        plt.annotate(name, (second, 0), (3, 4), textcoords="offset points", rotation=90)
+    plt.ylim(bottom=0)
+    plt.legend(loc="lower right")
+    save("growth", xlabel="seconds", ylabel=f"thousands a second, over {window} s")
+
+
 curve, full = read("scaling.jsonl"), read("full-target.jsonl")
 scaling(curve)
 wait_against_load(curve + [run for run in full if run["ledger"] == "second"])
