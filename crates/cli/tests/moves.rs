@@ -2,10 +2,10 @@
 
 mod common;
 
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, time::Instant};
 
 use common::{ACCOUNTS, BALANCE, Dev, Lines, Process, refuse, succeed};
-use kedge_client::{Client, Fate, Outcome, Stage};
+use kedge_client::{Client, EventKind, Fate, Outcome, Stage, Submission};
 use kedge_ledger::{
     AccountId, Amount, MainHeight, Opening, Order, Orders, Record, Signed,
     testing::{account, shard, transfer},
@@ -22,11 +22,16 @@ fn newcomer(dev: &Dev) -> Client {
         .with_patience(common::PATIENCE)
 }
 
-/// Signs transfers of one unit as the custodian, and follows them until they are credited.
+/// Signs transfers of one unit as the custodian.
+fn signed(dev: &Dev, transfers: &[(u64, u64, u64)]) -> Signed<Orders> {
+    let (cluster, pay) = (dev.cluster(), |&(payer, nonce, payee)| transfer(payer, nonce, payee, 1));
+    let orders = Orders(transfers.iter().map(pay).map(Order::Pay).collect());
+    Signed::new(cluster.genesis.id(), orders, &cluster.trial.unwrap().key(account(1)))
+}
+
+/// Follows them until they are credited.
 async fn pay(dev: &Dev, transfers: &[(u64, u64, u64)]) -> Vec<Recorded> {
-    let (client, key) = (newcomer(dev), dev.cluster().trial.unwrap().key(account(1)));
-    let orders = transfers.iter().map(|&(payer, nonce, payee)| transfer(payer, nonce, payee, 1));
-    let signed = Signed::new(client.genesis().id(), Orders(orders.map(Order::Pay).collect()), &key);
+    let (client, signed) = (newcomer(dev), signed(dev, transfers));
     let recorded = |fate| match fate {
         Fate::Acknowledged(it) if it.outcome() == Outcome::Credited => {
             Recorded { anchored: None, ..it.recorded }
@@ -119,6 +124,14 @@ fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
         assert_eq!(pay(&dev, &[(3, 3, 4)]).await[0].shard, shard(1));
         let moved = newcomer(&dev).account(account(3)).await.unwrap().unwrap();
         assert_eq!(moved.balance, Amount(BALANCE - 2));
+
+        // Nor does it hold up a payer who was signed for together with one of its own.
+        let (client, orders) = (newcomer(&dev), signed(&dev, &[(6, 3, 9), (3, 4, 4)]));
+        let (pipeline, mut events) = client.pipeline();
+        let (until, deadline) = (Stage::Acknowledged, Instant::now() + common::PATIENCE);
+        pipeline.submit(Submission { tag: 0, orders, until, give_up: None, deadline });
+        let event = events.recv().await.unwrap().remove(0);
+        assert!(matches!((event.index, &event.kind), (1, EventKind::Acknowledged(_))), "{event:?}");
     });
 }
 

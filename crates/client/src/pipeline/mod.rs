@@ -11,7 +11,8 @@
 //!
 //! So one search for a leader serves any number of payments, and all of an order's events come
 //! from its payer's route, in order. A submission follows its payers from route to route when they
-//! move, and if they have parted it visits the shard of each in turn.
+//! move, and if they have parted it visits the shard of each in turn. If one of those is silent, or
+//! waits for its bucket, the other orders go on without it.
 
 mod following;
 mod leader;
@@ -115,22 +116,12 @@ type Sink = mpsc::UnboundedSender<Vec<Event>>;
 impl Pipeline {
     /// Queues a submission, and never blocks.
     pub fn submit(&self, submission: Submission) {
-        self.start(Job {
-            submission,
-            sink: self.sink.clone(),
-            uncertain: false,
-            answered: Vec::new(),
-        });
+        self.start(Job::new(submission, self.sink.clone(), false));
     }
 
     /// Queues a submission whose outcome is already unknown, so that it is never reported refused.
     pub fn resubmit(&self, submission: Submission) {
-        self.start(Job {
-            submission,
-            sink: self.sink.clone(),
-            uncertain: true,
-            answered: Vec::new(),
-        });
+        self.start(Job::new(submission, self.sink.clone(), true));
     }
 
     /// Brings the time to give up forward to now, for the submission whose first order this is. It
@@ -217,15 +208,23 @@ impl Router {
 /// A submission, and where its events go.
 #[derive(Clone, Debug)]
 struct Job {
+    /// It is kept from route to route, so that a payer's orders stay in nonce order when it moves.
+    id: u64,
     submission: Submission,
     sink: Sink,
     /// Whether some attempt may have been proposed. It never goes back to false.
     uncertain: bool,
-    /// Which orders another shard has answered. It is empty until one has.
+    /// Which orders another shard has answered, or another job sees to. It is empty until then.
     answered: Vec<bool>,
 }
 
 impl Job {
+    fn new(submission: Submission, sink: Sink, uncertain: bool) -> Self {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let id = COUNT.fetch_add(1, Ordering::Relaxed);
+        Self { id, submission, sink, uncertain, answered: Vec::new() }
+    }
+
     fn orders(&self) -> usize {
         self.submission.orders.body.0.len()
     }
@@ -249,6 +248,25 @@ impl Job {
         let mut answered = vec![true; answers.len()];
         self.open().filter(is_left).for_each(|(index, _)| answered[index] = false);
         Some(Self { uncertain: true, answered, ..self.clone() })
+    }
+
+    /// Gives up the open orders whose buckets are `elsewhere`, as a job of their own. The bucket
+    /// that it is sent to must not be. A shard executes all that it can of the signed orders,
+    /// whichever job brings them, so neither can be called refused any more.
+    fn part(&mut self, elsewhere: impl Fn(BucketId) -> bool) -> Option<Self> {
+        let leaving = self.open().filter(|(_, order)| elsewhere(order.id().payer.bucket()));
+        let leaving: Vec<_> = leaving.map(|(index, _)| index).collect();
+        if leaving.is_empty() {
+            return None;
+        }
+        self.uncertain = true;
+        self.answered.resize(self.orders(), false);
+        let mut other = Self::new(self.submission.clone(), self.sink.clone(), true);
+        other.answered = vec![true; self.orders()];
+        for index in leaving {
+            (self.answered[index], other.answered[index]) = (true, false);
+        }
+        Some(other)
     }
 
     /// Ends it without an answer. This is the one place that decides between refused and unknown.

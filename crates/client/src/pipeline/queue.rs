@@ -23,6 +23,8 @@ const WINDOW_ORDERS: usize = 32_768 - MAX_BATCH;
 const NARROW_WINDOW: usize = 32;
 /// The most submissions in one message.
 const MESSAGE_SUBMISSIONS: usize = 256;
+/// More submissions than this do not gather while a shard keeps up.
+const BACKLOG: usize = 4 * MESSAGE_SUBMISSIONS;
 /// How long submissions that were refused for reasons of their own sit out.
 const SIT_OUT: Duration = Duration::from_millis(50);
 /// How often an attempt that has outlived its time to give up is looked at, in case it is in doubt.
@@ -35,11 +37,10 @@ const FULL: Error = Error::Refused(Refusal::Overloaded {
     retry_after: Duration::from_millis(100),
 });
 
-/// Ids count up, so their order is the order of submission.
+/// The order of ids is the order of submission, also for those that come from another queue.
 #[derive(Default)]
 pub(super) struct Queue {
     entries: FxHashMap<u64, Entry>,
-    next_id: u64,
     recallable: FxHashMap<OrderId, u64>,
     ready: BTreeSet<u64>,
     /// Those that sit out, all until the same time, so that they come back in order.
@@ -75,13 +76,17 @@ impl Queue {
         self.orders_sent > 0
     }
 
+    /// Whether the shard takes less than it is given.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.throttle.is_some() || self.ready.len() > BACKLOG
+    }
+
     pub(super) fn push(&mut self, job: Job, now: Instant, reports: &mut Reports) {
         if self.entries.len() >= MAX_WAITING {
             return job.fail(&FULL, now, reports);
         }
-        let (id, deadline) = (self.next_id, job.submission.deadline);
+        let (id, deadline) = (job.id, job.submission.deadline);
         let alarm = job.submission.give_up.map_or(deadline, |give_up| give_up.min(deadline));
-        self.next_id += 1;
         self.recallable.extend(job.recall_name().map(|name| (name, id)));
         self.entries.insert(id, Entry { job, is_sent: false, alarm, refusal: None });
         self.ready.insert(id);
@@ -128,12 +133,20 @@ impl Queue {
         self.entries.get(&id).filter(|entry| entry.is_sent).map(|entry| &entry.job)
     }
 
-    /// The attempt that was on the stream came before its payers' bucket.
-    pub(super) fn park(&mut self, id: u64, now: Instant) {
-        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_sent) else { return };
+    /// The attempt that was on the stream came before its payers' bucket. Gives the orders that
+    /// need not wait for it, because their buckets are `elsewhere`.
+    pub(super) fn park(
+        &mut self,
+        id: u64,
+        now: Instant,
+        elsewhere: impl Fn(BucketId) -> bool,
+    ) -> Option<Job> {
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.is_sent)?;
         (entry.is_sent, entry.refusal) = (false, Some(Refusal::Moving.into()));
+        self.submissions_sent -= 1;
         self.orders_sent -= entry.job.orders();
         self.parking.park(entry.job.bucket(), id, now);
+        entry.job.part(elsewhere)
     }
 
     /// `bucket` is no longer on its way here.
@@ -142,10 +155,16 @@ impl Queue {
         self.ready.extend(parked.into_iter().filter(|id| self.entries.contains_key(id)));
     }
 
-    /// Takes out, in order, those that are ready to be sent and that `belong_elsewhere`.
-    pub(super) fn take_strays(&mut self, belongs_elsewhere: impl Fn(&Job) -> bool) -> Vec<Job> {
-        let strays = self.ready.iter().filter(|id| belongs_elsewhere(&self.entries[id].job));
+    /// Takes out, in order, those that are ready to be sent and whose bucket is `elsewhere`.
+    pub(super) fn take_strays(&mut self, elsewhere: impl Fn(BucketId) -> bool) -> Vec<Job> {
+        let strays = self.ready.iter().filter(|id| elsewhere(self.entries[id].job.bucket()));
         Vec::from_iter(strays.copied()).into_iter().filter_map(|id| self.remove(id)).collect()
+    }
+
+    /// The same for single orders, from submissions whose payers have parted.
+    pub(super) fn take_parts(&mut self, elsewhere: impl Fn(BucketId) -> bool) -> Vec<Job> {
+        let part = |id| self.entries.get_mut(id)?.job.part(&elsewhere);
+        self.ready.iter().filter_map(part).collect()
     }
 
     pub(super) fn remove(&mut self, id: u64) -> Option<Job> {
@@ -251,4 +270,34 @@ impl Queue {
 pub(super) fn is_about_leader(error: &Error) -> bool {
     use Refusal::{CatchingUp, NoMajority, NotLeader};
     matches!(error, Error::Unknown | Error::Refused(NotLeader(_) | NoMajority | CatchingUp))
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_api::Stage;
+    use kedge_ledger::{
+        Input,
+        testing::{Setup, transfer},
+    };
+
+    use super::*;
+    use crate::Submission;
+
+    #[test]
+    fn submissions_that_waited_for_a_bucket_use_up_none_of_the_window() {
+        let Input::Orders(orders) = Setup::new(1, [1, 1]).build().pay(transfer(0, 0, 1, 1)) else {
+            unreachable!()
+        };
+        let (now, (sink, _events)) = (Instant::now(), tokio::sync::mpsc::unbounded_channel());
+        let submission =
+            Submission { tag: 0, orders, until: Stage::Final, give_up: None, deadline: now };
+        let job = Job::new(submission, sink, false);
+        let mut queue = Queue::default();
+        queue.push(job.clone(), now, &mut Reports::default());
+        for _ in 0..=WINDOW {
+            assert_eq!(queue.send(now).len(), 1);
+            queue.park(job.id, now, |_| false);
+            queue.unpark(job.bucket());
+        }
+    }
 }

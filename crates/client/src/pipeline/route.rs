@@ -10,7 +10,7 @@ use kedge_api::{
     Error,
     proto::{self, answers::item::Kind},
 };
-use kedge_ledger::{Epoch, Height, Order, OrderId, ShardId};
+use kedge_ledger::{BucketId, BucketMap, Epoch, Height, Order, OrderId, ShardId};
 use kedge_service::{Answer, Recorded, Refusal};
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -63,8 +63,10 @@ pub(super) struct Route {
     reports: Reports,
     /// Submissions for other routes.
     strays: Vec<Job>,
-    /// When to ask whether the buckets of a shard that takes nothing have moved.
+    /// When to ask whether the buckets of a shard that takes too little have moved.
     overhear_at: Instant,
+    /// The map by which strays were last taken from the queue.
+    sorted_by: BucketMap,
     lookups: Arc<Semaphore>,
     tick_at: Instant,
     linger_until: Instant,
@@ -77,6 +79,7 @@ impl Route {
         Self {
             shard,
             leader: Leader::new(access.clone(), shard),
+            sorted_by: access.network.genesis.map(),
             access,
             router,
             queue: Queue::default(),
@@ -174,8 +177,10 @@ impl Route {
                         _ => is_all_elsewhere = false,
                     }
                 }
-                if is_all_elsewhere && self.access.network.home(bucket).shard == self.shard {
-                    return self.queue.park(id, now);
+                let map = is_all_elsewhere.then(|| self.access.network.map.read().clone());
+                if let Some(map) = map.filter(|map| map.home(bucket).shard == self.shard) {
+                    let elsewhere = |other| map.home(other).shard != self.shard;
+                    return self.strays.extend(self.queue.park(id, now, elsewhere));
                 }
                 self.queue.unpark(bucket);
                 let job = self.queue.remove(id).expect("it was expected");
@@ -240,10 +245,10 @@ impl Route {
             self.watches.tick(now);
         }
         let is_usable = self.leader.obstacle(now).is_none();
-        if is_usable || self.queue.is_empty() {
+        if self.queue.is_empty() || (is_usable && !self.queue.is_backed_up()) {
             self.overhear_at = now + SILENCE;
         } else if self.overhear_at <= now {
-            self.look_for_moves(now);
+            self.look_for_moves(now, is_usable);
         }
         let is_lingering = self.queue.awaits_answers() && now < self.linger_until;
         // Watches are sent long before they can be answered, so they wait for a lift or a tick.
@@ -290,14 +295,20 @@ impl Route {
         }
     }
 
-    /// A shard that is down cannot redirect, so what has been heard from others is used instead.
-    fn look_for_moves(&mut self, now: Instant) {
+    /// A shard that is down cannot redirect, and one that is overloaded does so only at the head of
+    /// a long queue. So what has been heard from others is used as well.
+    fn look_for_moves(&mut self, now: Instant, is_usable: bool) {
         self.overhear_at = now + SILENCE / 2;
         let (access, shard) = (self.access.clone(), self.shard);
         let map = access.network.map.read().clone();
-        if map.lines().any(|(_, home)| home.epoch > Epoch(0)) {
-            self.strays.extend(self.queue.take_strays(|job| map.home(job.bucket()).shard != shard));
+        let elsewhere = |bucket: BucketId| map.home(bucket).shard != shard;
+        if !is_usable && map.lines().any(|(_, home)| home.epoch > Epoch(0)) {
+            self.strays.extend(self.queue.take_strays(elsewhere));
+            self.strays.extend(self.queue.take_parts(elsewhere));
+        } else if map != self.sorted_by {
+            self.strays.extend(self.queue.take_strays(elsewhere));
         }
+        self.sorted_by = map;
         tokio::spawn(async move { access.overhear(Some(shard)).await });
     }
 
