@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, SignatureBatch, formats};
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
 
@@ -48,9 +48,17 @@ pub struct Grant {
 }
 
 /// A grant and a signature over it. Its text, which `Display` gives and `Debug` hides, is a secret.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
 #[debug("token for {grant:?}")]
-#[serde(try_from = "String", into = "String")]
 pub struct Token {
     grant: Grant,
     signature: Signature,
@@ -99,20 +107,6 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self, TokenError> {
         let bytes = text.strip_prefix(PREFIX).and_then(|digits| hex::decode(digits).ok());
         bytes.and_then(|bytes| Self::decode(&bytes).ok()).ok_or(TokenError::Malformed)
-    }
-}
-
-impl TryFrom<String> for Token {
-    type Error = TokenError;
-
-    fn try_from(text: String) -> Result<Self, TokenError> {
-        text.parse()
-    }
-}
-
-impl From<Token> for String {
-    fn from(token: Token) -> Self {
-        token.to_string()
     }
 }
 

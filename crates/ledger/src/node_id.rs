@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::{PublicKey, Registry, SEATS, Seat, ShardId, VerifierId};
 
@@ -21,10 +21,9 @@ use crate::{PublicKey, Registry, SEATS, Seat, ShardId, VerifierId};
     Hash,
     BorshSerialize,
     BorshDeserialize,
-    Serialize,
-    Deserialize,
+    SerializeDisplay,
+    DeserializeFromStr,
 )]
-#[serde(try_from = "String", into = "String")]
 pub enum NodeId {
     /// A member of the main shard, which is also the verifier with its seat's number.
     #[display("main-{_0}")]
@@ -91,20 +90,6 @@ impl FromStr for NodeId {
             _ => None,
         };
         parse().filter(|node| node.to_string() == name).ok_or_else(|| BadNodeName(name.into()))
-    }
-}
-
-impl TryFrom<String> for NodeId {
-    type Error = BadNodeName;
-
-    fn try_from(name: String) -> Result<Self, BadNodeName> {
-        name.parse()
-    }
-}
-
-impl From<NodeId> for String {
-    fn from(node: NodeId) -> Self {
-        node.to_string()
     }
 }
 

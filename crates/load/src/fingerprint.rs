@@ -1,10 +1,10 @@
 //! Checks every balance of a run that is too large, or too spread out, to bring to one machine.
 
-use std::{iter::Sum, num::ParseIntError, ops::Add};
+use std::{iter::Sum, num::ParseIntError, ops::Add, str::FromStr};
 
 use derive_more::Display;
 use kedge_ledger::{AccountId, Standing};
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::{Outcome, Row};
 
@@ -13,9 +13,10 @@ use crate::{Outcome, Row};
 /// It is linear, so a ledger's fingerprint after a run is the one before plus those of the
 /// payments, however they were split between generators. The weights are 64 well-mixed bits, so
 /// wrong balances that nobody has aimed at them cancel out about once in 2^64 times.
-#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, Display, PartialEq, Eq, SerializeDisplay, DeserializeFromStr,
+)]
 #[display("{_0:032x}")]
-#[serde(try_from = "String", into = "String")]
 pub struct Fingerprint(u128);
 
 impl Fingerprint {
@@ -60,17 +61,11 @@ impl Sum for Fingerprint {
     }
 }
 
-impl TryFrom<String> for Fingerprint {
-    type Error = ParseIntError;
+impl FromStr for Fingerprint {
+    type Err = ParseIntError;
 
-    fn try_from(text: String) -> Result<Self, ParseIntError> {
-        u128::from_str_radix(&text, 16).map(Self)
-    }
-}
-
-impl From<Fingerprint> for String {
-    fn from(fingerprint: Fingerprint) -> Self {
-        fingerprint.to_string()
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u128::from_str_radix(text, 16).map(Self)
     }
 }
 

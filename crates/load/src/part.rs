@@ -4,13 +4,23 @@ use std::str::FromStr;
 
 use derive_more::Display;
 use kedge_ledger::{AccountId, ShardId};
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// Part `number` of `count`, from 1. Every part draws the whole plan and keeps its own payers, so
 /// together the parts send exactly what one generator would, and their nonces never collide.
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
 #[display("{number}/{count}")]
-#[serde(try_from = "String", into = "String")]
 pub struct Part {
     number: u16,
     count: u16,
@@ -60,20 +70,6 @@ impl FromStr for Part {
         let (number, count) = text.split_once('/').ok_or(BadPart)?;
         let (number, count) = number.parse().ok().zip(count.parse().ok()).ok_or(BadPart)?;
         (1..=count).contains(&number).then_some(Self { number, count }).ok_or(BadPart)
-    }
-}
-
-impl TryFrom<String> for Part {
-    type Error = BadPart;
-
-    fn try_from(text: String) -> Result<Self, BadPart> {
-        text.parse()
-    }
-}
-
-impl From<Part> for String {
-    fn from(part: Part) -> Self {
-        part.to_string()
     }
 }
 

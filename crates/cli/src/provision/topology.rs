@@ -15,6 +15,7 @@ use kedge_ledger::{
 };
 use kedge_node::{Listen, Settings};
 use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// The port of the first node on a machine, unless the file says otherwise.
 const FIRST_PORT: u16 = 7100;
@@ -146,9 +147,10 @@ impl Topology {
 }
 
 /// `host` or `host:port`. Peers use that port, and clients the next.
-#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, derive_more::Display, SerializeDisplay, DeserializeFromStr,
+)]
 #[display("{}", self.peers())]
-#[serde(try_from = "String", into = "String")]
 pub(crate) struct Address {
     host: String,
     port: Option<u16>,
@@ -205,19 +207,5 @@ impl FromStr for Address {
             bail!("`{text}` is not an address, such as db-1, 10.0.0.1:7100 or [fd00::1]:7100");
         }
         Ok(Self { host: host.into(), port })
-    }
-}
-
-impl TryFrom<String> for Address {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}
-
-impl From<Address> for String {
-    fn from(address: Address) -> Self {
-        address.to_string()
     }
 }
