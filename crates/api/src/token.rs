@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
-use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, SignatureBatch, formats};
+use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, formats};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
@@ -89,9 +89,8 @@ impl Token {
 
     /// What the token allows, if this ledger's operator issued it.
     pub fn check(&self, genesis: &Genesis) -> Result<Grant, TokenError> {
-        let mut batch = SignatureBatch::new(genesis.id());
-        batch.add(genesis.operator, &self.grant, self.signature);
-        batch.all_valid().then_some(self.grant).ok_or(TokenError::NotIssued)
+        let is_issued = genesis.operator.signed(genesis.id(), &self.grant, self.signature);
+        is_issued.then_some(self.grant).ok_or(TokenError::NotIssued)
     }
 }
 

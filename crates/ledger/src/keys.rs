@@ -38,6 +38,13 @@ impl PublicKey {
     pub fn is_weak(&self) -> bool {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
     }
+
+    /// Whether this key signed `value`. Many signatures are cheaper in a [`SignatureBatch`].
+    pub fn signed(self, ledger: LedgerId, value: &impl Format, signature: Signature) -> bool {
+        let mut batch = SignatureBatch::new(ledger);
+        batch.add(self, value, signature);
+        batch.all_valid()
+    }
 }
 
 impl FromStr for PublicKey {

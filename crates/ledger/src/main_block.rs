@@ -40,10 +40,8 @@ impl Verdict {
 
     /// Whether a registered verifier really signed this.
     pub fn is_genuine(&self, ledger: LedgerId, registry: &Registry) -> bool {
-        let Some(key) = registry.verifier(self.verifier) else { return false };
-        let mut batch = SignatureBatch::new(ledger);
-        batch.add(key, &self.finding, self.signature);
-        batch.all_valid()
+        let key = registry.verifier(self.verifier);
+        key.is_some_and(|key| key.signed(ledger, &self.finding, self.signature))
     }
 }
 

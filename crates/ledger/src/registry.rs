@@ -14,21 +14,6 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommitteeKeys(pub [PublicKey; SEATS]);
 
-impl CommitteeKeys {
-    /// Whether `seat` signed `value`.
-    pub fn signed(
-        &self,
-        ledger: LedgerId,
-        seat: Seat,
-        value: &impl Format,
-        signature: Signature,
-    ) -> bool {
-        let mut batch = SignatureBatch::new(ledger);
-        batch.add(self.0[seat.index()], value, signature);
-        batch.all_valid()
-    }
-}
-
 /// Signatures over one value from a majority of a committee: exactly three, in order of seat.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quorum(#[borsh(deserialize_with = "at_most::<SEATS, _>")] pub Vec<(Seat, Signature)>);
@@ -67,7 +52,7 @@ impl Quorum {
             return Some(quorum);
         }
         for seat in Seat::ALL {
-            by_seat[seat.index()].take_if(|it| !keys.signed(ledger, seat, value, *it));
+            by_seat[seat.index()].take_if(|it| !keys.0[seat.index()].signed(ledger, value, *it));
         }
         Self::gather(by_seat)
     }

@@ -8,7 +8,7 @@ use kedge_merkle::Tree;
 
 use crate::{
     Amendment, AmendmentError, Certified, Clause, Edition, Enrolment, EvidenceError, Format,
-    Genesis, Location, NodeId, Registry, ShardId, SignatureBatch, Signed, at_most, formats,
+    Genesis, Location, NodeId, Registry, ShardId, Signed, at_most, formats,
 };
 
 /// The most amendments that a ledger can ever have.
@@ -107,9 +107,8 @@ impl Roster {
 impl Signed<Amendment> {
     /// Checks that this ledger's operator signed it. That does not show that it was ever made.
     pub fn check_operator(&self, genesis: &Genesis) -> Result<(), AmendmentError> {
-        let mut batch = SignatureBatch::new(genesis.id());
-        batch.add(genesis.operator, &self.body, self.signature);
-        let is_genuine = self.signer == genesis.operator && batch.all_valid();
+        let is_genuine = self.signer == genesis.operator
+            && self.signer.signed(genesis.id(), &self.body, self.signature);
         is_genuine.then_some(()).ok_or(AmendmentError::Signature)
     }
 }
