@@ -8,7 +8,7 @@ use std::{
     str::FromStr,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
     AccountId, Amount, Edition, Limits, Location, MAX_SHARDS, NodeId, SEATS, Seat, ShardId,
     VerifierId,
@@ -200,12 +200,11 @@ impl FromStr for Address {
             Some((host, port)) => (host, Some(port.parse().unwrap_or(0))),
             None => (text, None),
         };
-        let is_name = host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it));
-        let bracketed = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
-        let is_ipv6 = bracketed.is_some_and(|it| it.parse::<Ipv6Addr>().is_ok());
-        if host.is_empty() || !(is_name || is_ipv6) || matches!(port, Some(0 | u16::MAX)) {
-            bail!("`{text}` is not an address, such as db-1, 10.0.0.1:7100 or [fd00::1]:7100");
-        }
-        Ok(Self { host: host.into(), port })
+        let address = Self { host: host.into(), port };
+        ensure!(
+            port != Some(u16::MAX) && address.location().is_ok(),
+            "`{text}` is not an address, such as db-1, 10.0.0.1:7100 or [fd00::1]:7100"
+        );
+        Ok(address)
     }
 }
