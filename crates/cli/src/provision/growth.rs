@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use kedge_client::read_seed;
-use kedge_ledger::{Clause, CommitteeKeys, NodeId, Roster, Seat, SecretKey, ShardId, VerifierId};
+use kedge_ledger::{Clause, NodeId, Roster, ShardId, VerifierId};
 
-use super::{Ledger, NODES_SEED, Topology, node_seed};
+use super::{Ledger, NODES_SEED, Topology, committee_keys, node_key};
 
 impl Ledger {
     /// Goes over to `topology`, and writes the folders of the nodes that are new in it.
@@ -36,10 +36,9 @@ impl Ledger {
     /// Admits the next committee or verifier that is prepared and not in `roster`, if there is one.
     pub(crate) fn next_admission(&self, roster: &Roster) -> Result<Option<Clause>> {
         let seed = read_seed(&self.folder.join(NODES_SEED))?;
-        let key = |node| SecretKey::from_seed(node_seed(&seed, node)).public();
         if let Some(addresses) = self.topology.shards.get(roster.committees.len()) {
             let shard = ShardId::new(roster.committees.len() as u64)?;
-            let keys = CommitteeKeys(Seat::ALL.map(|seat| key(NodeId::Shard(shard, seat))));
+            let keys = committee_keys(&seed, shard);
             let locations = addresses.iter().map(|it| it.location()).collect::<Result<Vec<_>>>()?;
             let locations = locations.try_into().expect("there is one for each seat");
             return Ok(Some(Clause::Committee(shard, Box::new((keys, locations)))));
@@ -47,6 +46,6 @@ impl Ledger {
         let Ok(verifier) = VerifierId::new(roster.verifiers.len() as u64) else { return Ok(None) };
         let node = NodeId::Verifier(verifier);
         let Ok(address) = self.topology.address(node) else { return Ok(None) };
-        Ok(Some(Clause::Verifier(verifier, key(node), address.location()?)))
+        Ok(Some(Clause::Verifier(verifier, node_key(&seed, node), address.location()?)))
     }
 }

@@ -22,8 +22,8 @@ use kedge_client::{
     ClusterFile, Grant, Scope, Token, TrialFile, read_genesis, read_seed, write_seed,
 };
 use kedge_ledger::{
-    Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, Registry, SEATS,
-    Seat, SecretKey, ShardId, Summary, VerifierId,
+    Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, PublicKey,
+    Registry, SEATS, Seat, SecretKey, ShardId, Summary, VerifierId,
 };
 use kedge_node::{Addresses, Authority, CERTIFICATE_DAYS, Holding, NodeFile, file};
 use rayon::prelude::*;
@@ -293,8 +293,8 @@ fn genesis(
     supply: Amount,
     origins: Vec<Summary>,
 ) -> Result<Genesis> {
-    let key = |node| SecretKey::from_seed(node_seed(nodes_seed, node)).public();
-    let committee = |shard| CommitteeKeys(Seat::ALL.map(|seat| key(NodeId::Shard(shard, seat))));
+    let key = |node| node_key(nodes_seed, node);
+    let committee = |shard| committee_keys(nodes_seed, shard);
     let verifiers = VerifierId::first(SEATS + topology.verifiers.len());
     Ok(Genesis::new(Charter {
         salt: rand::random(),
@@ -312,6 +312,14 @@ fn genesis(
 
 fn node_seed(nodes_seed: &[u8; 32], node: NodeId) -> [u8; 32] {
     blake3::keyed_hash(nodes_seed, node.to_string().as_bytes()).into()
+}
+
+fn node_key(nodes_seed: &[u8; 32], node: NodeId) -> PublicKey {
+    SecretKey::from_seed(node_seed(nodes_seed, node)).public()
+}
+
+fn committee_keys(nodes_seed: &[u8; 32], shard: ShardId) -> CommitteeKeys {
+    CommitteeKeys(Seat::ALL.map(|seat| node_key(nodes_seed, NodeId::Shard(shard, seat))))
 }
 
 fn accounts_file(folder: &Path, shard: ShardId) -> PathBuf {
