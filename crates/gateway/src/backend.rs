@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_service::{Failure, Finality, Reply, Request};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
-use crate::{checker::Echo, room::Place};
+use crate::{checker::Echo, room::Lease};
 
 /// The node behind a gateway.
 pub trait Backend: Send + Sync + 'static {
@@ -37,7 +37,7 @@ pub struct Responder {
     tag: u64,
     way_back: Option<mpsc::UnboundedSender<Answered>>,
     /// The request's share of the node's limit, given back with the answer.
-    room: Option<Place>,
+    room: Option<Lease>,
     /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
     turn: Option<OwnedSemaphorePermit>,
     echo: Option<Arc<Echo>>,
@@ -52,7 +52,7 @@ impl Responder {
         Self { tag, way_back: Some(way_back), room: None, turn: None, echo: None }
     }
 
-    pub(crate) fn holding(mut self, room: Place) -> Self {
+    pub(crate) fn holding(mut self, room: Lease) -> Self {
         self.room = Some(room);
         self
     }

@@ -27,7 +27,7 @@ use tonic::Streaming;
 
 use crate::{
     Answered, Call, Gateway, Responder,
-    limits::{Cut, FULL, Outlet},
+    limits::{Breakoff, FULL, Outlet},
     tokens::Caller,
 };
 
@@ -73,7 +73,7 @@ impl<'a> Exchange<'a> {
         caller: &'a Caller,
         mut asks: Streaming<proto::Asks>,
         outlet: &Outlet<proto::Answers>,
-    ) -> Result<(), Cut> {
+    ) -> Result<(), Breakoff> {
         let (way_back, mut answers) = mpsc::unbounded_channel();
         let mut this = Self::new(gateway, caller, way_back);
         let mut finality = gateway.backend.finality();

@@ -16,8 +16,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     Gateway,
-    limits::{Cut, Outlet, Replies},
-    room,
+    limits::{Breakoff, Outlet, Replies},
+    room::Lease,
     tokens::Caller,
 };
 
@@ -33,16 +33,16 @@ pub(crate) struct Service(pub(crate) Arc<Gateway>);
 type Answer<M> = Result<Response<M>, Status>;
 
 impl Service {
-    /// Lets a call in. It holds its place until that is dropped.
+    /// Lets a call in. It holds its room until the lease is dropped.
     pub(crate) async fn admit<M>(
         &self,
         request: Request<M>,
-    ) -> Result<(Arc<Caller>, M, room::Place), Error> {
+    ) -> Result<(Arc<Caller>, M, Lease), Error> {
         let (caller, message) = Caller::of(request)?;
         let (limits, usage) = (&self.0.limits, &caller.usage);
-        let place =
+        let lease =
             limits.pace_refusal(usage, limits.forwarded_calls.take(&usage.holdings, 1)).await?;
-        Ok((caller, message, place))
+        Ok((caller, message, lease))
     }
 }
 
@@ -55,7 +55,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::DescribeRequest>,
     ) -> Answer<proto::Description> {
-        let (caller, _, _place) = self.admit(request).await?;
+        let (caller, _, _lease) = self.admit(request).await?;
         let (genesis, map) = (&self.0.genesis, caller.client.recent_map().await);
         Ok(Response::new(proto::Description {
             ledger_id: genesis.id().0.0.to_vec().into(),
@@ -69,7 +69,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::SignedOpenings>,
     ) -> Answer<proto::OpeningResults> {
-        let (caller, openings, _place) = self.admit(request).await?;
+        let (caller, openings, _lease) = self.admit(request).await?;
         caller.may(Scope::Operate)?;
         Ok(Response::new(caller.client.submit_openings(openings.try_into()?).await?.into()))
     }
@@ -96,7 +96,7 @@ impl Ledger for Service {
     }
 
     async fn cancel(&self, request: Request<proto::CancelRequest>) -> Answer<proto::Payment> {
-        let (caller, cancel, _place) = self.admit(request).await?;
+        let (caller, cancel, _lease) = self.admit(request).await?;
         caller.may(Scope::Pay)?;
         match caller.client.submit(cancel.try_into()?, Stage::Acknowledged).await.pop() {
             Some(Fate::Acknowledged(progress)) => Ok(Response::new(progress.into())),
@@ -107,13 +107,13 @@ impl Ledger for Service {
     }
 
     async fn get_payment(&self, request: Request<proto::OrderId>) -> Answer<proto::Payment> {
-        let (caller, id, _place) = self.admit(request).await?;
+        let (caller, id, _lease) = self.admit(request).await?;
         let progress = caller.client.payment(id.try_into()?).await?;
         Ok(Response::new(progress.map_or_else(|| bare(State::Unused), Into::into)))
     }
 
     async fn get_account(&self, request: Request<proto::AccountRequest>) -> Answer<proto::Account> {
-        let (caller, request, _place) = self.admit(request).await?;
+        let (caller, request, _lease) = self.admit(request).await?;
         let id = number(request.account)?;
         let account = caller.client.account(id).await?;
         Ok(Response::new(account.ok_or(Error::Refused(Refusal::NoSuchAccount(id)))?.into()))
@@ -123,7 +123,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::BalancesRequest>,
     ) -> Answer<proto::Balances> {
-        let (caller, request, _place) = self.admit(request).await?;
+        let (caller, request, _lease) = self.admit(request).await?;
         let accounts = list(request.accounts, ("accounts", MAX_ACCOUNTS), number)?;
         let client = caller.client.with_timeout(Client::TIMEOUT / 2);
         let cut = client.cut(request.anchored_height.map(MainHeight)).await?;
@@ -136,7 +136,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::StatementRequest>,
     ) -> Answer<proto::StatementPage> {
-        let (caller, proto::StatementRequest { account, from, limit }, _place) =
+        let (caller, proto::StatementRequest { account, from, limit }, _lease) =
             self.admit(request).await?;
         let (account, from) = (number(account)?, Cursor::from(from.unwrap_or_default()));
         let limit = page_limit(limit);
@@ -160,7 +160,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::OrderId>,
     ) -> Answer<proto::PaymentEvidence> {
-        let (caller, id, _place) = self.admit(request).await?;
+        let (caller, id, _lease) = self.admit(request).await?;
         let evidence = caller.client.payment_evidence(id.try_into()?).await?;
         let record = proto::Record {
             place: Some(proto::Place {
@@ -181,7 +181,7 @@ impl Ledger for Service {
         &self,
         request: Request<proto::AccountRequest>,
     ) -> Answer<proto::BalanceEvidence> {
-        let (caller, request, _place) = self.admit(request).await?;
+        let (caller, request, _lease) = self.admit(request).await?;
         let evidence = caller.client.balance_evidence(number(request.account)?).await?;
         Ok(Response::new(proto::BalanceEvidence {
             evidence: evidence.encode().into(),
@@ -211,11 +211,11 @@ fn start_payment(
     if orders.body.0.is_empty() {
         return Err(Refusal::Flawed(Flaw::BatchSize).into());
     }
-    let place =
+    let lease =
         gateway.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
-    // A task of its own keeps the place for as long as the work lasts, even if the caller goes.
+    // A task of its own keeps the lease for as long as the work lasts, even if the caller goes.
     let fates = caller.client.with_timeout(timeout).submit(orders, stage);
-    let fates = tokio::spawn(async move { (fates.await, drop(place)).0 });
+    let fates = tokio::spawn(async move { (fates.await, drop(lease)).0 });
     Ok(async move {
         let fates = fates.await.map_err(|_| Error::Unknown)?;
         if fates.iter().all(|fate| *fate == Fate::Unknown) {
@@ -247,7 +247,7 @@ async fn pay_stream(
     caller: &Caller,
     mut requests: Streaming<proto::PayRequest>,
     outlet: &Outlet<proto::PayResponse>,
-) -> Result<(), Cut> {
+) -> Result<(), Breakoff> {
     let limit = gateway.limits.settings.orders_per_stream as usize;
     let (mut waits, mut orders, mut is_reading) = (FuturesUnordered::new(), 0, true);
     loop {
@@ -286,7 +286,7 @@ async fn follow_feed(
     shard: ShardId,
     mut from: Place,
     outlet: &Outlet<proto::FeedPage>,
-) -> Result<(), Cut> {
+) -> Result<(), Breakoff> {
     loop {
         let page = client.feed(shard, from, MAX_PAGE).await?;
         let more = page.more;

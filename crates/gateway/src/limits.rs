@@ -15,7 +15,7 @@ use tonic::Status;
 
 use crate::{
     pace::{Pace, Turn},
-    room::{Holdings, Place, Room},
+    room::{Holdings, Lease, Room},
     tokens::Caller,
 };
 
@@ -254,8 +254,8 @@ impl Limits {
     ) -> Result<(Outlet<M>, Replies<M>), Error> {
         let (sender, receiver) = mpsc::channel(STREAM_MESSAGES);
         let patience = Duration::from_millis(self.settings.unread_ms.into());
-        let place = room.take(&caller.usage.holdings, 1)?;
-        let outlet = Outlet { sender, patience, caller: caller.clone(), _place: place };
+        let lease = room.take(&caller.usage.holdings, 1)?;
+        let outlet = Outlet { sender, patience, caller: caller.clone(), _lease: lease };
         Ok((outlet, ReceiverStream::new(receiver)))
     }
 }
@@ -267,17 +267,17 @@ pub(crate) struct Outlet<M> {
     sender: mpsc::Sender<Result<M, Status>>,
     patience: Duration,
     caller: Arc<Caller>,
-    _place: Place,
+    _lease: Lease,
 }
 
 /// Why a stream ends before its work is done.
-pub(crate) enum Cut {
+pub(crate) enum Breakoff {
     /// The client has gone, or has stopped reading.
     Deserted,
     Failed(Status),
 }
 
-impl<E: Into<Status>> From<E> for Cut {
+impl<E: Into<Status>> From<E> for Breakoff {
     fn from(error: E) -> Self {
         Self::Failed(error.into())
     }
@@ -285,26 +285,26 @@ impl<E: Into<Status>> From<E> for Cut {
 
 impl<M> Outlet<M> {
     /// Waits for the client to make room, so a stream that is not read takes on no more work.
-    pub(crate) async fn send(&self, message: M) -> Result<(), Cut> {
+    pub(crate) async fn send(&self, message: M) -> Result<(), Breakoff> {
         let sent = timeout(self.patience, self.sender.send(Ok(message))).await;
-        sent.ok().and_then(Result::ok).ok_or(Cut::Deserted)
+        sent.ok().and_then(Result::ok).ok_or(Breakoff::Deserted)
     }
 
     /// Does `work` for as long as the client is there and its token is good, and ends the stream as
     /// it ended.
-    pub(crate) async fn serve(&self, work: impl Future<Output = Result<(), Cut>>) {
+    pub(crate) async fn serve(&self, work: impl Future<Output = Result<(), Breakoff>>) {
         let status = tokio::select! {
             biased;
             () = self.sender.closed() => return,
             revoked = self.caller.until_revoked() => revoked.into(),
             result = work => match result {
                 Ok(()) => return,
-                Err(Cut::Deserted) => Status::aborted("the stream was left unread for too long"),
-                Err(Cut::Failed(status)) => status,
+                Err(Breakoff::Deserted) => Status::aborted("the stream was left unread for too long"),
+                Err(Breakoff::Failed(status)) => status,
             },
         };
         // A stream that merely closed would look complete. With its work dropped it holds only its
-        // place, until the client reads on or goes.
+        // lease, until the client reads on or goes.
         let _ = self.sender.send(Err(status)).await;
     }
 }

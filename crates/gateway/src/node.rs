@@ -15,8 +15,8 @@ use tonic::{Response, Status, Streaming};
 use crate::{
     Call, Gateway, Responder,
     exchange::Exchange,
-    limits::{Cut, Outlet, Replies},
-    room::Place,
+    limits::{Breakoff, Outlet, Replies},
+    room::Lease,
     tokens::Caller,
 };
 
@@ -128,7 +128,7 @@ fn is_large(request: &Request) -> bool {
 }
 
 /// A responder, and the answer that it will be given.
-fn once(room: Place) -> (Responder, impl Future<Output = Result<Reply, Error>>) {
+fn once(room: Lease) -> (Responder, impl Future<Output = Result<Reply, Error>>) {
     let (way_back, mut answers) = mpsc::unbounded_channel();
     let responder = Responder::new(0, way_back).holding(room);
     (responder, async move { Ok(answers.recv().await.ok_or(Error::Unknown)?.1?) })
@@ -139,7 +139,7 @@ async fn send_parts(
     caller: &Caller,
     answer: impl Future<Output = Result<Reply, Error>>,
     outlet: &Outlet<proto::Part>,
-) -> Result<(), Cut> {
+) -> Result<(), Breakoff> {
     let send = |kind| async move {
         let part = proto::Part { kind: Some(kind) };
         gateway.limits.pay_for_reply(&caller.usage, part.encoded_len()).await;

@@ -27,7 +27,7 @@ pub(crate) struct Holdings(Arc<[AtomicUsize; ROOMS]>);
 
 /// Some of a room, which is given back when this is dropped.
 #[derive(Debug)]
-pub(crate) struct Place {
+pub(crate) struct Lease {
     permit: OwnedSemaphorePermit,
     holdings: Holdings,
     room: usize,
@@ -46,7 +46,7 @@ impl Room {
     }
 
     /// Takes `count` places, and at least one.
-    pub(crate) fn take(&self, holdings: &Holdings, count: usize) -> Result<Place, Error> {
+    pub(crate) fn take(&self, holdings: &Holdings, count: usize) -> Result<Lease, Error> {
         let held = &holdings.0[self.number];
         if held.load(Ordering::Relaxed) >= GREED * self.free() {
             return Err(FULL);
@@ -54,11 +54,11 @@ impl Room {
         let count = u32::try_from(count.max(1)).map_err(|_| FULL)?;
         let permit = self.places.clone().try_acquire_many_owned(count).map_err(|_| FULL)?;
         held.fetch_add(permit.num_permits(), Ordering::Relaxed);
-        Ok(Place { permit, holdings: holdings.clone(), room: self.number })
+        Ok(Lease { permit, holdings: holdings.clone(), room: self.number })
     }
 }
 
-impl Drop for Place {
+impl Drop for Lease {
     fn drop(&mut self) {
         self.holdings.0[self.room].fetch_sub(self.permit.num_permits(), Ordering::Relaxed);
     }

@@ -125,7 +125,7 @@ impl Guest {
         if body.is_end_stream() {
             return Ok(Bytes::new());
         }
-        let (_, (), _place) = self.ledger().admit(self.sends(())).await?;
+        let (_, (), _lease) = self.ledger().admit(self.sends(())).await?;
         let patience = Duration::from_millis(self.gateway.limits.settings.unsent_ms.into());
         let (error, status) =
             match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect()).await {

@@ -44,9 +44,9 @@ pub(super) async fn get(
     guest: Extension<Guest>,
     State(memory): State<Arc<Memory>>,
 ) -> Result<Json<Arc<Overview>>, Problem> {
-    let (caller, (), place) = guest.ledger().admit(guest.sends(())).await?;
+    let (caller, (), lease) = guest.ledger().admit(guest.sends(())).await?;
     // A task of its own finishes even if the caller goes, so that leaving cannot get round the sharing.
-    let work = tokio::spawn(async move { (memory.recall(&caller.client).await, drop(place)).0 });
+    let work = tokio::spawn(async move { (memory.recall(&caller.client).await, drop(lease)).0 });
     Ok(Json(work.await.map_err(|_| Error::Unreachable("the node is stopping".into()))?))
 }
 
