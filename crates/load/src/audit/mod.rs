@@ -15,8 +15,7 @@ use kedge_ledger::{
 };
 use serde::Serialize;
 
-use crate::Fingerprint;
-use crate::Standings;
+use crate::{Fingerprint, Standings};
 pub use source::Source;
 pub use tally::Finding;
 use tally::Total;
@@ -54,11 +53,11 @@ pub struct Audit {
 /// Audits the ledger at `cut`. An error means that it could not be read, and says nothing of its
 /// books. `shard_done` is called as each shard's accounts have been added up.
 pub async fn audit<S: Source>(
-    client: &S,
+    ledger: &S,
     cut: &Cut,
     shard_done: impl Fn(),
 ) -> Result<Audit, S::Error> {
-    let genesis = client.genesis();
+    let genesis = ledger.genesis();
     let mut findings = Vec::from_iter(tally::check_cut(genesis, cut.height, &cut.anchors).err());
     let mut sum = |totals: Vec<Result<Total, Finding>>| -> Total {
         totals.into_iter().filter_map(|it| it.map_err(|found| findings.push(found)).ok()).sum()
@@ -70,14 +69,14 @@ pub async fn audit<S: Source>(
             accounts.map(|(id, it)| Fingerprint::of_account(id, it.standing())).sum();
         (state.sealed().books().clone(), (tally::add_accounts(&anchor, &state), fingerprint))
     };
-    let shards = read_shards(client, cut, add_up).inspect_ok(|_| shard_done());
+    let shards = read_shards(ledger, cut, add_up).inspect_ok(|_| shard_done());
     let (books, (accounts, fingerprints)): (Vec<Books>, (_, Vec<Fingerprint>)) =
         shards.try_collect().await?;
     let accounts = sum(accounts);
 
     let (mut receipts, mut moving, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
     let mut fingerprint: Fingerprint = fingerprints.into_iter().sum();
-    let mut in_flight = pin!(read_in_flight(client, cut, &books));
+    let mut in_flight = pin!(read_in_flight(ledger, cut, &books));
     while let Some((source, bundles, shown)) = in_flight.try_next().await? {
         receipts.push(tally::add_receipts(genesis, source, &books, &bundles));
         buckets.extend(tally::hand_overs(&bundles).map(|it| it.bucket));
@@ -134,14 +133,14 @@ pub async fn export(client: &Client, cut: &Cut, shard_done: impl Fn()) -> Result
 type InFlight<'a> = (&'a Books, Vec<Evidence<Bundle>>, Vec<Residents>);
 
 fn read_in_flight<'a, S: Source>(
-    client: &S,
+    ledger: &S,
     cut: &Cut,
     books: &'a [Books],
 ) -> impl Stream<Item = Result<InFlight<'a>, S::Error>> {
     let read = move |source: &'a Books| async move {
         let received = tally::received_from(source.shard, books);
-        let bundles = client.in_flight(cut, source.shard, received).await?;
-        let accounts = client.handed_over(source.shard, &bundles).await?;
+        let bundles = ledger.in_flight(cut, source.shard, received).await?;
+        let accounts = ledger.handed_over(source.shard, &bundles).await?;
         Ok((source, bundles, accounts))
     };
     stream::iter(books).map(read).buffered(SHARDS_AT_ONCE)
@@ -149,14 +148,14 @@ fn read_in_flight<'a, S: Source>(
 
 /// What `digest` makes of each shard's state, in order of shard. Each runs as a task of its own.
 fn read_shards<S: Source, T: Send + 'static>(
-    client: &S,
+    ledger: &S,
     cut: &Cut,
     digest: fn(Anchor, State) -> T,
 ) -> impl Stream<Item = Result<T, S::Error>> {
     let shards = ShardId::first(cut.anchors.len()).zip(cut.anchors.iter().cloned());
     let tasks = stream::iter(shards).map(move |(shard, anchor)| {
-        let (client, cut) = (client.clone(), cut.clone());
-        tokio::spawn(async move { Ok(digest(anchor, client.snapshot(&cut, shard).await?)) })
+        let (ledger, cut) = (ledger.clone(), cut.clone());
+        tokio::spawn(async move { Ok(digest(anchor, ledger.snapshot(&cut, shard).await?)) })
     });
     tasks.buffered(SHARDS_AT_ONCE).map(|ended| ended.expect("reading a shard does not panic"))
 }
