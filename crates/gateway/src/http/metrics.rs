@@ -27,11 +27,12 @@ use crate::{Gateway, node};
 
 const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// The events that alerts look for. Prometheus sees no rise in a series that begins at one.
-const FROM_ZERO: [&str; 6] = [
+const FROM_ZERO: [&str; 7] = [
     "refused_queue",
     "refused_block_full",
     "refused_unanchored",
     "refused_disk",
+    "refused_no_majority",
     "syncs_stalled",
     "proofs_dropped",
 ];
