@@ -6,6 +6,9 @@
 //!
 //! Forgeries come from a second client, and all go to shard 0.
 
+#[path = "../tests/gateway/authority.rs"]
+mod authority;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     future::pending,
@@ -23,9 +26,10 @@ use kedge_gateway::{Backend, Call, Config, Settings, serve};
 use kedge_ledger::{testing::*, *};
 use kedge_service::*;
 use parking_lot::Mutex;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{net::TcpListener, runtime, sync::watch, time::sleep};
+
+use self::authority::Authority;
 
 const SECONDS: u64 = 10;
 const BLOCK: Duration = Duration::from_millis(500);
@@ -115,24 +119,20 @@ fn pretend(map: &BucketMap, input: &Input) -> Record {
 
 async fn start_gateways(ledger: &Fixture) -> Cluster {
     let genesis = Arc::new(ledger.genesis.clone());
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "authority");
-    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    let authority = Authority::new();
     let mut nodes = BTreeMap::new();
     for node in genesis.registry.shards().map(|shard| NodeId::Shard(shard, Seat::ALL[0])) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         nodes.insert(node, listener.local_addr().unwrap().to_string());
-        let key = KeyPair::generate().unwrap();
-        let params = CertificateParams::new([node.to_string()]).unwrap();
-        let pem = params.signed_by(&key, &issuer).unwrap().pem();
         let config = Config {
             genesis: genesis.clone(),
-            certificate: kedge_gateway::Certificate::from_pem(&pem, &key.serialize_pem())
-                .unwrap()
-                .into(),
-            network: kedge_client::Network::new(genesis.clone(), &issuer.pem(), &BTreeMap::new())
-                .unwrap(),
+            certificate: authority.certify(node),
+            network: kedge_client::Network::new(
+                genesis.clone(),
+                &authority.pem(),
+                &BTreeMap::new(),
+            )
+            .unwrap(),
             settings: Settings::default(),
         };
         let rhythm = Arc::new(Rhythm { node, calls: <_>::default(), finality: <_>::default() });
@@ -144,7 +144,7 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
     Cluster {
         edition: Default::default(),
         genesis,
-        authority: issuer.pem(),
+        authority: authority.pem(),
         nodes,
         token,
         operator: None,

@@ -1,5 +1,6 @@
 //! The client and real gateways, over TLS on loopback, in front of a ledger that the test steers.
 
+mod authority;
 mod door;
 mod failover;
 mod fake;

@@ -13,11 +13,13 @@ use kedge_client::*;
 use kedge_gateway::{Config, Settings, serve};
 use kedge_ledger::{testing::*, *};
 use parking_lot::{Mutex, MutexGuard};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::{runtime, sync::oneshot, time::sleep};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
-use crate::fake::{Fake, Mood, World};
+use crate::{
+    authority::Authority,
+    fake::{Fake, Mood, World},
+};
 
 /// No test waits this long unless it has failed.
 pub(crate) const LONG: Duration = Duration::from_secs(60);
@@ -54,10 +56,7 @@ impl Rig {
         let ledger = Setup::new(2, [FUNDS; 8]).build();
         let genesis = Arc::new(ledger.genesis.clone());
         let world = Arc::new(Mutex::new(World::new(ledger.clone())));
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "authority");
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        let authority = Authority::new();
 
         let listen = |node| (node, TcpListener::bind("127.0.0.1:0").unwrap());
         let listeners: Vec<_> = genesis.registry.nodes().skip(SEATS - 1).map(listen).collect();
@@ -65,21 +64,16 @@ impl Rig {
         let cluster = Cluster {
             edition: Default::default(),
             genesis: genesis.clone(),
-            authority: issuer.pem(),
+            authority: authority.pem(),
             nodes: listeners.iter().map(address).collect(),
             token: token(&ledger, Scope::Operate),
             operator: None,
             trial: None,
         };
         let start = |(node, listener): (NodeId, _)| {
-            let key = KeyPair::generate().unwrap();
-            let params = CertificateParams::new([node.to_string()]).unwrap();
-            let pem = params.signed_by(&key, &issuer).unwrap().pem();
             let config = Config {
                 genesis: genesis.clone(),
-                certificate: kedge_gateway::Certificate::from_pem(&pem, &key.serialize_pem())
-                    .unwrap()
-                    .into(),
+                certificate: authority.certify(node),
                 network: Network::new(genesis.clone(), &cluster.authority, &cluster.nodes).unwrap(),
                 settings,
             };
