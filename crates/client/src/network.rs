@@ -182,12 +182,7 @@ impl Network {
 
     /// Whether it is time for an inquiry. If so, no other begins for `length`.
     pub(crate) fn begin_inquiry(&self, length: Duration) -> bool {
-        let (now, mut next) = (Instant::now(), self.inquire_at.lock());
-        let is_time = now >= *next;
-        if is_time {
-            *next = now + length;
-        }
-        is_time
+        is_time(&self.inquire_at, length)
     }
 
     pub(crate) fn end_inquiry(&self, rest: Duration) {
@@ -212,8 +207,7 @@ impl Network {
 
     /// Whether it is time to ask some shard for its map. If so, it is not again for `rest`.
     pub(crate) fn may_overhear(&self, rest: Duration) -> bool {
-        let (now, mut next) = (Instant::now(), self.overhear_at.lock());
-        (now >= *next).then(|| *next = now + rest).is_some()
+        is_time(&self.overhear_at, rest)
     }
 
     pub(crate) fn favourite(&self, committee: Committee) -> Seat {
@@ -224,6 +218,12 @@ impl Network {
     pub(crate) fn favour(&self, committee: Committee, seat: Seat) {
         self.favourites.lock().insert(committee, seat);
     }
+}
+
+/// Whether `next` has come. If so, it is put off until `rest` from now.
+fn is_time(next: &Mutex<Instant>, rest: Duration) -> bool {
+    let (now, mut next) = (Instant::now(), next.lock());
+    (now >= *next).then(|| *next = now + rest).is_some()
 }
 
 fn endpoint(
