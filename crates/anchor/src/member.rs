@@ -31,6 +31,8 @@ const IDLE: Duration = Duration::from_secs(1);
 pub enum Action {
     /// Send a message, which may be to this very member.
     Send(NodeId, Message),
+    /// This node is not getting through. Find out whether the leader hears its committee.
+    Doubt(NodeId),
     /// Answer a client.
     Answer(RequestId, Result<Reply, Failure>),
     /// Answer a client with the cut at this height, from the archive.
@@ -122,6 +124,10 @@ impl Member {
     pub fn handle_message(&mut self, from: NodeId, message: ToMain) {
         match (from, message) {
             (NodeId::Shard(shard, _), ToMain::Candidate(it)) if it.header.shard() == shard => {
+                // A shard sends a candidate again only when it has waited in vain for the anchor.
+                if self.leader.is_none() && self.pool.vouches_for(&it) {
+                    self.actions.push_back(Action::Doubt(from));
+                }
                 match self.pool.offer(&self.genesis, self.chain.newest(), *it) {
                     Ok(()) => {}
                     // This member may not have applied the amendment yet. It is sent again.

@@ -78,6 +78,7 @@ impl MainRole {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
+            Action::Doubt(node) => self.replica.lookout.doubt(outlet.now.moment, node),
             Action::Archive(round) => self.replica.archive(Record::Main(round)),
             Action::Diverged(MainHeight(height)) => {
                 let applied = self.member.chain().applied().index;
@@ -154,6 +155,10 @@ impl Role for MainRole {
             }
         }
         self.replica.advance(outlet)
+    }
+
+    fn set_roster(&mut self, evidence: &RosterEvidence) {
+        self.replica.lookout.roster = evidence.roster.clone();
     }
 
     fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {

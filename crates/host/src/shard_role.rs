@@ -96,6 +96,7 @@ impl ShardRole {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
+            Action::Doubt(node) => self.replica.lookout.doubt(outlet.now.moment, node),
             Action::Recall(id, recall) => self.recall(outlet, id, recall),
             Action::ConfirmAbsent(id, account) => {
                 self.start_read(outlet, id, Read::Absent(account))
@@ -238,6 +239,7 @@ impl Role for ShardRole {
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {
         self.member.set_roster(evidence);
+        self.replica.lookout.roster = evidence.roster.clone();
     }
 
     fn deadline(&self) -> Moment {

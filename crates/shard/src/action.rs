@@ -11,6 +11,8 @@ use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob, SealJob};
 pub enum Action {
     /// Send a message, which may be to this very member.
     Send(NodeId, Message),
+    /// This node has not answered. Find out whether a colleague hears its committee better.
+    Doubt(NodeId),
     /// Answer a client.
     Answer(RequestId, Result<Reply, Failure>),
     /// Answer a client from the archive.

@@ -166,7 +166,7 @@ impl Member {
             if shard == self.context.shard {
                 leader.turns.handle_link_down(seat);
             }
-            leader.inbox.handle_link_down(&self.context, (shard, seat));
+            leader.inbox.handle_link_down(&mut self.context, (shard, seat));
         }
     }
 

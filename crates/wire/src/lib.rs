@@ -14,8 +14,8 @@ use derive_more::{Debug, From};
 use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
     Anchor, BUCKETS, BucketId, BucketMap, Bundle, Candidate, Channel, Edition, Epoch, Evidence,
-    HandOver, Hash, Height, MainHeight, MapPage, Parcel, RosterEvidence, Seat, Sequence, Signature,
-    Verdict, at_most, formats,
+    HandOver, Hash, Height, MainHeight, MapPage, NodeId, Parcel, RosterEvidence, Seat, Sequence,
+    Signature, Verdict, at_most, formats,
 };
 
 /// The most items in any list of a message.
@@ -40,6 +40,8 @@ pub enum Message {
     Verifier(ToVerifier),
     /// For any node, from any other.
     Gossip(Gossip),
+    /// For any committee's member, from any other.
+    Reach(Reach),
 }
 
 /// Each kind of traffic has its own connection, so that a large message delays only its like.
@@ -69,7 +71,7 @@ impl Message {
     pub fn traffic(&self) -> Traffic {
         match self {
             Self::Committee(_) => Traffic::Consensus,
-            Self::Shard(_) | Self::Main(_) | Self::Gossip(_) => Traffic::Control,
+            Self::Shard(_) | Self::Main(_) | Self::Gossip(_) | Self::Reach(_) => Traffic::Control,
             Self::CatchUp(_) | Self::Verifier(_) => Traffic::Bulk,
         }
     }
@@ -209,6 +211,21 @@ pub enum Gossip {
     Roster(Arc<RosterEvidence>),
     /// As [`Edition`](Self::Edition), from a colleague that has just started and needs one in reply.
     Greeting(Edition),
+}
+
+/// How a committee finds out whether its leader has lost links that a colleague still has.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Reach {
+    /// To the leader: it may not be hearing these.
+    Doubts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<NodeId>),
+    /// From the leader: ping these.
+    Try(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<NodeId>),
+    /// From another committee.
+    Ping,
+    /// The answer.
+    Pong,
+    /// To the leader: this one has answered the sender.
+    Heard(NodeId),
 }
 
 /// How a member gets from its colleagues what their logs no longer hold.

@@ -13,6 +13,7 @@ mod archivist;
 mod checkpointer;
 mod fetch;
 mod kind;
+mod lookout;
 mod reads;
 mod rebuild;
 mod serve;
@@ -23,7 +24,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use kedge_committee::{
     BootId, Committee, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
 };
-use kedge_ledger::{NodeId, SEATS, Seat};
+use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::{Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Archive, Checkpoints, Log, Result, StoreError};
 use kedge_wire::{CatchUp, Message};
@@ -32,6 +33,7 @@ use self::{
     archivist::{Archivist, Upkeep},
     checkpointer::Checkpointer,
     fetch::{Fetch, Received},
+    lookout::Lookout,
     serve::Served,
     writer::Writer,
 };
@@ -87,6 +89,7 @@ impl From<DiskOutcome> for Outcome {
 
 pub(crate) struct Replica {
     pub(crate) committee: Committee,
+    pub(crate) lookout: Lookout,
     kind: Kind,
     seat: Seat,
     checkpoints: Arc<Checkpoints>,
@@ -127,6 +130,7 @@ impl Replica {
         let stores = (history.clone(), disk, log.spares());
         let replica = Self {
             committee: Committee::start(seat, boot, settings.committee, durable, now.moment),
+            lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
             archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
             checkpointer: Checkpointer::new(
                 checkpoints.clone(),
@@ -173,6 +177,9 @@ impl Replica {
                 self.archivist.handle_records(now, seat, first, records);
             }
             (Some(seat), Message::CatchUp(request)) => self.serve(outlet, seat, request),
+            (_, Message::Reach(it)) => {
+                self.lookout.handle_message(outlet, &self.committee, from, it)
+            }
             _ => outlet.counters.count("messages_out_of_role"),
         }
     }
@@ -248,6 +255,7 @@ impl Replica {
             outlet.counters.count("syncs_stalled");
             self.committee.hand_over(self.now);
         }
+        self.lookout.advance(outlet, &mut self.committee);
         self.run_committee(outlet);
         self.writer.start(outlet);
         self.archivist.advance(outlet);
@@ -260,7 +268,10 @@ impl Replica {
     }
 
     pub(crate) fn deadline(&self) -> Moment {
-        self.committee.deadline().min(self.now + TICK)
+        self.lookout
+            .deadline()
+            .into_iter()
+            .fold(self.committee.deadline().min(self.now + TICK), Moment::min)
     }
 
     pub(crate) fn report(&self, status: &mut Status) {

@@ -10,7 +10,7 @@ use kedge_ledger::{Anchor, Height, NodeId, Seat};
 use kedge_wire::ToMain;
 
 use super::Log;
-use crate::{Chain, Entry, context::Context, prover::Prover, settings::millis};
+use crate::{Action, Chain, Entry, context::Context, prover::Prover, settings::millis};
 
 /// How often the main shard is chased while a block is unanchored.
 const CHASE_INTERVAL: Duration = millis(150);
@@ -78,6 +78,7 @@ impl Anchoring {
         let was_stuck = std::mem::replace(&mut self.stuck, prover.candidate(next).map(|_| next));
         if was_stuck == Some(next) {
             context.counters.count("candidates_resent");
+            context.act(Action::Doubt(NodeId::Main(self.asked)));
             for candidate in (next.0..).map_while(|height| prover.candidate(Height(height))) {
                 context.tell_main(&ToMain::Candidate(Box::new(candidate.clone())));
             }

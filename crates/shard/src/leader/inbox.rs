@@ -11,7 +11,7 @@ use kedge_wire::{Pull, Receipts, ToShard};
 
 use super::{Log, arrivals::Arrivals, room::Room};
 use crate::{
-    Chain,
+    Action, Chain,
     context::Context,
     pulls::{LEADER_HOLD, QUIET_HOLD},
     settings::millis,
@@ -21,8 +21,6 @@ use crate::{
 const PATIENCE: Duration = millis(400);
 /// After so many empty answers in a row from a source's leader, with all settled, it is quiet.
 const QUIET_AFTER: u32 = 4;
-/// How long its colleagues' word that it leads is then ignored.
-const AVOIDED: Duration = millis(1000);
 /// The pause before trying the next member when one cannot be reached.
 const RETRY: Duration = millis(20);
 /// How often a source is shown what it may forget.
@@ -42,7 +40,8 @@ struct Source {
     empty_answers: u32,
     /// When to give up on the pull that is out or, with none out, the earliest time for the next.
     until: Moment,
-    avoided_until: [Moment; SEATS],
+    /// Members that were given up on and have not answered since, and when to knock on each.
+    avoided: [Option<Moment>; SEATS],
     /// How many receipts the source knows to be final here.
     settled: Sequence,
     settle_at: Moment,
@@ -72,7 +71,7 @@ impl Inbox {
             is_pulling: false,
             empty_answers: 0,
             until: context.now,
-            avoided_until: Default::default(),
+            avoided: Default::default(),
             settled: Sequence(0),
             settle_at: context.now + SETTLE_INTERVAL,
         };
@@ -92,17 +91,21 @@ impl Inbox {
         let fresh = bundles.into_iter().skip_while(|it| it.claim.first < source.next);
         let checked = check_inputs(&context.genesis, fresh.map(Input::Bundle));
         let all_good = checked.into_iter().all(|bundle| source.take(context, bundle));
+        source.avoided[seat.index()].take_if(|_| all_good);
         if !(source.is_pulling && source.seat == seat) {
             return;
         }
         if !all_good {
             context.counters.count("bundles_refused");
-            return source.give_up(context.now);
+            return source.give_up(context);
         }
         (source.is_pulling, source.until, source.settled) = (false, context.now, settled);
         source.seat = match leader {
-            Some(leader) if source.avoided_until[leader.index()] <= context.now => leader,
-            Some(_) => seat,
+            Some(leader) if source.avoided[leader.index()].is_none() => leader,
+            Some(leader) => {
+                source.knock(context, leader);
+                seat
+            }
             None => seat.next(),
         };
     }
@@ -114,9 +117,13 @@ impl Inbox {
         }
     }
 
-    pub(crate) fn handle_link_down(&mut self, context: &Context, (shard, seat): (ShardId, Seat)) {
+    pub(crate) fn handle_link_down(
+        &mut self,
+        context: &mut Context,
+        (shard, seat): (ShardId, Seat),
+    ) {
         if let Some(source) = self.source(shard).filter(|source| source.seat == seat) {
-            source.give_up(context.now);
+            source.give_up(context);
         }
     }
 
@@ -203,10 +210,24 @@ impl Source {
         self.empty_answers >= QUIET_AFTER
     }
 
-    fn give_up(&mut self, now: Moment) {
+    fn give_up(&mut self, context: &mut Context) {
+        context.act(Action::Doubt(NodeId::Shard(self.shard, self.seat)));
         self.empty_answers = 0;
-        self.avoided_until[self.seat.index()] = now + AVOIDED;
-        (self.seat, self.is_pulling, self.until) = (self.seat.next(), false, now + RETRY);
+        self.avoided[self.seat.index()] = Some(context.now);
+        (self.seat, self.is_pulling, self.until) = (self.seat.next(), false, context.now + RETRY);
+    }
+
+    /// Sends an avoided leader a pull for nothing. Until it answers one, a follower serves instead.
+    fn knock(&mut self, context: &mut Context, leader: Seat) {
+        let Some(at) = self.avoided[leader.index()].as_mut().filter(|at| **at <= context.now)
+        else {
+            return;
+        };
+        *at = context.now + LEADER_HOLD + PATIENCE;
+        let (from, credited) = (self.next, self.settled);
+        let pull = Pull { from, window: 0, is_quiet: false, credited, settled: None };
+        context.send(NodeId::Shard(self.shard, leader), ToShard::Pull(pull));
+        context.act(Action::Doubt(NodeId::Shard(self.shard, leader)));
     }
 
     fn pull(&mut self, context: &mut Context, chain: &Chain) {
@@ -215,7 +236,7 @@ impl Source {
         }
         if self.is_pulling {
             context.counters.count("pulls_unanswered");
-            self.give_up(context.now);
+            self.give_up(context);
         }
         let credited = chain.books().channel(self.shard).received.count;
         let outstanding = self.next.0.saturating_sub(credited.0);

@@ -8,6 +8,7 @@ mod disks;
 mod failover;
 mod growth;
 mod lies;
+mod links;
 mod moves;
 mod overload;
 mod seeds;

@@ -1,0 +1,95 @@
+//! Machines that keep the links to their colleagues, and lose others.
+
+use std::time::Duration;
+
+use kedge_ledger::NodeId;
+
+use super::{Check, Committee, Plan, Run, committee, ticket};
+use crate::sim::agenda::{Time, millis, seconds};
+
+const PASSED: &str = "leads_passed_for_links";
+
+impl Run {
+    fn outsiders(&self, committee: Committee) -> Vec<NodeId> {
+        self.world.nodes().into_iter().filter(|&it| Committee::of(it) != Some(committee)).collect()
+    }
+
+    /// The longest wait of so many payments, each made when the one before has been credited.
+    fn longest_credit(&mut self, payments: usize, payer: u64, payee: u64) -> Check<Duration> {
+        (0..payments).try_fold(Duration::ZERO, |longest, _| {
+            let sent = ticket(self.pay(payer, payee)?);
+            Ok(longest.max(self.await_arrival(sent)?))
+        })
+    }
+}
+
+#[test]
+fn a_leader_that_only_its_colleagues_hear_passes_the_lead_on_and_no_other_does() -> Check {
+    for stricken in [committee(0), committee(1), Committee::Main] {
+        let mut run = Run::started(Plan::quiet(3))?;
+        let (leader, elections) = (run.leader(stricken)?, run.count("elections"));
+        run.world.network.separate(&[leader], &run.outsiders(stricken), Time::MAX);
+
+        assert!(run.longest_credit(1, 0, 1)? < seconds(5));
+        run.longest_credit(100, 0, 1)?;
+        assert_eq!((run.count(PASSED), run.count("elections")), (1, elections + 1));
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_lead_goes_to_the_best_connected_and_stays_there_though_none_hears_everybody() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, followers) = run.leader_and_followers(committee(1))?;
+    let (source, others) = run.leader_and_followers(committee(0))?;
+    run.world.network.separate(&[leader], &run.outsiders(committee(1)), Time::MAX);
+    run.world.network.separate(&followers, &others[..1], Time::MAX);
+    run.world.network.separate(&followers[1..], &[source], Time::MAX);
+
+    run.longest_credit(150, 0, 1)?;
+    assert_eq!((run.leader(committee(1))?, run.count(PASSED)), (followers[0], 1));
+    run.finish()
+}
+
+#[test]
+fn credits_get_round_one_lost_link_until_a_leader_has_moved_away_from_it() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (source, destination) = (run.leader(committee(0))?, run.leader(committee(1))?);
+    run.world.network.separate(&[source], &[destination], Time::MAX);
+    run.longest_credit(2, 0, 1)?;
+
+    assert!(run.longest_credit(20, 0, 1)? < millis(400));
+    assert_eq!(run.count(PASSED), 0);
+    run.run_for(seconds(20))?;
+    assert_ne!((run.leader(committee(0))?, run.leader(committee(1))?), (source, destination));
+    run.finish()
+}
+
+#[test]
+fn nobody_is_elected_because_another_committee_is_down_for_everybody() -> Check {
+    for down in [committee(1), Committee::Main] {
+        let mut plan = Plan::quiet(2);
+        plan.setup.extra_verifiers = 2;
+        let mut run = Run::started(plan)?;
+        let leader = run.leader(committee(0))?;
+        run.cut_power(&down.members())?;
+        run.pay(0, 1)?;
+        run.run_for(seconds(60))?;
+        assert!(run.count("surveys") > 10);
+        assert_eq!((run.leader(committee(0))?, run.count("surveys_of_all")), (leader, 0));
+        down.members().into_iter().try_for_each(|node| run.world.start(node))?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sound_ledger_sends_no_pings() -> Check {
+    let mut run = Run::started(Plan::quiet(3))?;
+    run.run_for(seconds(3))?;
+    let surveys = run.count("surveys");
+    run.run_loaded(seconds(20))?;
+    assert_eq!(run.count("surveys"), surveys);
+    run.finish()
+}
