@@ -2,21 +2,23 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use kedge_api::{
     AccountChunk, Error, MAX_REPLY_BYTES,
     proto::{self, node_client::NodeClient, part},
 };
 use kedge_ledger::{Books, Bundle, Evidence, Format, Height, Input, NodeId, State};
 use kedge_service::{Query, Reply, Request, Status};
-use tokio::{sync::mpsc, task::spawn_blocking, time::timeout};
-use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio::{task::spawn_blocking, time::timeout};
 use tonic::transport::Channel;
 
 use crate::access::Access;
 
 /// How long a download may go without even a heartbeat.
 const DOWNLOAD_SILENCE: Duration = Duration::from_secs(2);
+
+/// What comes back on an exchange.
+pub(crate) type Answers = BoxStream<'static, Result<proto::Answers, Error>>;
 
 /// One node. Each call is one attempt, which ends within the client's timeout.
 #[derive(Clone, Debug)]
@@ -110,20 +112,28 @@ impl Member {
     }
 
     /// Opens an exchange. It connects when the answers are first polled.
-    pub(crate) fn exchange(
-        self,
-        asks: mpsc::UnboundedReceiver<proto::Asks>,
-    ) -> BoxStream<'static, Result<proto::Answers, Error>> {
-        let open = async move {
-            let request = self.authorized(UnboundedReceiverStream::new(asks));
-            let answers = self.stub()?.exchange(request).await.map_err(|it| self.error(&it))?;
-            Ok::<_, Error>(answers.into_inner().map_err(move |status| self.error(&status)))
-        };
-        stream::once(open).try_flatten().boxed()
+    pub fn exchange(self, asks: impl Stream<Item = proto::Asks> + Send + 'static) -> Answers {
+        self.open(asks, false)
+    }
+
+    /// The same with this member's leader, through this member.
+    pub(crate) fn relay(self, asks: impl Stream<Item = proto::Asks> + Send + 'static) -> Answers {
+        self.open(asks, true)
     }
 
     pub(crate) fn bad_reply(&self) -> Error {
         Error::BadReply(format!("the reply of {} did not pass its checks", self.node))
+    }
+
+    fn open(self, asks: impl Stream<Item = proto::Asks> + Send + 'static, relays: bool) -> Answers {
+        let open = async move {
+            let (mut stub, request) = (self.stub()?, self.authorized(asks));
+            let answers =
+                if relays { stub.relay(request).await } else { stub.exchange(request).await };
+            let answers = answers.map_err(|status| self.error(&status))?;
+            Ok::<_, Error>(answers.into_inner().map_err(move |status| self.error(&status)))
+        };
+        stream::once(open).try_flatten().boxed()
     }
 
     async fn download(

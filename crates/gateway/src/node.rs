@@ -1,7 +1,8 @@
 //! The `Node` service: this node's own answers.
 
-use std::{pin::pin, sync::Arc};
+use std::{future::ready, pin::pin, sync::Arc};
 
+use futures_util::StreamExt;
 use kedge_api::{
     AccountChunk, Error, HEARTBEAT, Malformed, Scope,
     proto::{self, node_server::Node, part},
@@ -25,6 +26,7 @@ pub(crate) struct Service(pub(crate) Arc<Gateway>);
 #[tonic::async_trait]
 impl Node for Service {
     type ExchangeStream = Replies<proto::Answers>;
+    type RelayStream = Replies<proto::Answers>;
     type DownloadStream = Replies<proto::Part>;
 
     async fn exchange(
@@ -39,6 +41,21 @@ impl Node for Service {
         tokio::spawn(async move {
             outlet.serve(Exchange::run(&gateway, &caller, asks, &outlet)).await;
         });
+        Ok(Response::new(replies))
+    }
+
+    async fn relay(
+        &self,
+        request: tonic::Request<Streaming<proto::Asks>>,
+    ) -> Result<Response<Self::RelayStream>, Status> {
+        let (caller, asks) = Caller::of(request)?;
+        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let turn = limits.await_turn(usage, &Request::Status).await?;
+        let (outlet, replies) = limits.open(&caller, &limits.streams)?;
+        let (responder, status) = once(limits.control.take(&usage.holdings, 1)?);
+        let responder = responder.in_turn(turn);
+        self.0.backend.ask(vec![Call { request: Request::Status, responder }]);
+        tokio::spawn(async move { outlet.serve(relay(&caller, status, asks, &outlet)).await });
         Ok(Response::new(replies))
     }
 
@@ -132,6 +149,23 @@ fn once(room: Lease) -> (Responder, impl Future<Output = Result<Reply, Error>>) 
     let (way_back, mut answers) = mpsc::unbounded_channel();
     let responder = Responder::new(0, way_back).holding(room);
     (responder, async move { Ok(answers.recv().await.ok_or(Error::Unknown)?.1?) })
+}
+
+/// Nothing is queued here, so the leader's limits hold the caller back as if it had called there.
+async fn relay(
+    caller: &Caller,
+    status: impl Future<Output = Result<Reply, Error>>,
+    asks: Streaming<proto::Asks>,
+    outlet: &Outlet<proto::Answers>,
+) -> Result<(), Breakoff> {
+    let Reply::Status(status) = status.await? else { return Err(Error::Unknown.into()) };
+    let leader = status.leader.and_then(|seat| status.node.colleague(seat));
+    let leader = caller.client.node(leader.ok_or(Error::Refused(Refusal::NoMajority))?);
+    let mut answers = leader.exchange(asks.scan((), |(), message| ready(message.ok())));
+    while let Some(message) = answers.next().await {
+        outlet.send(message?).await?;
+    }
+    Ok(())
 }
 
 async fn send_parts(

@@ -4,6 +4,9 @@
 //! again, whether they lead. So a dead or silent member delays nothing, and a new leader is found
 //! within a few milliseconds of its election. The stream is kept meanwhile: leaving it makes the
 //! outcome of all that is on it unknown, which a member that is merely slow should not cause.
+//!
+//! If the followers name a leader that this client cannot reach, the stream goes through one of
+//! them. The search then goes on, and the stream goes straight again once the leader answers.
 
 use std::{
     future::pending,
@@ -15,11 +18,12 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use kedge_api::{Error, HEARTBEAT, proto};
-use kedge_ledger::{Height, Seat, ShardId};
+use kedge_ledger::{Height, SEATS, Seat, ShardId};
 use kedge_service::{Refusal, Status};
 use tokio::{sync::mpsc, time::sleep};
+use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use crate::{access::Access, network::Committee};
+use crate::{access::Access, member::Answers, network::Committee};
 
 /// After this long with no heartbeat, or no answer to any submission, the search begins.
 const SUSPICIOUS: Duration = HEARTBEAT.saturating_mul(3);
@@ -28,6 +32,9 @@ const SUSPICIOUS: Duration = HEARTBEAT.saturating_mul(3);
 const STAGNANT: Duration = Duration::from_secs(2);
 /// After this long with no heartbeat, the stream is left even with nowhere else to go.
 const DEAD: Duration = Duration::from_secs(4);
+/// A leader that has been silent for this long, and that a follower still stands by, is out of
+/// this client's reach. Had it stopped, it would have been replaced by then.
+const OUT_OF_REACH: Duration = Duration::from_millis(1500);
 /// How long a member may take to say whether it leads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time between probes of one member for as long as an election may take, and after that.
@@ -40,6 +47,8 @@ pub(super) struct Leader {
     committee: Committee,
     session: Option<Session>,
     search: Option<BoxStream<'static, (Seat, Result<Status, Error>)>>,
+    /// When each member last answered a probe, or else when the search began.
+    probed_at: [Instant; SEATS],
     /// Why the search has found nobody yet.
     obstacle: Error,
     /// A stream that broke is not opened again at once, in case it always will.
@@ -48,9 +57,11 @@ pub(super) struct Leader {
 
 struct Session {
     seat: Seat,
+    /// The follower that it goes through, if it does not go straight to the leader.
+    relay: Option<Seat>,
     term: u64,
     asks: mpsc::UnboundedSender<proto::Asks>,
-    answers: BoxStream<'static, Result<proto::Answers, Error>>,
+    answers: Answers,
     /// Nothing is sent until the member has spoken, so failing to connect is never an attempt.
     has_spoken: bool,
     /// It has denied that it leads, and has not said otherwise since.
@@ -85,7 +96,8 @@ impl Leader {
     pub(super) fn new(access: Access, shard: ShardId) -> Self {
         let committee = Committee::Shard(shard);
         let (obstacle, resting_until) = (committee.silent(), Instant::now());
-        Self { access, committee, session: None, search: None, obstacle, resting_until }
+        let probed_at = [resting_until; SEATS];
+        Self { access, committee, session: None, search: None, probed_at, obstacle, resting_until }
     }
 
     /// Waits for something to happen. Dropping the future loses nothing.
@@ -143,11 +155,12 @@ impl Leader {
         if is_sound || !waits.for_anything {
             self.search = None;
         } else if self.search.is_none() {
-            self.obstacle = self.committee.silent();
+            (self.obstacle, self.probed_at) = (self.committee.silent(), [now; SEATS]);
             self.search = Some(stream::select_all(Seat::ALL.map(|seat| self.probes(seat))).boxed());
         }
         let dead = self.session.take_if(|session| now.duration_since(session.heard_at) >= DEAD);
-        dead.inspect(|it| self.access.network.forget(self.committee.member(it.seat))).is_some()
+        let peer = dead.map(|it| self.committee.member(it.relay.unwrap_or(it.seat)));
+        peer.inspect(|&peer| self.access.network.forget(peer)).is_some()
     }
 
     fn heard(&mut self, message: Option<Result<proto::Answers, Error>>) -> News {
@@ -167,8 +180,12 @@ impl Leader {
             Err(_) => return News::Nothing,
         };
         self.obstacle = Refusal::NoMajority.into();
+        self.probed_at[seat.index()] = Instant::now();
+        if !status.leading {
+            return self.consider_relay(seat, &status);
+        }
         let is_successor = match &mut self.session {
-            _ if !status.leading => false,
+            Some(session) if session.relay.is_some() => status.term >= session.term,
             Some(session) if session.seat == seat => {
                 (session.is_doubted, session.term) = (false, status.term);
                 false
@@ -180,18 +197,43 @@ impl Leader {
             return News::Final(status.anchored);
         }
         self.access.network.favour(self.committee, seat);
-        self.session = Some(self.open(seat, status.term));
+        self.session = Some(self.open(seat, None, status.term));
         News::Lost
     }
 
-    fn open(&self, seat: Seat, term: u64) -> Session {
+    fn consider_relay(&mut self, follower: Seat, status: &Status) -> News {
+        let is_long_ago = |at: Instant| at.elapsed() >= OUT_OF_REACH;
+        let Some(leader) = status.leader.filter(|it| is_long_ago(self.probed_at[it.index()]))
+        else {
+            return News::Final(status.anchored);
+        };
+        let is_needed = match &mut self.session {
+            Some(session) if session.term == status.term => {
+                // The leader cannot be asked whether it still leads, so its follower's word must do.
+                session.is_doubted &= session.relay.is_none();
+                is_long_ago(session.heard_at)
+            }
+            Some(session) => session.term < status.term,
+            None => self.resting_until <= Instant::now(),
+        };
+        if !is_needed {
+            return News::Final(status.anchored);
+        }
+        self.session = Some(self.open(leader, Some(follower), status.term));
+        News::Lost
+    }
+
+    fn open(&self, seat: Seat, relay: Option<Seat>, term: u64) -> Session {
         let (asks, outgoing) = mpsc::unbounded_channel();
+        let outgoing = UnboundedReceiverStream::new(outgoing);
+        let peer = self.access.member(self.committee.member(relay.unwrap_or(seat)));
         let now = Instant::now();
         Session {
             seat,
+            relay,
             term,
             asks,
-            answers: self.access.member(self.committee.member(seat)).exchange(outgoing),
+            answers: if relay.is_some() { peer.relay(outgoing) } else { peer.exchange(outgoing) },
             has_spoken: false,
             is_doubted: false,
             await_height: Height(0),
@@ -231,6 +273,7 @@ impl Session {
             self.heard_at = now;
         }
         !self.is_doubted
+            && self.relay.is_none()
             && now.duration_since(self.heard_at.min(self.answered_at)) < SUSPICIOUS
             && now.duration_since(self.advanced_at) < STAGNANT
     }

@@ -77,6 +77,27 @@ async fn a_credit_is_heard_of_though_both_leaders_die_first() {
 }
 
 #[tokio::test]
+async fn a_client_that_cannot_reach_the_leaders_pays_and_hears_of_the_credit_through_followers() {
+    let rig = Rig::new();
+    let void = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut cluster = rig.cluster.clone();
+    for leader in [member(0, 0), member(0, 1), member(1, 0)] {
+        cluster.nodes.insert(leader, void.local_addr().unwrap().to_string());
+    }
+    let client = Client::connect(&cluster).unwrap().with_timeout(LONG).with_patience(LONG);
+    // The first successor is out of reach too, and the second is not.
+    for nonce in 0..3 {
+        rig.world().elect(0, nonce);
+        let fates = client.submit(rig.signed(transfer(0, nonce as u64, 1, 30)), Stage::Credited);
+        rig.until(|world| !world.shards[1].waits.is_empty()).await;
+        rig.world().anchor();
+        rig.world().deliver();
+        assert!(matches!(fates.await[..], [Fate::Acknowledged(it)] if it.delivery.is_some()));
+    }
+    assert_eq!(rig.balance(1), FUNDS + 90);
+}
+
+#[tokio::test]
 async fn a_payment_that_was_only_ever_refused_is_given_up_as_refused() {
     let rig = Rig::new();
     rig.pay(transfer(0, 0, 2, 1)).await;
