@@ -341,7 +341,14 @@ impl Member {
                 Endorsements::handle_want(context, chain, seat, height);
             }
             ToShard::Prove(height) => prover.handle_turn(context, chain, height),
-            ToShard::Proved(candidate) => prover.handle_candidate(context, chain, *candidate),
+            ToShard::Proved(candidate) => {
+                let height = candidate.header.height();
+                prover.handle_candidate(context, chain, *candidate);
+                if let Some(leader) = leader.as_mut().filter(|_| prover.candidate(height).is_some())
+                {
+                    leader.turns.handle_proved(context, seat, height);
+                }
+            }
             ToShard::Pulse(pulse) => {
                 if let Some(leader) = leader {
                     leader.handle_pulse(context, seat, &pulse);

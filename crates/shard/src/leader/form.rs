@@ -3,6 +3,7 @@
 //! Three provers keep up with the blocks, and a committee has five. Machines that share their
 //! processors can take twice as long as their colleagues, for minutes on end, and every payment in
 //! such a prover's block waits for it, and so does every later block. So the slow ones sit out.
+//! So does one that proves in time, and then has trouble reaching the verifiers.
 
 use std::time::Duration;
 
@@ -15,12 +16,19 @@ use crate::settings::millis;
 const GRAIN: u32 = 20;
 /// The leader has payments to acknowledge, so it counts as later than it is, by so many grains.
 const LEADER_HANDICAP: u32 = 4;
+/// A hearing counts as late by what it takes beyond so many of the quickest colleague's, up to a
+/// limit. What all of them wait for is the verifiers' doing.
+const UNEVENNESS: u32 = 3;
+const MAX_DETOUR: Duration = millis(1000);
 /// How long a member sits out before it is given another's block as well, to show if it has mended.
 const AUDITION_AFTER: Duration = millis(10_000);
 
 pub(super) struct Form {
     /// By how much its proofs have lately overrun their cost.
     lateness: [Duration; SEATS],
+    /// How long its last proof waited for verdicts, and by how much such waits have lately been late.
+    hearings: [Option<Duration>; SEATS],
+    detours: [Duration; SEATS],
     tried_at: [Moment; SEATS],
     /// Who is on trial, with which block, of what cost.
     audition: Option<(Seat, Height, Duration)>,
@@ -28,14 +36,15 @@ pub(super) struct Form {
 
 impl Form {
     pub(super) fn new(now: Moment) -> Self {
-        Self { lateness: Default::default(), tried_at: [now; SEATS], audition: None }
+        let (lateness, hearings, detours) = Default::default();
+        Self { lateness, hearings, detours, tried_at: [now; SEATS], audition: None }
     }
 
     /// The lower, the better.
     pub(super) fn rank(&self, seat: Seat, leader: Seat, cost: Duration) -> u32 {
         let grain = (cost / GRAIN).max(millis(50));
         let handicap = if seat == leader { LEADER_HANDICAP } else { 0 };
-        self.lateness[seat.index()].div_duration_f32(grain) as u32 + handicap
+        self.delay(seat).div_duration_f32(grain) as u32 + handicap
     }
 
     pub(super) fn note_turn(&mut self, now: Moment, seat: Seat) {
@@ -47,6 +56,23 @@ impl Form {
         *lateness = (*lateness + took.saturating_sub(cost)) / 2;
     }
 
+    pub(super) fn note_hearing(&mut self, seat: Seat, took: Duration) {
+        self.hearings[seat.index()] = Some(took);
+        let quickest = seat.others().filter_map(|it| self.hearings[it.index()]).min();
+        let late = took.saturating_sub(UNEVENNESS * quickest.unwrap_or(took)).min(MAX_DETOUR);
+        self.detours[seat.index()] = (self.detours[seat.index()] + late) / 2;
+    }
+
+    /// Its proof had no verdicts, and the block was taken from it.
+    pub(super) fn note_stranded(&mut self, seat: Seat) {
+        self.detours[seat.index()] = MAX_DETOUR;
+    }
+
+    /// It had its verdicts before the member whose turn it was.
+    pub(super) fn note_overtaking(&mut self, seat: Seat) {
+        self.detours[seat.index()] = Duration::ZERO;
+    }
+
     /// One of the `idle` followers that has sat out long enough to be tried on this block.
     pub(super) fn start_audition(
         &mut self,
@@ -56,7 +82,7 @@ impl Form {
     ) -> Option<Seat> {
         let seat = idle.find(|seat| {
             now.since(self.tried_at[seat.index()]) >= AUDITION_AFTER.max(10 * cost)
-                && self.lateness[seat.index()] > cost / GRAIN
+                && self.delay(*seat) > cost / GRAIN
         })?;
         self.note_turn(now, seat);
         self.audition = Some((seat, height, cost));
@@ -75,5 +101,9 @@ impl Form {
             self.lateness[seat.index()] =
                 now.since(self.tried_at[seat.index()]).saturating_sub(cost);
         }
+    }
+
+    fn delay(&self, seat: Seat) -> Duration {
+        self.lateness[seat.index()] + self.detours[seat.index()]
     }
 }

@@ -20,6 +20,9 @@ const SHUNNED: Duration = millis(1000);
 const REMINDER: Duration = millis(60);
 /// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
 const DAWDLING: Duration = millis(3000);
+/// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
+/// that did, and at least as long as a prover takes to try two more verifiers.
+const STRANDED: (u32, Duration) = (4, millis(500));
 /// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
 /// long before it has replayed it, and would sit on its turn until then.
 const MAX_LAG: u64 = 2;
@@ -32,8 +35,10 @@ struct Turn {
     /// When the prover last spoke of it. With no prover, it is not assigned until silence follows.
     heard_at: Option<Moment>,
     remind_at: Option<Moment>,
-    submitted: bool,
-    /// Those whose proofs were rejected, or who dawdled.
+    /// When its proof went to the verifiers, and when it will count as stranded there.
+    submitted_at: Option<Moment>,
+    stranded_at: Option<Moment>,
+    /// Those whose proofs were rejected, or who dawdled or were stranded.
     failed: [bool; SEATS],
 }
 
@@ -76,7 +81,7 @@ impl Turns {
             if let Some(turn) = self.unproved.get_mut(height)
                 && turn.prover.map_or(!turn.failed[seat.index()], |prover| prover == seat)
             {
-                if submitted && !turn.submitted {
+                if submitted && turn.submitted_at.is_none() {
                     let took = context.now.since(turn.assigned_at);
                     self.form.note_proof(seat, turn.cost, took);
                     self.last_took = if seat == context.seat { self.last_took } else { took };
@@ -84,7 +89,25 @@ impl Turns {
                 turn.prover = Some(seat);
                 turn.heard_at = Some(context.now);
                 turn.remind_at = None;
-                turn.submitted = submitted;
+                turn.submitted_at = submitted.then(|| turn.submitted_at.unwrap_or(context.now));
+            }
+        }
+    }
+
+    /// `seat` has its verdicts, which also shows what the verifiers can do for earlier proofs.
+    pub(crate) fn handle_proved(&mut self, context: &Context, seat: Seat, height: Height) {
+        let Some(turn) = self.unproved.get(&height).filter(|it| !it.failed[seat.index()]) else {
+            return;
+        };
+        if turn.prover != Some(seat) {
+            return self.form.note_overtaking(seat);
+        }
+        let Some(submitted_at) = turn.submitted_at else { return };
+        let took = context.now.since(submitted_at);
+        self.form.note_hearing(seat, took);
+        for turn in self.unproved.values_mut().filter(|turn| turn.prover != Some(seat)) {
+            if let Some(at) = turn.submitted_at.filter(|&at| at < submitted_at) {
+                turn.stranded_at.get_or_insert(at + (STRANDED.0 * took).max(STRANDED.1));
             }
         }
     }
@@ -123,7 +146,7 @@ impl Turns {
         let lag = millis(context.settings.limits.prover_lag_ms);
         let is_late = |turn: &&Turn| {
             turn.prover.is_some()
-                && !turn.submitted
+                && turn.submitted_at.is_none()
                 && context.now.since(turn.assigned_at) > turn.cost + turn.cost.max(lag)
         };
         self.unproved.values().filter(is_late).count() >= 2
@@ -153,7 +176,8 @@ impl Turns {
                 assigned_at: context.now,
                 heard_at: (self.known <= self.inherited).then_some(context.now),
                 remind_at: None,
-                submitted: false,
+                submitted_at: None,
+                stranded_at: None,
                 failed: [false; SEATS],
             };
             self.unproved.insert(self.known, turn);
@@ -189,9 +213,13 @@ impl Turns {
             // Only the oldest block, and only if a colleague would do better: when all are slow,
             // proving anything twice makes them slower still.
             if let (0, true, Some(seat)) = (rank, has_spare, turn.prover)
-                && now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
+                && (turn.stranded_at.is_some_and(|at| now >= at)
+                    || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING)
             {
                 context.counters.count("provers_slow");
+                if turn.submitted_at.is_some() {
+                    self.form.note_stranded(seat);
+                }
                 turn.failed[seat.index()] = true;
                 turn.vacate();
             }
@@ -248,12 +276,13 @@ impl Turns {
     }
 
     fn is_free(&self, seat: Seat) -> bool {
-        self.unproved.values().all(|turn| turn.prover != Some(seat) || turn.submitted)
+        self.unproved.values().all(|turn| turn.prover != Some(seat) || turn.submitted_at.is_some())
     }
 }
 
 impl Turn {
     fn vacate(&mut self) {
-        (self.prover, self.heard_at, self.remind_at, self.submitted) = (None, None, None, false);
+        (self.prover, self.heard_at, self.remind_at) = (None, None, None);
+        (self.submitted_at, self.stranded_at) = (None, None);
     }
 }

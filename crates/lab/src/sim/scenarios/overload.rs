@@ -269,6 +269,26 @@ fn slow_provers_sit_out_until_they_have_mended() -> Check {
 }
 
 #[test]
+fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can() -> Check {
+    for lost in [5, 3] {
+        let mut story = Story::new(1, |_| ())?;
+        let stricken = [story.followers()[0]];
+        story.run.world.network.separate(&stricken, &Committee::Main.members()[..lost], Time::MAX);
+        let [first, second] = [story.load(seconds(10))?, story.load(seconds(30))?];
+        assert!(first.longest_wait < millis(3300), "{first:?}");
+        assert!(second.longest_wait < millis(1650), "{second:?}");
+
+        story.run.world.network.heal();
+        story.load(seconds(60))?;
+        let before = story.count(&stricken, "proofs_made");
+        story.load(seconds(10))?;
+        assert!(story.count(&stricken, "proofs_made") >= before + 4);
+        story.end()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn many_questions_about_one_archived_block_read_it_once() -> Check {
     let mut story = Story::new(1, |_| ())?;
     story.load(seconds(2))?;
