@@ -42,6 +42,11 @@ impl Committee {
         }
     }
 
+    /// If it leads, how far the log is committed. Followers alone can take that past its own disk.
+    pub fn committed_as_leader(&self) -> Option<LogIndex> {
+        self.leadership.as_ref().map(|_| self.replica.committed().index)
+    }
+
     /// Whether a hand-over has begun, and has neither succeeded nor been given up.
     pub fn is_handing_over(&self) -> bool {
         self.leadership.as_ref().is_some_and(|it| it.hand_over_until.is_some())

@@ -251,7 +251,9 @@ impl Replica {
     /// Does what is due, and tells whether there are more notices.
     pub(crate) fn advance(&mut self, outlet: &mut Outlet) -> bool {
         self.now = outlet.now.moment;
-        if self.writer.has_stalled(self.now) {
+        let keeps_lagging =
+            self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
+        if self.writer.has_stalled(self.now) || keeps_lagging {
             outlet.counters.count("syncs_stalled");
             self.committee.hand_over(self.now);
         }

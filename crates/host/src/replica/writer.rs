@@ -11,6 +11,10 @@ use crate::{Lane, effect::Outlet};
 
 /// A leader whose own sync takes this long holds its committee up, and should step aside.
 const STALL: Duration = Duration::from_secs(1);
+/// So should one whose syncs keep taking so many times as long as three followers do, and this much
+/// more. Each such sync is a strike, and each other one takes a strike away.
+const LAG: (u32, Duration) = (4, Duration::from_millis(100));
+const STRIKES: u8 = 4;
 
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
 pub(super) struct Writer {
@@ -18,6 +22,11 @@ pub(super) struct Writer {
     writes: Vec<Write>,
     discard_through: Option<LogIndex>,
     busy_since: Option<Moment>,
+    /// The end of the sync under way, and how soon the followers had committed that without it.
+    last_entry: Option<LogIndex>,
+    followers_took: Option<Duration>,
+    is_struck: bool,
+    strikes: u8,
 }
 
 impl Writer {
@@ -27,6 +36,10 @@ impl Writer {
             writes: Vec::new(),
             discard_through: None,
             busy_since: None,
+            last_entry: None,
+            followers_took: None,
+            is_struck: false,
+            strikes: 0,
         }
     }
 
@@ -39,7 +52,24 @@ impl Writer {
     }
 
     pub(super) fn finish(&mut self) {
-        self.busy_since = None;
+        (self.busy_since, self.followers_took) = (None, None);
+        if !std::mem::take(&mut self.is_struck) {
+            self.strikes = self.strikes.saturating_sub(1);
+        }
+    }
+
+    /// Whether the sync under way has just earned the last strike.
+    pub(super) fn keeps_lagging(&mut self, now: Moment, committed: Option<LogIndex>) -> bool {
+        let Some((since, last)) = self.busy_since.zip(self.last_entry) else { return false };
+        if self.is_struck || committed < Some(last) {
+            return false;
+        }
+        let followers_took = *self.followers_took.get_or_insert(now.since(since));
+        if now.since(since) < LAG.0 * followers_took + LAG.1 {
+            return false;
+        }
+        (self.is_struck, self.strikes) = (true, (self.strikes + 1) % STRIKES);
+        self.strikes == 0
     }
 
     /// Whether the sync under way has stalled. It says so once for each such stretch of time.
@@ -54,6 +84,8 @@ impl Writer {
         }
         self.busy_since = Some(outlet.now.moment);
         let (writes, discard) = (std::mem::take(&mut self.writes), self.discard_through.take());
+        let last = writes.iter().rev().find_map(|write| write.entries.last());
+        self.last_entry = last.map(|entry| entry.position.index);
         let log = self.log.clone();
         let write = move || {
             let mut log = log.lock();

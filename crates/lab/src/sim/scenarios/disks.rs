@@ -169,3 +169,40 @@ fn a_member_that_has_diverged_keeps_its_log_while_no_colleague_has_anything_bett
     assert_eq!(run.world.machine(node).soundness, Soundness::Misled);
     run.finish()
 }
+
+#[test]
+fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not() -> Check {
+    for slow in [1, 2, 4, 5] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        let elections = run.count("elections");
+        for node in [leader].into_iter().chain(followers).take(slow) {
+            run.world.machine(node).disk_delay = millis(700);
+        }
+        for nth in 0..600 {
+            let payment = run.clients.wallets.pay(account(0), account(1), 1);
+            run.clients.submit(run.world.now + millis(50 * nth), payment);
+        }
+        run.run_for(seconds(30))?;
+        assert_eq!(run.count("elections") - elections, u64::from(slow <= 2), "{slow} are slow");
+        if slow <= 2 {
+            let start = run.world.now;
+            run.pay(0, 1)?;
+            assert!(run.world.now - start < millis(20));
+        }
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_keeps_the_lead_though_its_disk_is_slow_now_and_then() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let leader = run.leader(committee(0))?;
+    for delay_ms in [700, 0, 0, 0].repeat(20) {
+        run.world.machine(leader).disk_delay = millis(delay_ms);
+        run.pay(0, 1)?;
+    }
+    assert_eq!(run.leader(committee(0))?, leader);
+    run.finish()
+}
