@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Books, SEATS, Seat, Size};
+use kedge_ledger::{Books, Checked, Piece, SEATS, Seat, Size, Timestamp};
 use kedge_service::{Gauges, Overload, Refusal};
 
 use crate::{Chain, context::Context, settings::millis};
@@ -141,7 +141,13 @@ impl Room {
     }
 
     fn orders_share(&self, context: &Context) -> Size {
-        if self.is_alone { context.genesis.limits.block() } else { share(context) }
+        if !self.is_alone {
+            return share(context);
+        }
+        // A piece is a little longer than its orders, and one that fits no block is left out.
+        let frame = Piece::<Checked> { time: Timestamp(0), busy: Vec::new(), inputs: Vec::new() };
+        let block = context.genesis.limits.block();
+        Size { bytes: block.bytes - frame.size().bytes, ..block }
     }
 }
 

@@ -1,6 +1,9 @@
 //! Parts that fall behind. New work is turned away, and nothing acknowledged is dropped.
 
-use kedge_ledger::{Decline, Height, Limits, Record, testing::shard};
+use kedge_ledger::{
+    Decline, Height, Limits, Record,
+    testing::{account, shard},
+};
 use kedge_service::{Overload, Refusal, Request};
 use kedge_wire::ANCHORS_KEPT;
 
@@ -169,5 +172,23 @@ fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows() -> 
     while run.count("blocks_overflowed") == 0 {
         assert_eq!(refusal(&run.offer(leader, 0, 2)?), None);
     }
+    run.finish()
+}
+
+#[test]
+fn orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece() -> Check {
+    let order = |run: &mut Run| run.clients.wallets.pay(account(0), account(1), 1);
+    let mut plan = Plan::quiet(1);
+    let order_bytes = order(&mut Run::started(Plan::quiet(1))?).1.as_ref().size().bytes;
+    (plan.setup.limits.block_bytes, plan.setup.limits.bundle_receipts) = (100 * order_bytes, 1);
+    let mut run = Run::started(plan)?;
+    let leader = run.leader(committee(0))?;
+    for _ in 0..100 {
+        let payment = order(&mut run);
+        run.world.ask(leader, Request::Submit(payment.1.clone()));
+        run.clients.submit(run.world.now + seconds(1), payment);
+    }
+    run.calm()?;
+    assert_eq!((run.count("pieces_too_large"), run.count("answers_unknown")), (0, 0));
     run.finish()
 }
