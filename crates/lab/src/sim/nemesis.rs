@@ -61,6 +61,8 @@ faults! {
     /// A whole committee is cut off from the rest of the ledger.
     Exile = "partition_committee",
     OneWay = "partition_one_way",
+    /// A node loses some or all of its links to other committees, and keeps those to its own.
+    LostLinks = "partition_some_links",
     Loss = "lossy_network",
     Delay = "slow_network",
     Duplication = "duplicating_network",
@@ -285,6 +287,13 @@ impl Nemesis {
                 let others = self.dice.pick(&[&everybody[..], members, majority, &outsiders]);
                 let (from, to) = self.dice.pick(&[(victim, others), (others, victim)]);
                 network.cut(from, to, until);
+            }
+            Fault::LostLinks => {
+                let percent = self.dice.pick(&[20, 70, 100]);
+                let lost: Vec<_> =
+                    outsiders.into_iter().filter(|_| self.dice.percent(percent)).collect();
+                // It takes some seconds for a leader to find this out.
+                return network.separate(victim, &lost, until + millis(3000));
             }
             Fault::Loss => network.weather.loss_percent = self.dice.pick(&[2, 10, 40]),
             Fault::Delay => network.weather.delay_percent = self.dice.pick(&[2, 10, 60]),
