@@ -138,11 +138,15 @@ pub(crate) fn merge(args: MergeArgs) -> Result<()> {
     if let [before, after] = &args.audits[..] {
         let (before, after): (Audited, Audited) = (read_json(before)?, read_json(after)?);
         ensure!(before.ok && after.ok, "an audit failed");
+        let is_as_implied = before.fingerprint + results.report.effect == after.fingerprint;
+        let unknown = results.report.counts.unknown;
         ensure!(
-            before.fingerprint + results.report.effect == after.fingerprint,
-            "the ledger is not what the outcomes imply; {} of them are unknown",
-            results.report.counts.unknown
+            is_as_implied || unknown == 0,
+            "both audits passed, but the balances cannot be checked by fingerprint, because the \
+             outcome of {unknown} payments is unknown; `kedge reconcile` can check them from the \
+             outcomes files"
         );
+        ensure!(is_as_implied, "the ledger is not what the outcomes imply");
         eprintln!("Both audits passed, and every balance and nonce is what the outcomes imply.");
     }
     Ok(())
