@@ -77,6 +77,15 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     SockRef::from(stream).set_tcp_keepalive(&pings.with_retries(3))
 }
 
+/// A connection that carries nothing back has each packet answered with another, which costs as much.
+/// This makes it every second one. Linux forgets it after a pause, so it is said before each read.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(super) fn delay_acknowledgements(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_quickack(false)?;
+    Ok(())
+}
+
 /// Appends `message` to `frames`.
 pub(super) fn write_frame(frames: &mut Vec<u8>, message: &Message, length_bytes: u32) {
     frames.reserve(size_of::<u32>() + length_bytes as usize);

@@ -20,7 +20,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::{
     Endpoint,
-    connection::{HANDSHAKE_STALLS, Hello, read_frame, tune},
+    connection::{HANDSHAKE_STALLS, Hello, delay_acknowledgements, read_frame, tune},
     error::LinkError,
 };
 use crate::pki;
@@ -114,6 +114,9 @@ async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
 
 async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible, LinkError> {
     loop {
+        if caller.traffic == Traffic::Consensus {
+            delay_acknowledgements(caller.stream.get_ref().0)?;
+        }
         let (message, length_bytes) = read_frame(&mut caller.stream, caller.traffic).await?;
         endpoint.received_bytes.fetch_add(length_bytes as u64, Ordering::Relaxed);
         let event = Event::Message { from: caller.peer, message };
