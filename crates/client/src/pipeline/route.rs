@@ -34,6 +34,9 @@ const TICK: Duration = Duration::from_millis(10);
 /// While answers are awaited, submissions gather for this long. A message costs thirty times what
 /// a submission in it does.
 const LINGER: Duration = Duration::from_millis(2);
+/// How long after one message watches wait for the next, if no submission gives them a lift. Their
+/// receipts are still a proof away.
+const WATCH_LINGER: Duration = Duration::from_millis(50);
 /// How long a stream that is not needed is kept.
 const IDLE: Duration = Duration::from_secs(10);
 /// The most messages taken from the inbox at a time.
@@ -70,6 +73,7 @@ pub(super) struct Route {
     lookups: Arc<Semaphore>,
     tick_at: Instant,
     linger_until: Instant,
+    watches_until: Instant,
     idle_since: Option<Instant>,
 }
 
@@ -91,6 +95,7 @@ impl Route {
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
             tick_at: now,
             linger_until: now,
+            watches_until: now,
             idle_since: None,
         }
     }
@@ -251,8 +256,8 @@ impl Route {
             self.look_for_moves(now, is_usable);
         }
         let is_lingering = self.queue.awaits_answers() && now < self.linger_until;
-        // Watches are sent long before they can be answered, so they wait for a lift or a tick.
-        if is_usable && (is_tick || (self.queue.can_send(now) && !is_lingering)) {
+        let are_watches_due = is_tick && self.watches_until <= now;
+        if is_usable && (are_watches_due || (self.queue.can_send(now) && !is_lingering)) {
             self.send(now);
         }
         self.reports.flush();
@@ -290,7 +295,7 @@ impl Route {
             if is_empty && awaited <= self.leader.await_height() {
                 return;
             }
-            self.linger_until = now + LINGER;
+            (self.linger_until, self.watches_until) = (now + LINGER, now + WATCH_LINGER);
             self.leader.send(proto::Asks { submissions, deliveries, await_height: awaited.0 });
         }
     }
