@@ -8,7 +8,7 @@ use kedge_ledger::Seat;
 
 use crate::election::Election;
 use crate::leadership::Leadership;
-use crate::log::{Durable, MAX_PAYLOAD_BYTES, Position, Term, WriteId};
+use crate::log::{Durable, LogIndex, MAX_PAYLOAD_BYTES, Position, Term, WriteId};
 use crate::message::{Body, BootId, Floor, Message, RaftBody};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
@@ -207,6 +207,16 @@ impl Committee {
     pub fn leading(&self) -> Option<Term> {
         let term = self.leadership.as_ref()?.term;
         (self.replica.handed_out().term == term).then_some(term)
+    }
+
+    /// How far the log is known to be committed.
+    pub fn committed(&self) -> LogIndex {
+        self.replica.committed().index
+    }
+
+    /// Where the log ends.
+    pub fn last(&self) -> LogIndex {
+        self.replica.last().index
     }
 
     /// How this member stands.

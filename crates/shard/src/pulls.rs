@@ -9,8 +9,9 @@ use kedge_wire::{Pull, Receipts, ToShard};
 use crate::{context::Context, outbox::Outbox, settings::millis};
 
 /// How long the leader holds a pull that it has nothing for. Receipts leave the moment they are
-/// anchored, and the empty answer at the end shows that the leader is alive.
-pub(crate) const LEADER_HOLD: Duration = millis(500);
+/// anchored, and the empty answer at the end shows that the leader is alive. It outlasts the
+/// usual gap between two anchors, so that a busy channel has no empty answers.
+pub(crate) const LEADER_HOLD: Duration = millis(600);
 /// The same for a channel that is quiet, so that idle shards cost nothing however many they are.
 pub(crate) const QUIET_HOLD: Duration = millis(10_000);
 /// How long a destination that has receipts coming may go without a pull before it is nudged. Its

@@ -22,13 +22,13 @@ pub struct Settings {
 pub struct BlockSettings {
     /// The least time between two seals.
     pub interval_ms: u32,
-    /// The least time between two pieces of orders, so that many share one sync.
+    /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
 }
 
 impl Default for BlockSettings {
     fn default() -> Self {
-        Self { interval_ms: 500, group_commit_us: 1000 }
+        Self { interval_ms: 500, group_commit_us: 2000 }
     }
 }
 

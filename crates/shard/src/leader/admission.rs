@@ -64,7 +64,6 @@ pub(crate) struct Admission {
     pending: u64,
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: FxHashMap<AccountId, Nonce>,
-    last_proposal: Moment,
 }
 
 impl Admission {
@@ -106,24 +105,22 @@ impl Admission {
         self.early.operations()
     }
 
-    /// A lone order goes at once. Under load, orders gather so that many share one sync.
-    pub(crate) fn is_due(&self, context: &Context) -> bool {
-        self.drafts.len() > 1 || self.proposal_time(context).is_some_and(|at| at <= context.now)
+    /// Orders wait for a round, unless they have filled a piece.
+    pub(crate) fn is_due(&self, is_round: bool) -> bool {
+        self.drafts.len() > 1 || (is_round && !self.drafts.is_empty())
     }
 
-    pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        self.proposal_time(context).into_iter().chain(self.early.deadline(context))
+    pub(crate) fn deadline(&self, context: &Context) -> Option<Moment> {
+        self.early.deadline(context)
     }
 
     pub(crate) fn propose(
         &mut self,
-        context: &Context,
         room: &mut Room,
         busy: impl Fn(&[Checked]) -> Vec<Busy>,
         log: &mut Log,
     ) {
         while let Some(Draft { inputs, size, waiters }) = self.drafts.pop_front() {
-            self.last_proposal = context.now;
             match log.propose_piece(busy(&inputs), inputs) {
                 Ok(index) => {
                     room.add_orders(size);
@@ -279,11 +276,6 @@ impl Admission {
         if self.next_nonces.get(&applied.payer) == Some(&applied.nonce.next()) {
             self.next_nonces.remove(&applied.payer);
         }
-    }
-
-    fn proposal_time(&self, context: &Context) -> Option<Moment> {
-        let interval = Duration::from_micros(context.settings.block.group_commit_us.into());
-        (!self.drafts.is_empty()).then(|| self.last_proposal + interval)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A source's member that has not answered this long after it should have is given up on.
-const PATIENCE: Duration = millis(400);
+const PATIENCE: Duration = millis(300);
 /// After so many empty answers in a row from a source's leader, with all settled, it is quiet.
 const QUIET_AFTER: u32 = 4;
 /// The pause before trying the next member when one cannot be reached.
@@ -127,9 +127,9 @@ impl Inbox {
         }
     }
 
-    pub(crate) fn advance(
+    pub(crate) fn propose(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         chain: &Chain,
         (room, arrivals): (&mut Room, &mut Arrivals),
         drafted: Size,
@@ -143,6 +143,9 @@ impl Inbox {
             }
             room.add_credits(size);
         }
+    }
+
+    pub(crate) fn pull(&mut self, context: &mut Context, chain: &Chain) {
         self.sources.iter_mut().for_each(|source| source.pull(context, chain));
     }
 

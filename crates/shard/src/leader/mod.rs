@@ -11,7 +11,11 @@ mod form;
 mod homes;
 mod inbox;
 mod room;
+mod rounds;
+mod stagger;
 mod turns;
+
+use std::time::Duration;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
@@ -21,7 +25,8 @@ use kedge_wire::Pulse;
 pub(crate) use self::homes::Homes;
 use self::{
     admission::Admission, anchoring::Anchoring, arrivals::Arrivals, channels::Channels,
-    deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, turns::Turns,
+    deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, rounds::Rounds,
+    stagger::Stagger, turns::Turns,
 };
 use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
 
@@ -57,6 +62,8 @@ pub(crate) struct Leader {
     pub(crate) term: Term,
     admission: Admission,
     room: Room,
+    rounds: Rounds,
+    stagger: Stagger,
     pub(crate) turns: Turns,
     pub(crate) anchoring: Anchoring,
     pub(crate) inbox: Inbox,
@@ -81,6 +88,10 @@ impl Leader {
             term: chain.applied().term,
             admission: Admission::default(),
             room: Room::new(chain),
+            rounds: Rounds::new(Duration::from_micros(
+                context.settings.block.group_commit_us.into(),
+            )),
+            stagger: Stagger::new(context.shard, interval),
             turns: Turns::new(context, chain),
             anchoring: Anchoring::new(context, chain),
             inbox: Inbox::new(context, chain),
@@ -133,10 +144,14 @@ impl Leader {
     ) {
         self.deliveries.advance(context, chain);
         self.anchoring.advance(context, chain, prover, log);
-        self.channels.advance(log);
         self.room.look_around(context, chain, self.turns.are_starved(context));
         let drafted = self.admission.drafted();
-        self.inbox.advance(context, chain, (&mut self.room, &mut self.arrivals), drafted, log);
+        let is_round = self.rounds.is_due(context.now, log.committee.committed());
+        if is_round {
+            self.channels.advance(log);
+            self.inbox.propose(context, chain, (&mut self.room, &mut self.arrivals), drafted, log);
+        }
+        self.inbox.pull(context, chain);
         self.arrivals.advance(context, chain, log);
         self.departures.advance(context, chain);
         self.homes.advance(context, chain, &self.channels);
@@ -149,26 +164,29 @@ impl Leader {
             return self.hand_over(context, &followers, log.committee);
         }
         let sealing = self.may_seal(context, chain, &followers);
-        if sealing || self.admission.is_due(context) {
+        if self.admission.is_due(is_round || sealing) {
             let busy = self.channels.busy(context, chain);
             let busy =
                 |it: &[Checked]| busy.iter().copied().chain(self.homes.busy(chain, it)).collect();
-            self.admission.propose(context, &mut self.room, busy, log);
+            self.admission.propose(&mut self.room, busy, log);
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
             let cost = context.settings.proof.of_orders(self.room.seal().operations);
             self.last_seal = index;
-            self.next_seal = context.now + self.turns.pace(context, cost, &followers);
+            let stretch = self.stagger.stretch(context.now.since(self.next_seal));
+            self.next_seal = context.now + self.turns.pace(context, cost, &followers) + stretch;
         }
         if self.is_block_empty() {
             self.departures.begin_block(context, chain, &mut self.room, log);
         }
+        self.rounds.note(context.now, log.committee.last());
     }
 
     /// The times that must be kept to the millisecond. Some may be past.
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        self.admission.deadlines(context).chain(self.arrivals.deadlines()).chain([self.next_seal])
+        let own = [self.next_seal, self.rounds.next];
+        self.admission.deadline(context).into_iter().chain(self.arrivals.deadlines()).chain(own)
     }
 
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
