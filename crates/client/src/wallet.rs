@@ -21,7 +21,8 @@ use crate::{Client, EventKind, Fate, network::Committee};
 
 /// Pays from one account. Clones share their nonces, and can pay at the same time.
 ///
-/// Two wallets made for one account do not, and get [`PayError::Conflict`] when they collide.
+/// Two wallets made for one account do not, and get [`PayError::Conflict`] when they collide. But
+/// the very same transfer from both is one payment, which both report, so give each a reference.
 #[derive(Clone, Debug)]
 pub struct Wallet {
     client: Client,
