@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use super::segment::{Fill, SLOT_BYTES, Segment, Slot};
 use super::{Archive, MAX_HEIGHT, MAX_RECORD_BYTES};
-use crate::disk::remove_if_present;
 use crate::error::About;
 use crate::{DiskFile, Result, StoreError};
 
@@ -81,8 +80,9 @@ impl Archive {
     }
 
     /// Durably removes the records at `height` and above. A crash in the middle may leave any of
-    /// them, so the caller keeps its reason for forgetting on disk until this returns.
-    pub fn forget_from(&self, height: u64) -> Result<()> {
+    /// them. No node ever does this: tests do, so as to fill the same files again.
+    #[cfg(test)]
+    pub(super) fn forget_from(&self, height: u64) -> Result<()> {
         let mut writer = self.writer.lock();
         writer.or_poison(|| {
             let mut catalog = self.catalog.lock();
@@ -96,7 +96,7 @@ impl Archive {
 
             for (segment, fill) in doomed.into_iter().rev() {
                 let name = segment.name(fill);
-                remove_if_present(&*self.disk, &name).about(&name)?;
+                crate::disk::remove_if_present(&*self.disk, &name).about(&name)?;
             }
             self.disk.sync_folder().about("the data folder")
         })?;
