@@ -1,4 +1,4 @@
-# 005: The log and history stores
+# 005. The log and history stores
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Acknowledging log entries, or whole sealed blocks
+# 006. Acknowledging log entries, or whole sealed blocks
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# What goes in a shard's log, and what does not
+# 010. What goes in a shard's log, and what does not
 
 ## The problem
 

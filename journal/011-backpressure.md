@@ -1,4 +1,4 @@
-# Backpressure: what the limits did when they were first reached
+# 011. Backpressure: what the limits did when they were first reached
 
 ## The problem
 

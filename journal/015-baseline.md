@@ -1,4 +1,4 @@
-# The baseline
+# 015. The baseline
 
 The baseline is the first commit that was shown to carry payments from shard to shard under load, on
 real processes, and to do so again after a stop. Later versions are measured against it.

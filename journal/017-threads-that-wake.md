@@ -1,4 +1,4 @@
-# The first bottleneck: threads that wake
+# 017. The first bottleneck: threads that wake
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# A second of CPU is not a second
+# 018. A second of CPU is not a second
 
 ## The problem
 

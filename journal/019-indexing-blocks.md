@@ -1,4 +1,4 @@
-# 019: Indexing a block at a time, and what else held `bulk` back
+# 019. Indexing a block at a time, and what else held `bulk` back
 
 ## The problem
 

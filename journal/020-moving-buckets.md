@@ -1,4 +1,4 @@
-# Moving buckets
+# 020. Moving buckets
 
 ## The problem
 

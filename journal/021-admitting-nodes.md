@@ -1,4 +1,4 @@
-# Admitting nodes to a running ledger
+# 021. Admitting nodes to a running ledger
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# HTTP, metrics and the console
+# 022. HTTP, metrics and the console
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Backups
+# 023. Backups
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Revoking tokens
+# 024. Revoking tokens
 
 ## The problem
 
