@@ -1,0 +1,61 @@
+# 028. A second reading
+
+An independent review read the tree at c797282 as somebody who is about to take it over, against the
+[habits](../CONTRIBUTING.md#habits). Growing, HTTP, backups, revocation, `pay --file` and the Python client had
+had the least reading, so those were read for correctness too. Scripts looked for repeated lines, unused public
+items, long functions, and names, paths, links and commits in the docs that do not exist.
+
+It did not read the inside of `committee`, `merkle`, `proof` or `lab`, nor most of `store` and `node`, and read
+only parts of `shard`, `host` and `anchor`.
+
+## One wrong answer
+
+**`kedge pay --file` could pay a line twice.** It learns what has been paid from the payer's statement, and took
+every order there for the payer's own. But a payment within one shard is one record in two statements, so money
+that came *in* showed the other payer's nonce. That hid the account's own order with the same nonce, and its line
+was paid again. A higher nonce would have stopped the run instead.
+
+Funding the payout account from its own shard was enough. Four tests missed it, with kills, edited files and
+three runs at once, because their payer had its money from the genesis and was never paid. The rule in the
+module's comment was right, and the code lacked one word of it: *whose* orders.
+`payments_into_the_account_are_not_taken_for_its_own` showed a payee paid twice before ca3bbe8.
+
+## Docs that could have cost money
+
+- The runbook had an operator save each old shard's feed before a restore with `kedge follow`. Without
+  `--from`, that begins after the last anchored block, and so saved none of what was about to be lost.
+- The API said that any reason but `UNKNOWN` means no effect. A revocation ends `PayStream` with
+  `token_revoked` while its payments go on. The guide and the schema now call those unknown.
+- The Rust `Wallet` said that two wallets on one account get a conflict. With the very same transfer, both
+  report the one payment.
+
+## Mended
+
+| Found | Done |
+|---|---|
+| There was no glossary. | [There is.](../docs/glossary.md) |
+| Two of the eleven [planted bugs](016-planted-bugs.md) no longer applied. | They do, and seeds 54 and 0 of the simulator caught them at 953cba3. |
+| Five types each had the same two conversions for serde. | `serde_with` derives them. `serde_plain` is smaller, but drops the parser's message and quotes the text, which may be a token. |
+| A lone signature was checked in four places. | `PublicKey::signed` |
+| The rule for a host's name, a committee's keys, a client's rest between questions and the gateway tests' certificates were each written twice. | Each is written once. |
+| In the gateway, `Cut` and `Place` each meant two things. | Its own are `Breakoff` and `Lease`. |
+| Nothing but tests called `Archive::forget_from`. | It is built only for them. |
+| One of the five counts of refusals did not start at zero for Prometheus. | It does. |
+| The architecture named a file that had moved, sent readers of the seal to a file that members do not seal with, and said that `store` does no I/O. | Corrected. |
+
+The docs' other paths, links, flags and names of tests were all there. No file has 500 lines, and a search found
+no comment that tells the story of a change.
+
+## Left
+
+- **"Hand-over" is a bucket's, and also a leader's.** The second is in the schema, and all through `committee`.
+  `Standing` has two meanings too, and `MainBlock::registry` is the root of the whole roster.
+- **`Recorded` is put together three times,** in `shard/chain.rs`, `host/history/query.rs` and `recall.rs`.
+  Cursors are parsed three times, and most strictly over HTTP.
+- **`shard/chain.rs` holds two ideas:** applying entries, and finding the records that are still in memory. It is
+  the file to split first.
+- **`load/csv.rs` reads CSV by hand,** though `pay --file` uses the `csv` crate. It bounds a line's length, and
+  is part of the yardstick, so it stays as it is.
+- **Clippy allows a function 80 lines, and we say 70.** One is over: the simulator's table of lies, at 76.
+- **Nothing in CI applies the planted bugs,** so they will go stale again.
+- **`kedge token --id` issues a token for an id that is revoked,** because it asks no node. The token opens nothing.
