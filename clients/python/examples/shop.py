@@ -50,6 +50,8 @@ def main(cluster: str, key_file: str, order: str, customer: str, shop: str, pric
         except kedge.KedgeError as error:
             # Even `Refused` speaks only for this run. An earlier one may have got through.
             sys.exit(f"{order} is not settled, so run this again: {error}")
+    if payment.state == "not_kept":
+        sys.exit(f"{order} is too old for the ledger to tell, and may have been paid")
     if payment.state != "credited":
         sys.exit(f"{order} was {payment.state}, and the customer has the money")
     ship(order)

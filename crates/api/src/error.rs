@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{AmendmentError, Epoch, Flaw, Home, Nonce, OrderId};
-use kedge_service::{Failure, Overload, Refusal};
+use kedge_ledger::{AmendmentError, Epoch, Flaw, Height, Home, Nonce, OrderId};
+use kedge_service::{Cursor, Failure, Overload, Refusal};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -75,7 +75,9 @@ impl Error {
             }
             Self::Refused(Refusal::Overloaded { .. }) => Code::ResourceExhausted,
             Self::Refused(Refusal::NoSuchAccount(_) | Refusal::NoSuchRecord) => Code::NotFound,
-            Self::Refused(Refusal::NotYet | Refusal::TooOld | Refusal::NotKept) => Code::OutOfRange,
+            Self::Refused(
+                Refusal::NotYet | Refusal::TooOld | Refusal::NotKept | Refusal::Pruned(_),
+            ) => Code::OutOfRange,
             Self::Refused(
                 Refusal::NonceGap(_)
                 | Refusal::Elsewhere(_)
@@ -152,7 +154,12 @@ impl From<Error> for proto::Failure {
             retry_after_us: error.retry_after().map(microseconds),
             subject,
             nonce: if let Error::Refused(Refusal::NonceGap(id)) = error { id.nonce.0 } else { 0 },
-            epoch: if let Error::Refused(Refusal::Elsewhere(it)) = error { it.epoch.0 } else { 0 },
+            epoch: match error {
+                Error::Refused(
+                    Refusal::Elsewhere(Home { epoch, .. }) | Refusal::Pruned(Cursor { epoch, .. }),
+                ) => epoch.0,
+                _ => 0,
+            },
         }
     }
 }
@@ -172,6 +179,7 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::Elsewhere(home) => (Reason::Elsewhere, home.shard.get()),
         Refusal::Moving => (Reason::Moving, 0),
         Refusal::NotKept => (Reason::NotKept, 0),
+        Refusal::Pruned(kept) => (Reason::Pruned, kept.place.height.0),
         Refusal::Earlier => (Reason::Earlier, 0),
         Refusal::Flawed(Flaw::NoSuchShard) => (Reason::NoSuchShard, 0),
         Refusal::Flawed(Flaw::BatchSize) => (Reason::BatchSize, 0),
@@ -233,6 +241,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         }
         Reason::Moving => Refusal::Moving.into(),
         Reason::NotKept => Refusal::NotKept.into(),
+        Reason::Pruned => Refusal::Pruned(Cursor::at(Epoch(failure.epoch), Height(subject))).into(),
         Reason::Earlier => Refusal::Earlier.into(),
         Reason::NoSuchShard => Refusal::Flawed(Flaw::NoSuchShard).into(),
         Reason::BatchSize => Refusal::Flawed(Flaw::BatchSize).into(),

@@ -159,6 +159,7 @@ fn errors() -> Vec<Error> {
         Refusal::Moving,
         Refusal::Earlier,
         Refusal::NotKept,
+        Refusal::Pruned("3:4097.0".parse().unwrap()),
         Refusal::NoSuchAccount(account(7)),
         Refusal::NotOwner(account(8)),
         Refusal::ZeroAmount,

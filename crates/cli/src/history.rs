@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kedge_client::Error;
 use kedge_ledger::{AccountId, Amount, Place, ShardId};
-use kedge_service::{Cursor, Line, MAX_PAGE};
+use kedge_service::{Cursor, Line, MAX_PAGE, Refusal};
 use serde::Serialize;
 
 use crate::{
@@ -68,7 +69,8 @@ pub(crate) fn statement(args: StatementArgs) -> Result<()> {
             .with_context(|| format!("account {account} does not exist"))?;
         let (mut lines, mut next, mut more) = (Vec::new(), args.from, true);
         while more && lines.len() < args.limit as usize {
-            let page = client.statement(account, next, args.limit - lines.len() as u32).await?;
+            let page = client.statement(account, next, args.limit - lines.len() as u32).await;
+            let page = page.map_err(|error| broke_off("statement", next, error))?;
             let view =
                 |it: &Line| LineView { recorded: (&it.recorded).into(), balance: it.balance };
             lines.extend(page.items.iter().map(view));
@@ -110,8 +112,7 @@ pub(crate) fn follow(args: FollowArgs) -> Result<()> {
         let mut left = args.limit.unwrap_or(u64::MAX);
         while left > 0 {
             let page = connection.client.feed(shard, from, left.min(MAX_PAGE.into()) as u32).await;
-            let page =
-                page.with_context(|| format!("the feed broke off; go on with --from {from}"))?;
+            let page = page.map_err(|error| broke_off("feed", from.into(), error))?;
             for view in page.items.iter().map(RecordedView::from) {
                 let for_people = || format!("{:>10}  {}  {}", view.place, view.time, view.record);
                 output::print(args.target.json, &view, for_people)?;
@@ -123,4 +124,16 @@ pub(crate) fn follow(args: FollowArgs) -> Result<()> {
         }
         Ok(())
     })
+}
+
+fn broke_off(what: &str, from: Cursor, error: Error) -> anyhow::Error {
+    match error {
+        Error::Refused(Refusal::Pruned(kept)) => {
+            anyhow::anyhow!(
+                "the {what} from {from} is no longer kept; --from {kept} shows what is left"
+            )
+        }
+        _ => anyhow::Error::new(error)
+            .context(format!("the {what} broke off; go on with --from {from}")),
+    }
 }

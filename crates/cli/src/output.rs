@@ -25,6 +25,11 @@ pub(crate) enum Unpaid {
          or `kedge cancel PAYER NONCE`"
     )]
     Unknown = 6,
+    #[error(
+        "the nonce is used, and its outcome is no longer kept; it may have been paid, so look in \
+         your own books before you pay again"
+    )]
+    NotKept = 7,
 }
 
 /// The same exit code, with other advice.

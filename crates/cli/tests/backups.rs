@@ -62,7 +62,7 @@ fn a_restored_ledger_has_the_money_and_nonces_of_that_height_and_takes_nothing_o
         rows.map(|(id, change, nonce)| format!("{id},{},{nonce}\n", BALANCE as i64 + change));
     assert!(succeed(&mut dev.command_line("export")).contains(&rows.concat()));
     refuse(&mut dev.command_line("payment 1 0"), "is used, and its outcome is no longer kept");
-    assert_eq!(dev.command_line("pay 1 2 7 --nonce 0").output().unwrap().status.code(), Some(6));
+    assert_eq!(dev.command_line("pay 1 2 7 --nonce 0").output().unwrap().status.code(), Some(7));
     assert_eq!(dev.ask("pay 1 2 1")["nonce"], 2);
     assert_eq!(dev.ask("audit")["ok"], true);
     nothing_carries_over(&Cluster::load(&old.path().join("cluster.toml")).unwrap(), &dev.cluster());

@@ -44,6 +44,8 @@ pub enum Fate {
     Conflict(Recorded),
     /// It had no effect, and never will.
     Refused(Error),
+    /// The nonce is used, and its outcome is no longer kept. This order may have been paid long ago.
+    NotKept,
     /// It may yet take its nonce.
     Unknown,
 }
@@ -55,6 +57,7 @@ impl Fate {
             (EventKind::Acknowledged(it), _) => *self = Self::Acknowledged(Progress::new(it)),
             (EventKind::Conflict(recorded), _) => *self = Self::Conflict(recorded),
             (EventKind::Refused(error), _) => *self = Self::Refused(error),
+            (EventKind::NotKept, _) => *self = Self::NotKept,
             (EventKind::Final, Self::Acknowledged(progress)) => progress.is_final = true,
             (EventKind::Credited(it) | EventKind::Returned(it), Self::Acknowledged(progress)) => {
                 progress.delivery = Some(it);

@@ -9,13 +9,13 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kedge_api::{Error, Malformed};
 use kedge_ledger::{
     BucketId, BucketMap, Epoch, Hash, Height, Home, Input, Move, MoveOrder, OrderId, SecretKey,
     ShardId, Signed,
 };
-use kedge_service::{Query, Recorded, Refusal, Reply, Request};
+use kedge_service::{Cursor, Query, Recorded, Refusal, Reply, Request};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
@@ -121,15 +121,24 @@ impl Access {
             Err(Error::Refused(Refusal::Earlier)) => {}
             answer => return answer,
         }
-        let mut home = Some(self.network.first_home(bucket));
-        while let Some(at) = home {
-            let request = Request::Query(Query::Taken(id));
-            if let Some(found) = left().read(Committee::Shard(at.shard), request, accept).await? {
-                return Ok(Some(found));
+        let taken = |shard| async move {
+            left().read(Committee::Shard(shard), Request::Query(Query::Taken(id)), accept).await
+        };
+        let retrace = async {
+            let mut home = Some(self.network.first_home(bucket));
+            while let Some(at) = home {
+                if let Some(found) = taken(at.shard).await? {
+                    return Ok(Some(found));
+                }
+                home = left().departure(bucket, at).await?.map(|(_, next)| next);
             }
-            home = left().departure(bucket, at).await?.map(|(_, next)| next);
-        }
-        Err(Refusal::NotKept.into())
+            Ok(None)
+        };
+        let found = match retrace.await {
+            Err(Error::Refused(Refusal::Pruned(_))) => self.canvass(taken).await?,
+            found => found?,
+        };
+        found.map(Some).ok_or(Refusal::NotKept.into())
     }
 
     /// The shard that is, or was, `bucket`'s home in `epoch`.
@@ -138,9 +147,38 @@ impl Access {
         let mut home = if known.epoch <= epoch { known } else { self.network.first_home(bucket) };
         while home.epoch < epoch {
             let never = || Malformed(format!("bucket {bucket} has had no epoch {epoch}"));
-            home = self.departure(bucket, home).await?.ok_or_else(never)?.1;
+            home = match self.departure(bucket, home).await {
+                Err(Error::Refused(Refusal::Pruned(_))) => {
+                    let was_home = |shard| async move {
+                        self.departure(bucket, Home { shard, epoch }).await.map(|_| Some(shard))
+                    };
+                    let pruned = || Refusal::Pruned(Cursor::at(epoch.next(), Height(0))).into();
+                    return self.canvass(was_home).await?.ok_or_else(pruned);
+                }
+                departure => departure?.ok_or_else(never)?.1,
+            };
         }
         Ok(home.shard)
+    }
+
+    /// Asks every shard, for when a bucket's trail is pruned. It gives `None` only if all have answered.
+    async fn canvass<T, F: Future<Output = Result<Option<T>, Error>>>(
+        &self,
+        ask: impl Fn(ShardId) -> F,
+    ) -> Result<Option<T>, Error> {
+        let (mut answers, mut otherwise) =
+            (FuturesUnordered::from_iter(self.network.shards().map(ask)), Ok(None));
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(found)) => return Ok(Some(found)),
+                Ok(None)
+                | Err(Error::Refused(
+                    Refusal::Pruned(_) | Refusal::Earlier | Refusal::Elsewhere(_),
+                )) => {}
+                Err(error) => otherwise = Err(error),
+            }
+        }
+        otherwise
     }
 
     /// Asks for a map, and learns what it can from it.

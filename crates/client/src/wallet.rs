@@ -59,6 +59,9 @@ pub enum PayError {
     /// It may yet take effect, so paying again could pay twice. Resend it or cancel it.
     #[error("the outcome of payment {0} is unknown; resend it or cancel it")]
     Unknown(OrderId),
+    /// It may have been paid long ago, so paying again could pay twice. Only your own books can tell.
+    #[error("the nonce of payment {0} is used, and its outcome is no longer kept")]
+    NotKept(OrderId),
     /// This different order took its nonce. Paying again is safe.
     #[error("a different order took the payment's nonce")]
     Conflict(Box<Recorded>),
@@ -113,6 +116,10 @@ impl Wallet {
                 recorded
             }
             Some(Fate::Refused(error)) => return Err(error),
+            Some(Fate::NotKept) => {
+                self.nonces.lock().used(nonce);
+                return Err(Refusal::NotKept.into());
+            }
             Some(Fate::Unknown) | None => return Err(Error::Unknown),
         };
         self.nonces.lock().used(nonce);
@@ -179,7 +186,7 @@ impl Nonces {
     fn note(&mut self, transfer: Transfer, fate: &Fate) {
         match fate {
             Fate::Acknowledged(_) => self.used(transfer.nonce),
-            Fate::Conflict(_) => {
+            Fate::Conflict(_) | Fate::NotKept => {
                 self.used(transfer.nonce);
                 self.is_current = false;
             }
@@ -222,6 +229,7 @@ impl Payment {
             },
             Fate::Conflict(recorded) => Err(PayError::Conflict(recorded.into())),
             Fate::Refused(error) => Err(PayError::Refused(error)),
+            Fate::NotKept => Err(PayError::NotKept(self.transfer.id())),
             Fate::Unknown => Err(PayError::Unknown(self.transfer.id())),
         }
     }

@@ -50,11 +50,11 @@ export function duration(ms) {
 
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 
-/** Gives the answer's JSON, or throws an error that has the status, if there was one. */
+/** Gives the answer's JSON, or throws an error that has the problem's fields, if there was one. */
 export async function ask(path, patienceMs = 15_000) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(patienceMs) });
   const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
+  if (!response.ok) throw Object.assign(new Error(body.detail), body, { status: response.status });
   return body;
 }

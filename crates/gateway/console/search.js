@@ -81,12 +81,19 @@ function steps({ state, is_final, record, delivery }) {
   return [acknowledged, final, step(look, name, where(delivery), later)];
 }
 
+/** The first page from `from` on that is still kept. */
+async function kept(path, from) {
+  try {
+    return await ask(`${path}/statement?from=${from}&limit=${PAGE_LINES}`);
+  } catch (error) {
+    if (error.reason !== "pruned") throw error;
+    return { ...(await kept(path, error.from)), isPruned: true };
+  }
+}
+
 export async function accountDetail(number, from = "0.0") {
   const path = `/v1/accounts/${number}`;
-  const [standing, page] = await Promise.all([
-    ask(path),
-    ask(`${path}/statement?from=${from}&limit=${PAGE_LINES}`),
-  ]);
+  const [standing, page] = await Promise.all([ask(path), kept(path, from)]);
   const last = standing.nonce - 1;
   const rows = page.lines.map((it) => line(Number(number), it));
   const content = [
@@ -97,6 +104,7 @@ export async function accountDetail(number, from = "0.0") {
       el("b", whole(standing.balance)),
       last >= 0 && [" · ", link(`payment/${number}/${last}`, "its latest payment")],
     ),
+    page.isPruned && el("p.quiet", "Earlier lines are no longer kept."),
     rows.length > 0
       ? table(["Time", "Payment", "What", "Reference", ">Amount", ">Balance"], rows)
       : el("p.quiet", "No lines here."),

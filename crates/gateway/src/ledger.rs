@@ -102,6 +102,7 @@ impl Ledger for Service {
             Some(Fate::Acknowledged(progress)) => Ok(Response::new(progress.into())),
             Some(Fate::Conflict(winner)) => Ok(Response::new(Progress::new(winner).into())),
             Some(Fate::Refused(error)) => Err(error.into()),
+            Some(Fate::NotKept) => Ok(Response::new(bare(State::NotKept))),
             Some(Fate::Unknown) | None => Err(Error::Unknown.into()),
         }
     }
@@ -233,6 +234,7 @@ fn payment(fate: Fate) -> Result<proto::Payment, Error> {
             proto::Payment { state: State::Conflict.into(), ..Progress::new(other).into() }
         }
         Fate::Refused(error) => return Err(error),
+        Fate::NotKept => bare(State::NotKept),
         Fate::Unknown => bare(State::Unknown),
     })
 }

@@ -68,7 +68,7 @@ impl MainRole {
                 }
             }
             // It admits nothing new of its own: all that it writes finishes acknowledged work.
-            Notice::DiskLow(_) => {}
+            Notice::Upkeep { .. } => {}
             Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
             Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
         }

@@ -36,6 +36,7 @@ pub(crate) struct ShardRole {
     due: Vec<(RequestId, Query)>,
     queries: Queries,
     history: Arc<History>,
+    retention_blocks: u64,
 }
 
 impl ShardRole {
@@ -63,7 +64,7 @@ impl ShardRole {
                 Chain::origin(state)
             }
         };
-        let Settings { block, proof, limits, .. } = *settings;
+        let Settings { block, proof, limits, disk, .. } = *settings;
         let settings = kedge_shard::Settings { block, proof, limits };
         Ok(Self {
             history: replica.history(),
@@ -72,6 +73,7 @@ impl ShardRole {
             reads: Reads::default(),
             due: Vec::new(),
             queries: Queries::default(),
+            retention_blocks: disk.retention_blocks,
         })
     }
 
@@ -84,7 +86,12 @@ impl ShardRole {
             }
             Notice::Archived(height) => self.member.handle_archived(Height(height)),
             Notice::WantCheckpoint => self.member.want_checkpoint(),
-            Notice::DiskLow(low) => self.member.set_disk_low(low),
+            Notice::Upkeep { is_disk_low } => {
+                self.member.set_disk_low(is_disk_low);
+                if self.retention_blocks > 0 {
+                    self.replica.release(self.member.chain().prunable(self.retention_blocks).0);
+                }
+            }
             Notice::Install(Loaded::Shard(chain)) => {
                 self.member.install(&self.replica.committee, *chain);
             }

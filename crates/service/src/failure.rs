@@ -5,6 +5,8 @@ use std::time::Duration;
 use derive_more::Display;
 use kedge_ledger::{AccountId, AmendmentError, Flaw, Home, OrderId, Seat};
 
+use crate::Cursor;
+
 /// Why a request has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -56,9 +58,12 @@ pub enum Refusal {
     /// The nonce is used, and this shard has no record of it. One of the bucket's homes has.
     #[error("that happened before the account moved here")]
     Earlier,
-    /// The nonce was used before the backup that this ledger was restored from.
+    /// The nonce is used, and its record or its receipt's is pruned, or from before a restore.
     #[error("that nonce is used, and its outcome is no longer kept")]
     NotKept,
+    /// The answer needs blocks that are pruned. A statement or a feed can go on from this cursor.
+    #[error("that part of the history is no longer kept; what is left begins at {0}")]
+    Pruned(Cursor),
     /// The signature is bad, or something else that needs no state.
     #[error(transparent)]
     Flawed(#[from] Flaw),
@@ -111,6 +116,7 @@ impl Refusal {
             | Self::NoSuchRecord
             | Self::TooOld
             | Self::NotKept
+            | Self::Pruned(_)
             | Self::Amendment(_)
             | Self::WrongRole => None,
         }

@@ -81,7 +81,7 @@ pub enum Answer {
     /// A different order took the nonce, so this one never will.
     Conflict(Recorded),
     /// Some order took the nonce, and this member has not got that part of the archive. Another
-    /// member can say which, or an earlier home of the payer's bucket.
+    /// member can say which, or an earlier home of the payer's bucket, unless it is pruned.
     Used,
     /// The payer lives on another shard. The same signed orders can be sent there too.
     Elsewhere(Home),
@@ -123,6 +123,13 @@ pub struct Cursor {
     pub epoch: Epoch,
     /// Where on that shard.
     pub place: Place,
+}
+
+impl Cursor {
+    /// The start of block `height`, at the home of `epoch`.
+    pub fn at(epoch: Epoch, height: Height) -> Self {
+        Self { epoch, place: Place { height, index: 0 } }
+    }
 }
 
 /// A place in the account's first home.

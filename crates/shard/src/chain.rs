@@ -113,6 +113,13 @@ impl Chain {
         self.archived
     }
 
+    /// The last block that may be pruned, if `kept` of the archive's must stay. One whose receipts or
+    /// buckets are still on their way stays too, with all after it: audits and backups read them.
+    pub fn prunable(&self, kept: u64) -> Height {
+        let aged = self.archived().0.saturating_sub(kept);
+        Height(self.outbox.oldest_block().map_or(aged, |oldest| aged.min(oldest.0 - 1)))
+    }
+
     /// The last block that is anchored, and by which main block.
     pub fn finality(&self) -> Finality {
         self.anchored.as_ref().map_or_else(Finality::default, |(anchor, _)| Finality {

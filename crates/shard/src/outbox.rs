@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Books, Bundle, Channel, Evidence, Genesis, HandOver, Input, Sequence, ShardId, Ticket,
+    Books, Bundle, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId, Ticket,
     check_inputs,
 };
 
@@ -55,6 +55,12 @@ impl Outbox {
     /// How many receipts for `destination` are anchored.
     pub(crate) fn end(&self, destination: ShardId) -> Sequence {
         self.0.get(&destination).map_or(Sequence(0), Queue::end)
+    }
+
+    /// The first block that sent something which is not known to be final at the other end.
+    pub(crate) fn oldest_block(&self) -> Option<Height> {
+        let firsts = self.0.values().filter_map(|queue| queue.bundles.front());
+        firsts.map(|bundle| bundle.anchor.header.height()).min()
     }
 
     /// Every hand-over whose adoption is not known to be final.

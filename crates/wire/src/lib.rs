@@ -268,6 +268,8 @@ pub enum CatchUp {
         #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
         records: Vec<Bytes>,
     },
+    /// The first record that was asked for is pruned, with all up to this height.
+    Pruned(u64),
 }
 
 formats!(Message = "message");

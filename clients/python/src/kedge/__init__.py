@@ -1,7 +1,7 @@
 """A client for the Kedge payments ledger. `Client` reads and submits, and `Wallet` picks nonces."""
 
 from .client import Client, Submission
-from .errors import KedgeError, Pending, ReadFailed, Refused, Unknown
+from .errors import KedgeError, Pending, Pruned, ReadFailed, Refused, Unknown
 from .model import (
     Account,
     Balances,
@@ -34,6 +34,7 @@ __all__ = [
     "Opening",
     "Payment",
     "Pending",
+    "Pruned",
     "ReadFailed",
     "Record",
     "Refused",

@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 import httpx
 
 from . import model
-from .errors import KedgeError, Pending, ReadFailed, Refused, Unknown
+from .errors import KedgeError, Pending, Pruned, ReadFailed, Refused, Unknown
 from .model import Cancellation, Opening, Order, Payment, Stage
 from .nodes import Call, Cluster, M, Nodes
 from .signing import Items, Key, Name
@@ -164,6 +164,8 @@ class Client:
     def _read(self, call: Call, kind: type[M], timeout: float | None) -> M:
         try:
             return next(self._nodes.answers(call, kind, self._deadline(timeout)))
+        except Pruned:
+            raise
         except KedgeError as error:
             raise ReadFailed(error.reason, error.detail) from None
 

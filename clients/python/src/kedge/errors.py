@@ -33,3 +33,13 @@ class Pending(KedgeError):
 
 class ReadFailed(KedgeError):
     """A question got no answer. That says nothing of any payment."""
+
+
+class Pruned(ReadFailed):
+    """That part of the history is no longer kept."""
+
+    def __init__(self, detail: str, cursor: str) -> None:
+        super().__init__("pruned", detail)
+        self.args = detail, cursor
+        self.cursor = cursor
+        """Where a statement or a feed can go on from."""

@@ -6,7 +6,15 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializ
 
 Stage = Literal["acknowledged", "final", "credited"]
 State = Literal[
-    "unknown", "unused", "in_flight", "credited", "declined", "returned", "cancelled", "conflict"
+    "unknown",
+    "unused",
+    "in_flight",
+    "credited",
+    "declined",
+    "returned",
+    "cancelled",
+    "conflict",
+    "not_kept",
 ]
 
 AccountId = Annotated[int, Field(ge=0, lt=2**40)]
@@ -89,7 +97,7 @@ class Payment(Model):
         """Whether there is nothing more to wait for, which is also so of a decline."""
         if self.state in ("unknown", "unused"):
             return False
-        if self.state == "conflict" or stage == "acknowledged":
+        if self.state in ("conflict", "not_kept") or stage == "acknowledged":
             return True
         return self.is_final if stage == "final" else self.state != "in_flight"
 
@@ -162,3 +170,4 @@ class Problem(Model):
     reason: str
     detail: str
     retry_after_ms: int | None = None
+    kept_from: str | None = Field(default=None, validation_alias="from")

@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar
 import httpx
 from pydantic import ValidationError
 
-from .errors import KedgeError
+from .errors import KedgeError, Pruned
 from .model import Model, Problem
 
 # These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
@@ -74,6 +74,8 @@ class Nodes:
             pause = random.uniform(backoff / 2, backoff)
             backoff = min(2 * backoff, LONGEST_PAUSE)
             if isinstance(answer, Problem):
+                if answer.kept_from is not None:
+                    raise Pruned(answer.detail, answer.kept_from)
                 error = KedgeError(answer.reason, answer.detail)
                 if answer.retry_after_ms is not None:
                     pause += answer.retry_after_ms / 1000

@@ -27,7 +27,7 @@ const MAX_UNDER_WAY: usize = 256;
 #[derive(clap::Args)]
 #[command(
     after_help = "Exit codes: 0 paid, 3 declined or returned, 4 refused (certainly no effect), \
-5 acknowledged but\nnot further in time, 6 unknown (it may yet take effect)."
+5 acknowledged but\nnot further in time, 6 unknown (it may yet take effect), 7 too old to tell."
 )]
 pub(crate) struct Args {
     /// Who pays
@@ -50,8 +50,9 @@ pub(crate) struct Args {
     /// once, ever, so it is safe to run again
     #[arg(long, value_name = "CSV", conflicts_with_all = ["payer", "reference", "nonce", "stdin"])]
     file: Option<PathBuf>,
-    /// Confirm that the file holds nothing that was paid before this ledger was restored
-    #[arg(long, requires = "file")]
+    /// Confirm that the file holds nothing that was paid before this ledger was restored, or in history
+    /// that has been pruned
+    #[arg(long, visible_alias = "after-pruning", requires = "file")]
     after_restore: bool,
     /// acknowledged, final or credited
     #[arg(long, value_name = "STAGE", default_value_t = Stage::Credited)]

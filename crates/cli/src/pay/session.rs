@@ -179,6 +179,7 @@ impl Followed {
             }
             EventKind::Refused(error) => ("refused", error.to_string(), Some(Unpaid::Refused)),
             EventKind::InDoubt => return ("in doubt", "still trying".into(), None),
+            EventKind::NotKept => ("not kept", String::new(), Some(Unpaid::NotKept)),
             EventKind::Unknown => ("unknown", String::new(), Some(Unpaid::Unknown)),
         };
         self.outcome = if unpaid.is_some() && !detail.is_empty() {

@@ -128,6 +128,12 @@ impl Following {
         }
     }
 
+    pub(super) fn not_kept(&mut self, id: u64, at: Instant, out: &mut Reports) {
+        if let Some(followed) = self.orders.remove(&id) {
+            followed.report(EventKind::NotKept, at, true, out);
+        }
+    }
+
     /// The shard is final up to `height`. Gives whether that is news.
     pub(super) fn finalize(&mut self, height: Height, at: Instant, out: &mut Reports) -> bool {
         if height <= self.final_height {

@@ -72,7 +72,7 @@ pub struct Event {
 
 /// An order is `Acknowledged`, then `Final`, and then, if its money left the shard, `Credited` or
 /// `Returned`. Or it gets just one of `Conflict`, `Refused` and `Unknown`. `InDoubt` may come
-/// before any of them.
+/// before any of them, and `NotKept` can end an old order at any point.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// It took its nonce. If the record is `Paid`, the payee is credited as of now.
@@ -92,6 +92,8 @@ pub enum EventKind {
     InDoubt,
     /// The deadline came, and some attempt may have taken the nonce or may yet.
     Unknown,
+    /// The nonce is used, and its outcome is no longer kept. This order may have been paid long ago.
+    NotKept,
     /// It is acknowledged and will go on, but the deadline came before its last stage.
     Expired,
 }

@@ -53,6 +53,8 @@ pub(super) enum Message {
     /// Back to it, with the id that it follows the order by.
     Delivered(u64, Recorded, Instant),
     LookedUp(u64, Answer),
+    /// What became of the order, or of its receipt, is pruned.
+    NotKept(u64),
 }
 
 pub(super) struct Route {
@@ -130,6 +132,7 @@ impl Route {
             Message::Watch(watch) => self.watches.push(watch),
             Message::Delivered(id, it, at) => self.following.delivered(id, it, at, reports),
             Message::LookedUp(id, answer) => self.following.looked_up(id, answer, now, reports),
+            Message::NotKept(id) => self.following.not_kept(id, now, reports),
         }
     }
 
@@ -220,6 +223,11 @@ impl Route {
                 self.leader.advanced(now);
                 if let Some(router) = self.router.upgrade() {
                     router.send(watch.route, Message::Delivered(watch.id, arrival, now));
+                }
+            }
+            Err(Error::Refused(Refusal::NotKept)) => {
+                if let Some(router) = self.router.upgrade() {
+                    router.send(watch.route, Message::NotKept(watch.id));
                 }
             }
             Ok(_) => self.watches.retry(watch, now, Duration::ZERO),
@@ -332,11 +340,11 @@ impl Route {
         }
         for (id, order, deadline) in self.following.lookups.drain(..) {
             let (shard, router) = (self.shard, self.router.clone());
-            let lookup = look_up(self.access.clone(), order, self.lookups.clone());
+            let lookup = look_up(self.access.clone(), (id, order), self.lookups.clone());
             tokio::spawn(async move {
-                let answer = timeout_at(deadline.into(), lookup).await;
-                if let (Ok(answer), Some(router)) = (answer, router.upgrade()) {
-                    router.send(shard, Message::LookedUp(id, answer));
+                let news = timeout_at(deadline.into(), lookup).await;
+                if let (Ok(news), Some(router)) = (news, router.upgrade()) {
+                    router.send(shard, news);
                 }
             });
         }
@@ -344,12 +352,15 @@ impl Route {
 }
 
 /// Asks the payer's homes what took the nonce of `order`, for as long as asking may help.
-async fn look_up(access: Access, order: Order, turns: Arc<Semaphore>) -> Answer {
+async fn look_up(access: Access, (id, order): (u64, Order), turns: Arc<Semaphore>) -> Message {
     let _turn = turns.acquire().await;
     loop {
         match access.order(order.id()).await {
-            Ok(Some(recorded)) => return Answer::to(&order, recorded),
-            Err(error) if error.retry_after().is_none() => return Answer::Used,
+            Ok(Some(recorded)) => return Message::LookedUp(id, Answer::to(&order, recorded)),
+            Err(Error::Refused(Refusal::NotKept)) => return Message::NotKept(id),
+            Err(error) if error.retry_after().is_none() => {
+                return Message::LookedUp(id, Answer::Used);
+            }
             Ok(None) | Err(_) => sleep(TICK).await,
         }
     }

@@ -12,6 +12,7 @@ use kedge_api::{
     Error, Malformed,
     proto::{self, failure::Reason},
 };
+use kedge_service::Refusal;
 use serde::Serialize;
 use tonic::{Code, Status};
 use utoipa::{
@@ -39,7 +40,7 @@ const STATUSES: &[(u16, &[Code], &str)] = &[
     (
         409,
         &[Code::FailedPrecondition, Code::OutOfRange],
-        "It does not fit the ledger as it stands: a nonce or a height has not been reached, or the payers live on several shards.",
+        "It does not fit the ledger as it stands: a nonce or a height has not been reached or is no longer kept, or the payers live on several shards.",
     ),
     (413, &[], "The body is over 1 MiB."),
     (415, &[], "The body is not `application/json`."),
@@ -75,6 +76,9 @@ pub(super) struct Problem {
     /// With `nonce_gap`: the nonce that must come first.
     #[serde(skip_serializing_if = "Option::is_none")]
     nonce: Option<u64>,
+    /// With `pruned`: the cursor that a statement or a feed can go on from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<String>,
     /// The account, shard or scope that the reason speaks of, if it speaks of one.
     subject: u64,
 }
@@ -96,6 +100,11 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let found = STATUSES.iter().find(|(_, codes, _)| codes.contains(&error.code()));
+        let from = if let Error::Refused(Refusal::Pruned(it)) = error {
+            Some(it.to_string())
+        } else {
+            None
+        };
         let failure = proto::Failure::from(error);
         let reason = failure.reason();
         let name = word(reason.as_str_name());
@@ -108,6 +117,7 @@ impl From<Error> for Problem {
             reason: name,
             retry_after_ms: failure.retry_after_us.map(|wait| wait.div_ceil(1000)),
             nonce: (reason == Reason::NonceGap).then_some(failure.nonce),
+            from,
             subject: failure.subject,
         }
     }

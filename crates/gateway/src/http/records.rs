@@ -28,6 +28,7 @@ pub(super) struct Payment {
     /// - `declined`, `returned`, `cancelled`: the nonce is used, and the payer has the money.
     /// - `conflict`: a different order took the nonce. The record is that order's.
     /// - `unused`: nothing has taken the nonce so far. An order that is on its way still may.
+    /// - `not_kept`: the nonce is used, and its outcome is no longer kept. It may have been paid.
     /// - `unknown`: it is not known whether this order took the nonce. Send it again.
     #[schema(examples("credited"))]
     state: String,

@@ -1,8 +1,10 @@
 //! The past: the archive, and for a shard an index into it.
 //!
-//! The archive may have holes, but the index never has: it covers blocks 1 to some height, all of
-//! them. A question that needs more than that is referred to another member, never answered in part.
+//! The archive may have holes, but the index never has: it covers all blocks from the first that is
+//! not pruned to some height. A question that needs later ones is referred to another member, and one
+//! that needs earlier ones is refused. Neither is ever answered in part.
 
+mod pruning;
 mod query;
 mod recall;
 mod rows;
@@ -36,6 +38,10 @@ pub(crate) struct History {
     /// `None` for the main shard, which needs none.
     index: Option<Arc<dyn Index>>,
     indexed: AtomicU64,
+    /// The blocks up to here are gone.
+    pruned: AtomicU64,
+    /// So are the index's rows for those up to here.
+    swept: AtomicU64,
     index_is_damaged: AtomicBool,
     /// Readers hold this, so that the index is not cleared between their looking at how far it
     /// reaches and their reading it.
@@ -46,16 +52,20 @@ pub(crate) struct History {
 impl History {
     pub(crate) fn open(kind: &Kind, archive: Archive, index: Arc<dyn Index>) -> Result<Self> {
         let index = kind.shard.map(|_| index);
-        let indexed = index.as_deref().map_or(Ok(0), rows::indexed);
+        let extent = index.as_deref().map_or(Ok((0, 0)), rows::extent);
+        let index_is_damaged = matches!(extent, Err(StoreError::Damaged { .. }));
+        let (pruned, indexed) = if index_is_damaged { (0, 0) } else { extent? };
+        if pruned > 0 {
+            archive.prune(pruned)?;
+        }
         Ok(Self {
             genesis: kind.genesis.clone(),
             archive,
             index,
-            index_is_damaged: AtomicBool::new(matches!(indexed, Err(StoreError::Damaged { .. }))),
-            indexed: AtomicU64::new(match indexed {
-                Err(StoreError::Damaged { .. }) => 0,
-                indexed => indexed?,
-            }),
+            index_is_damaged: AtomicBool::new(index_is_damaged),
+            indexed: AtomicU64::new(indexed),
+            pruned: AtomicU64::new(pruned),
+            swept: AtomicU64::new(0),
             clearing: RwLock::new(()),
             kept: Kept::default(),
         })
@@ -101,8 +111,12 @@ impl History {
         if self.index_is_damaged.load(Ordering::Acquire) {
             tracing::error!("the index is damaged, and is being built again");
             let _clearing = self.clearing.write();
-            self.indexed.store(0, Ordering::Release);
+            let pruned = self.pruned().0;
+            self.indexed.store(pruned, Ordering::Release);
             index.clear()?;
+            if pruned > 0 {
+                rows::set_extent(&**index, (pruned, pruned))?;
+            }
             self.index_is_damaged.store(false, Ordering::Release);
         }
         let before = self.indexed.load(Ordering::Acquire);
@@ -129,6 +143,7 @@ impl History {
     }
 
     fn block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
+        self.has_kept(height)?;
         let block = self.record(height.0).and_then(|bytes| AnchoredBlock::decode(&bytes).ok());
         block.ok_or(Refusal::HistoryIncomplete)
     }
@@ -143,7 +158,7 @@ impl History {
         let indexed = Height(self.indexed.load(Ordering::Acquire));
         let usable = indexed >= through && !self.index_is_damaged.load(Ordering::Acquire);
         let index = self.index.as_deref().filter(|_| usable).ok_or(Refusal::HistoryIncomplete)?;
-        look(Lookups { index, indexed }).map_err(|error| {
+        look(Lookups { index, pruned: self.pruned(), indexed }).map_err(|error| {
             tracing::error!(%error, "cannot read the index");
             drop(self.unless_damaged(Err(error)));
             Refusal::HistoryIncomplete

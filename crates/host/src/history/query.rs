@@ -22,10 +22,20 @@ const RECENT_BLOCKS: u64 = 256;
 type Result<T> = std::result::Result<T, Refusal>;
 
 pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Reply> {
+    history.steadily(|| answer_once(history, view, query))
+}
+
+fn answer_once(history: &History, view: &View, query: &Query) -> Result<Reply> {
     let past = Past { history, view, departures: Default::default() };
     Ok(match *query {
         Query::Statement { account, from, limit } => {
-            Reply::Statement(past.statement(account, from, limit)?)
+            let at_this_home = |refusal| match refusal {
+                Refusal::Pruned(kept) => {
+                    Refusal::Pruned(Cursor { epoch: kept.epoch.max(from.epoch), ..kept })
+                }
+                other => other,
+            };
+            Reply::Statement(past.statement(account, from, limit).map_err(at_this_home)?)
         }
         Query::Feed { from, limit } => Reply::Feed(past.feed(from, limit)?),
         Query::AccountsAt { ref accounts, .. } if accounts.len() > MAX_ACCOUNTS => {
@@ -136,6 +146,12 @@ impl Past<'_> {
         if standing.is_none() && !in_open_block && end.is_none() {
             return Err(Refusal::NoSuchAccount(account));
         }
+        // An account that was opened since has lost nothing.
+        if let Err(refusal) = self.history.has_kept(from.height)
+            && self.standing(account, self.history.pruned())?.is_some()
+        {
+            return Err(refusal);
+        }
         let mut heights = self.archived_blocks_of(account, from.height, PAGE_BLOCKS + 1)?;
         let recent = self.view.blocks.iter().filter(|it| it.block.change(account).is_some());
         heights.extend(recent.map(|it| it.block.header.height()).filter(|&it| it >= from.height));
@@ -170,7 +186,10 @@ impl Past<'_> {
         let mut all =
             recent.map(Records::of).chain([self.open()]).flat_map(|it| it.from(Place::default()));
         match all.find(|it| it.record.order().is_some_and(|order| order.id() == id)) {
-            None => self.history.taken(id, self.view.archived),
+            None => match self.history.taken(id, self.view.archived)? {
+                None => self.history.has_kept(Height(1)).map(|()| None),
+                found => Ok(found),
+            },
             found => Ok(found),
         }
     }
@@ -305,8 +324,12 @@ impl Past<'_> {
         self.view.snapshot.books().height
     }
 
+    /// A height whose state can be reached, by undoing the blocks after it.
     fn sealed(&self, height: Height) -> Result<Height> {
-        if height <= self.top() { Ok(height) } else { Err(Refusal::NotYet) }
+        if height > self.top() {
+            return Err(Refusal::NotYet);
+        }
+        self.history.has_kept(height.next()).map(|()| height)
     }
 
     fn shard(&self) -> ShardId {

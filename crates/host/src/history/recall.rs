@@ -37,15 +37,22 @@ struct KeptBlock {
 pub(super) struct Kept(Mutex<VecDeque<Arc<KeptBlock>>>);
 
 impl History {
-    /// Finds records from up to block `archived`. They all exist, but for those of nonces that were
-    /// used before a restore.
+    /// Finds records from up to block `archived`. They all exist, but for those that are pruned and
+    /// those of nonces that were used before a restore.
     pub(crate) fn recall(&self, recall: &Recall, archived: Height) -> Result<Reply, Refusal> {
-        if let Recall::Order(id) = *recall
-            && let Ok(found) = self.taken(id, archived)
-        {
-            return Ok(Reply::Record(Some(found.ok_or(Refusal::Earlier)?)));
-        }
-        reply(recall, |key| self.kept.find(key).or_else(|| self.read(key, Height(0)).ok()?))
+        self.steadily(|| {
+            let is_pruned = self.pruned() > Height(0);
+            let (key, if_absent) = match *recall {
+                Recall::Order(id) if is_pruned => (Some(Key::Order(id)), Refusal::NotKept),
+                Recall::Order(id) => (Some(Key::Order(id)), Refusal::Earlier),
+                Recall::Delivery(it) if is_pruned => (Some(Key::Arrival(it)), Refusal::NotKept),
+                _ => (None, Refusal::HistoryIncomplete),
+            };
+            match key.map(|key| self.find(key, archived)) {
+                Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
+                _ => reply(recall, |key| self.find(key, Height(0)).ok()?),
+            }
+        })
     }
 
     /// The same without the disk, so it may find fewer. It tells whether it found them all.
@@ -61,7 +68,10 @@ impl History {
 
     /// What took a nonce in an archived block, if anything did by block `through`.
     pub(super) fn taken(&self, id: OrderId, through: Height) -> Result<Option<Recorded>, Refusal> {
-        let key = Key::Order(id);
+        self.find(Key::Order(id), through)
+    }
+
+    fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
         self.kept.find(key).map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
     }
 

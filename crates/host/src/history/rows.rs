@@ -6,6 +6,7 @@
 //! | `r`, source, the number of the last receipt from there in a block | that block's height |
 //! | `m`, bucket, height | how that block changed the bucket's line of the map |
 //! | `t` | the height of the last block that is indexed |
+//! | `p` | the height of the last block that is pruned, if any is |
 //!
 //! Numbers in keys are big-endian, so that they sort.
 
@@ -13,13 +14,19 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use borsh::BorshDeserialize;
 use kedge_ledger::{
-    AccountId, Block, BucketId, Height, OrderId, Record, Sequence, Shift, Standing, Ticket,
+    AccountId, Block, BucketId, Height, MAX_SHARDS, OrderId, Record, Sequence, Shift, Standing,
+    Ticket,
 };
 use kedge_store::{Direction, Index, Result, Rows, StoreError};
 
 use super::visits::{self, Visit, Visits};
 
 const WATERMARK: &[u8] = b"t";
+const PRUNED: &[u8] = b"p";
+/// The most rows that one sweep removes of each source, and of each level of visits. At a sweep a
+/// second, that is several times what the busiest shard writes.
+const SWEEP_ARRIVALS: usize = 64;
+const SWEEP_VISITS: usize = 1024;
 
 /// Indexes `block`, which must be the next.
 pub(super) fn insert(index: &dyn Index, block: &Block) -> Result<()> {
@@ -39,13 +46,41 @@ pub(super) fn insert(index: &dyn Index, block: &Block) -> Result<()> {
     index.insert(rows)
 }
 
-pub(super) fn indexed(index: &dyn Index) -> Result<u64> {
-    index.get(WATERMARK)?.map_or(Ok(0), |value| decode(&value))
+/// The last block that is pruned, and the last that is indexed.
+pub(super) fn extent(index: &dyn Index) -> Result<(u64, u64)> {
+    let height = |key| index.get(key)?.map_or(Ok(0), |value| decode(&value));
+    Ok((height(PRUNED)?, height(WATERMARK)?))
 }
 
-/// An index that is whole up to `indexed`.
+pub(super) fn set_extent(index: &dyn Index, (pruned, indexed): (u64, u64)) -> Result<()> {
+    index.insert(Rows::from_iter([
+        (PRUNED, pruned.to_le_bytes()),
+        (WATERMARK, indexed.to_le_bytes()),
+    ]))?;
+    index.sync()
+}
+
+/// Removes some rows of the blocks after `swept` and up to `pruned`, and tells how many.
+pub(super) fn sweep(index: &dyn Index, (swept, pruned): (Height, Height)) -> Result<usize> {
+    let mut keys = visits::keys_within(index, (swept, pruned), SWEEP_VISITS)?;
+    let arrivals = (0..MAX_SHARDS as u64).map(|source| (b'r', source, source, SWEEP_ARRIVALS));
+    for (kind, first, last, limit) in arrivals.chain([(b'm', 0, u64::MAX, usize::MAX)]) {
+        let (low, high) = (key(kind, first, 0), key(kind, last, u64::MAX));
+        for (key, value) in index.scan(&low, &high, Direction::Ascending, limit)? {
+            // Both kinds of value begin with the block's height.
+            if Height::deserialize(&mut &value[..]).map_err(damaged)? <= pruned {
+                keys.push(key);
+            }
+        }
+    }
+    index.remove(&keys)?;
+    Ok(keys.len())
+}
+
+/// An index that is whole from after `pruned` up to `indexed`. Nothing earlier is found in it.
 pub(super) struct Lookups<'a> {
     pub(super) index: &'a dyn Index,
+    pub(super) pruned: Height,
     pub(super) indexed: Height,
 }
 
@@ -57,7 +92,8 @@ impl Lookups<'_> {
         (first, last): (Height, Height),
         limit: usize,
     ) -> Result<Vec<Height>> {
-        let (visits, mut heights, mut from) = (self.visits(account), Vec::new(), first);
+        let (visits, mut heights) = (self.visits(account), Vec::new());
+        let mut from = first.max(self.pruned.next());
         while heights.len() < limit
             && let Some(visit) = visits.first_from(from, |_| true)?.filter(|it| it.height <= last)
         {
@@ -73,13 +109,16 @@ impl Lookups<'_> {
         account: AccountId,
         height: Height,
     ) -> Result<Option<(Height, Standing)>> {
-        Ok(self.visits(account).last_through(height)?.map(|visit| (visit.height, visit.after)))
+        let last = self.visits(account).last_through(height)?;
+        Ok(last.filter(|visit| visit.height > self.pruned).map(|visit| (visit.height, visit.after)))
     }
 
-    /// The block in which the nonce was taken. Nonces only rise, so it is the first to pass it.
+    /// The block in which the nonce was taken. Nonces only rise, so it is the first to pass it. If
+    /// that one is pruned, this may give a later one.
     pub(super) fn block_of_order(&self, order: OrderId) -> Result<Option<Height>> {
         let is_past = |visit: &Visit| visit.after.nonce > order.nonce;
-        Ok(self.visits(order.payer).first_from(Height(1), is_past)?.map(|visit| visit.height))
+        let first = self.visits(order.payer).first_from(self.pruned.next(), is_past)?;
+        Ok(first.map(|visit| visit.height))
     }
 
     /// Every change to the lines of the map from bucket `first` to `last`, by bucket and then height.
@@ -89,15 +128,18 @@ impl Lookups<'_> {
     ) -> Result<Vec<(Height, Shift)>> {
         let (low, high) = (key(b'm', first.get(), 0), key(b'm', last.get(), u64::MAX));
         let rows = self.index.scan(&low, &high, Direction::Ascending, usize::MAX)?;
-        rows.iter().map(|(_, value)| decode(value)).collect()
+        let shifts: Result<Vec<(Height, _)>> =
+            rows.iter().map(|(_, value)| decode(value)).collect();
+        Ok(shifts?.into_iter().filter(|&(height, _)| height > self.pruned).collect())
     }
 
-    /// The block in which the receipt arrived.
+    /// The block in which the receipt arrived. If that one is pruned, this may give a later one.
     pub(super) fn block_of_arrival(&self, ticket: Ticket) -> Result<Option<Height>> {
         let [low, high] =
             [ticket.sequence, Sequence(u64::MAX)].map(|at| key(b'r', ticket.source.get(), at.0));
         let row = self.index.scan(&low, &high, Direction::Ascending, 1)?.pop();
-        row.map(|(_, value)| decode(&value)).transpose()
+        let height = row.map(|(_, value)| decode(&value)).transpose()?;
+        Ok(height.filter(|&height| height > self.pruned))
     }
 
     fn visits(&self, account: AccountId) -> Visits<'_> {

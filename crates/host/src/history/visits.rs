@@ -57,6 +57,21 @@ pub(super) fn add(
     Ok(())
 }
 
+/// Keys of the spans that end after `after` and by `through`: up to `limit` on each level.
+pub(super) fn keys_within(
+    index: &dyn Index,
+    (after, through): (Height, Height),
+    limit: usize,
+) -> Result<Vec<Vec<u8>>> {
+    let mut keys = Vec::new();
+    for level in 0..=TOP_LEVEL {
+        let (first, last) = (Span { level, last: after.0 + 1 }, Span { level, last: through.0 });
+        let rows = index.scan(&first.key(0), &last.key(u64::MAX), Direction::Ascending, limit)?;
+        keys.extend(rows.into_iter().map(|(key, _)| key));
+    }
+    Ok(keys)
+}
+
 /// One account's visits, in an index that is whole up to `indexed`.
 pub(super) struct Visits<'a> {
     pub(super) index: &'a dyn Index,

@@ -18,6 +18,10 @@ impl Index for Counting {
         self.0.insert(rows)
     }
 
+    fn remove(&self, keys: &[Vec<u8>]) -> Result<()> {
+        self.0.remove(keys)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         self.0.get(key)
     }

@@ -1,10 +1,11 @@
-//! Keeping the archive whole: writing new records, fetching missing ones, and checking old ones.
+//! Keeping the archive whole: writing new records, fetching missing ones, and checking or pruning
+//! old ones.
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::Seat;
+use kedge_ledger::{MAJORITY, SEATS, Seat};
 use kedge_store::{Disk, Result, Spares};
 use kedge_wire::CatchUp;
 
@@ -32,6 +33,10 @@ pub(super) struct Archivist {
     upkeep_interval: Duration,
     /// The archive should have every slot up to here. Any that it lacks are fetched.
     pub(super) top: u64,
+    /// The slots up to here are older than the retention, and nothing needs them.
+    pub(super) released: u64,
+    /// How far each colleague has said that it has pruned.
+    pruned_by: [u64; SEATS],
     queue: Vec<Record>,
     fetched: Option<(u64, Vec<Bytes>)>,
     is_busy: bool,
@@ -57,6 +62,8 @@ impl Archivist {
             spares,
             upkeep_interval: Duration::from_millis(settings.upkeep_ms.max(1).into()),
             top,
+            released: 0,
+            pruned_by: [0; SEATS],
             queue: Vec::new(),
             fetched: None,
             is_busy: false,
@@ -91,6 +98,11 @@ impl Archivist {
             self.source = from;
             self.fetched = Some((first, records));
         }
+    }
+
+    pub(super) fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
+        self.pruned_by[from.index()] = through;
+        self.handle_records(now, from, through, Vec::new());
     }
 
     /// The records that were not written go first in the queue again.
@@ -145,6 +157,16 @@ impl Archivist {
         }
     }
 
+    /// A member stops waiting for what a majority has pruned, whatever its own retention. But it
+    /// never gives up a record that it has for that reason: it may be the last copy.
+    fn prunable(&self) -> u64 {
+        let mut pruned_by = self.pruned_by;
+        pruned_by.sort_unstable();
+        let leading = self.gap().filter(|gap| *gap.start() == self.history.pruned().0 + 1);
+        let lost = leading.map_or(0, |gap| pruned_by[SEATS - MAJORITY].min(*gap.end()));
+        lost.max(self.history.file_end_through(self.released))
+    }
+
     fn ask(&mut self, outlet: &mut Outlet, gap: RangeInclusive<u64>) {
         self.ask_at = outlet.now.moment + PATIENCE;
         tell(outlet, self.source, CatchUp::WantArchive { first: *gap.start(), last: *gap.end() });
@@ -190,8 +212,9 @@ impl Archivist {
         self.is_busy = true;
         let (history, disk, spares) =
             (self.history.clone(), self.disk.clone(), self.spares.clone());
-        let cursor = self.scrub_cursor;
+        let (cursor, prunable) = (self.scrub_cursor, self.prunable());
         let upkeep = move || -> Result<Upkeep> {
+            history.prune(prunable)?;
             let scrub_cursor = history.scrub(cursor)?;
             // Without a spare the log is only slower, and a disk that cannot tell is as good as full.
             drop(spares.prepare());

@@ -61,7 +61,10 @@ pub(crate) enum Notice {
     WantCheckpoint,
     /// This is the state from now on, and the next entry to be committed follows it.
     Install(Loaded),
-    DiskLow(bool),
+    /// The disk has had its regular look.
+    Upkeep {
+        is_disk_low: bool,
+    },
 }
 
 /// The result of one of a replica's jobs.
@@ -161,6 +164,11 @@ impl Replica {
         self.archivist.push(record);
     }
 
+    /// Lets the records up to this slot be pruned.
+    pub(crate) fn release(&mut self, through: u64) {
+        self.archivist.released = through;
+    }
+
     pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint) {
         self.checkpointer.take(checkpoint);
     }
@@ -175,6 +183,9 @@ impl Replica {
             }
             (Some(seat), Message::CatchUp(CatchUp::Archive { first, records })) => {
                 self.archivist.handle_records(now, seat, first, records);
+            }
+            (Some(seat), Message::CatchUp(CatchUp::Pruned(through))) => {
+                self.archivist.handle_pruned(now, seat, through);
             }
             (Some(seat), Message::CatchUp(request)) => self.serve(outlet, seat, request),
             (_, Message::Reach(it)) => {
@@ -228,7 +239,7 @@ impl Replica {
                 self.archivist.handle_upkeep(upkeep.as_ref());
                 self.free_bytes = upkeep.as_ref().map(|upkeep| upkeep.free_bytes);
                 self.disk_low = upkeep.is_none_or(|upkeep| upkeep.free_bytes < self.reserve_bytes);
-                self.notices.push_back(Notice::DiskLow(self.disk_low));
+                self.notices.push_back(Notice::Upkeep { is_disk_low: self.disk_low });
             }
             DiskOutcome::Served(seat, Served { answer, lacks_checkpoint }) => {
                 self.serving[seat.index()] -= 1;
@@ -302,6 +313,9 @@ impl Replica {
             ("records_damaged", self.history.damage_found()),
         ] {
             status.counters.add(name, count);
+        }
+        if let pruned @ 1.. = self.history.pruned().0 {
+            status.counters.add("blocks_pruned", pruned);
         }
     }
 

@@ -27,6 +27,9 @@ pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &Catc
             _ => Served { answer: None, lacks_checkpoint: true },
         },
         CatchUp::WantChunk { position, index } => chunk(checkpoints, position, index),
+        CatchUp::WantArchive { first, .. } if first <= history.pruned().0 => {
+            Served { answer: Some(CatchUp::Pruned(history.pruned().0)), lacks_checkpoint: false }
+        }
         CatchUp::WantArchive { first, last } => {
             let (mut records, mut bytes) = (Vec::new(), 0);
             for slot in (first..=last).take(MAX_ITEMS) {
@@ -39,7 +42,7 @@ pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &Catc
             }
             Served { answer: Some(CatchUp::Archive { first, records }), lacks_checkpoint: false }
         }
-        CatchUp::Chunk { .. } | CatchUp::Archive { .. } => Served::default(),
+        CatchUp::Chunk { .. } | CatchUp::Archive { .. } | CatchUp::Pruned(_) => Served::default(),
     }
 }
 

@@ -154,6 +154,7 @@ fn note_payment(
         State::Declined => Some(Outcome::Declined),
         State::Returned => Some(Outcome::Returned),
         State::Cancelled => Some(Outcome::Cancelled),
+        State::NotKept => return Err(kedge_service::Refusal::NotKept.into()),
     };
     let recorded =
         |it: Option<proto::Record>| it.map(Recorded::try_from).transpose().map_err(garbled);

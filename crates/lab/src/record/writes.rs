@@ -128,6 +128,7 @@ impl Call<'_> {
                     EventKind::Conflict(it) => *slot = Some(Ok(Answer::Conflict(it))),
                     EventKind::Refused(error) => *slot = Some(Err(error)),
                     EventKind::Unknown => *slot = Some(Err(Error::Unknown)),
+                    EventKind::NotKept => *slot = Some(Err(kedge_service::Refusal::NotKept.into())),
                     EventKind::Final => self.note_at(event.at, Seen::Final(translate::id(id))),
                     EventKind::Credited(it) => arrived(Outcome::Credited, it),
                     EventKind::Returned(it) => arrived(Outcome::Returned, it),

@@ -24,7 +24,7 @@ impl Run {
         let mut feeds = Vec::new();
         for shard in self.world.shards() {
             let mut feed = Vec::new();
-            for member in Committee::Shard(shard).members() {
+            for member in Committee::Shard(shard).members().into_iter().take(self.world.keepers) {
                 feed = self.feed(member)?;
                 let statement = Query::Statement {
                     account: kedge_ledger::testing::account(shard.get()),
@@ -52,7 +52,7 @@ impl Run {
             let (bucket, last) = (account.bucket(), self.clients.home_of(account.bucket()).epoch);
             let mut home = self.world.fixture.genesis.map().shard_of(account);
             for epoch in (0..=last.0).map(Epoch).take_while(|_| last > Epoch(0)) {
-                let member = NodeId::Shard(home, self.dice.pick(&Seat::ALL));
+                let member = NodeId::Shard(home, self.any_keeper());
                 let (from, limit) = (Cursor { epoch, place: Place::default() }, u32::MAX);
                 self.insist(member, Request::Query(Query::Statement { account, from, limit }))?;
                 for height in (0..=self.world.oracle.final_height(home).0).map(Height) {
@@ -66,6 +66,10 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    fn any_keeper(&mut self) -> Seat {
+        self.dice.pick(&Seat::ALL[..self.world.keepers])
     }
 
     /// Asks until the member answers. It may first have to mend some damage that this brings out.
@@ -114,7 +118,7 @@ impl Run {
 
     /// Adds up the accounts and bundles that members hand out, and trusts no total.
     fn add_up(&mut self, height: MainHeight, snapshots: &mut BTreeMap<ShardId, Snapshot>) -> Check {
-        let seat = self.dice.pick(&Seat::ALL);
+        let seat = self.any_keeper();
         let reply = self.insist(NodeId::Main(seat), Request::Cut(Some(height)))?;
         let Reply::Cut(cut) = reply else { broken!("contract", "{reply:?} is no cut") };
         let cut: Vec<(ShardId, Height)> =

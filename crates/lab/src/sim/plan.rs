@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_committee::Timing;
 use kedge_host::{DiskSettings, Settings, VerifierSettings};
-use kedge_ledger::{Limits, testing::Setup};
+use kedge_ledger::{Limits, SEATS, testing::Setup};
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
 
@@ -20,6 +20,8 @@ pub(super) const RESERVE_BYTES: u64 = 100 << 10;
 pub(super) struct Plan {
     pub(super) setup: Setup,
     pub(super) settings: Settings,
+    /// The first so many seats keep all their history, whatever the settings say.
+    pub(super) keepers: usize,
     /// The longest that a message, and a job on the disk, take while nothing is wrong.
     pub(super) latency: Duration,
     pub(super) disk_time: Duration,
@@ -80,6 +82,7 @@ impl Plan {
         Self {
             setup: Setup::new(shards, vec![1000; 4 * shards]),
             settings,
+            keepers: SEATS,
             latency: millis(1),
             disk_time: millis(2),
             hint_percent: 100,
@@ -118,6 +121,7 @@ impl Plan {
         Self {
             setup,
             settings: settings(dice),
+            keepers: SEATS,
             latency: Duration::from_micros(dice.pick(&[200, 1000, 1000, 10_000])),
             disk_time: Duration::from_micros(dice.pick(&[200, 2000, 2000, 15_000])),
             hint_percent: dice.pick(&[0, 60, 100, 100]),
@@ -172,6 +176,7 @@ fn settings(dice: &mut Dice) -> Settings {
             checkpoint_log_bytes: dice.pick(&[1500, 4000, 12_000, 16 << 20]),
             reserve_bytes: RESERVE_BYTES,
             upkeep_ms: dice.pick(&[150, 1000]),
+            retention_blocks: 0,
         },
         store: kedge_store::Settings {
             checkpoint_chunk_bytes: dice.pick(&[4 << 10, 16 << 10, 1 << 20]),

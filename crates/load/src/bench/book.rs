@@ -194,7 +194,9 @@ impl Book {
                 let lapses_us = self.rules.give_up_us.map(|wait| row.payment.due_us + wait);
                 self.nonces.refuse(payer, nonce, lapses_us.is_some_and(|lapse| at_us >= lapse));
             }
-            EventKind::InDoubt | EventKind::Unknown => self.nonces.doubt(payer, nonce),
+            EventKind::InDoubt | EventKind::Unknown | EventKind::NotKept => {
+                self.nonces.doubt(payer, nonce)
+            }
             EventKind::Expired => {}
         }
         Ok(())

@@ -45,8 +45,8 @@ impl Heights {
         self.0.last_key_value().map(|(_, after)| after - 1)
     }
 
-    pub(super) fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
-        let first = self.first_absent_from(1);
+    pub(super) fn first_gap(&self, from: u64, through: u64) -> Option<RangeInclusive<u64>> {
+        let first = self.first_absent_from(from);
         let last = self.first_from(first).map_or(through, |next| through.min(next - 1));
         (first <= last).then_some(first..=last)
     }

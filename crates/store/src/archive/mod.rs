@@ -62,6 +62,8 @@ pub struct Scrubbed {
 #[derive(Default)]
 struct Catalog {
     present: Heights,
+    /// The heights up to here are not wanted, and so are no holes.
+    pruned: u64,
     files: BTreeMap<Segment, Fill>,
     /// The slots that the next sync will fill or blank.
     unsynced: BTreeMap<u64, Option<Slot>>,
@@ -145,9 +147,15 @@ impl Archive {
         self.catalog.lock().present.last()
     }
 
-    /// The lowest run of holes among the heights from 1 to `through`.
+    /// The lowest run of holes among the heights up to `through` that are not pruned.
     pub fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
-        self.catalog.lock().present.first_gap(through)
+        let catalog = self.catalog.lock();
+        catalog.present.first_gap(catalog.pruned + 1, through)
+    }
+
+    /// The highest height that ends a file, and is not above `height`.
+    pub fn file_end_through(&self, height: u64) -> u64 {
+        height - height % self.span
     }
 
     /// Checks one record: the first at or after `cursor`, or else the first of all. Calling this

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::segment::{Fill, SLOT_BYTES, Segment, Slot};
 use super::{Archive, MAX_HEIGHT, MAX_RECORD_BYTES};
+use crate::disk::remove_if_present;
 use crate::error::About;
 use crate::{DiskFile, Result, StoreError};
 
@@ -31,7 +32,7 @@ impl Writer {
 }
 
 impl Archive {
-    /// Stores `record` at `height`, unless one is there already.
+    /// Stores `record` at `height`, unless one is there already or the height is pruned.
     ///
     /// If there is no room for the record, the call fails and may be repeated. If a sync fails,
     /// every later change fails too, and reads go on.
@@ -44,7 +45,7 @@ impl Archive {
         }
         let mut writer = self.writer.lock();
         writer.check()?;
-        if self.contains(height) {
+        if self.contains(height) || height <= self.catalog.lock().pruned {
             return Ok(());
         }
 
@@ -84,23 +85,35 @@ impl Archive {
     #[cfg(test)]
     pub(super) fn forget_from(&self, height: u64) -> Result<()> {
         let mut writer = self.writer.lock();
-        writer.or_poison(|| {
-            let mut catalog = self.catalog.lock();
-            let files = catalog.files.iter().map(|(segment, fill)| (*segment, *fill));
-            let doomed: Vec<_> = files.filter(|(segment, _)| segment.first >= height).collect();
-            doomed.iter().for_each(|(segment, _)| catalog.drop_file(*segment));
-            while let Some(next) = catalog.present.first_from(height) {
-                catalog.drop_record(next);
-            }
-            drop(catalog);
-
-            for (segment, fill) in doomed.into_iter().rev() {
-                let name = segment.name(fill);
-                crate::disk::remove_if_present(&*self.disk, &name).about(&name)?;
-            }
-            self.disk.sync_folder().about("the data folder")
-        })?;
+        writer.or_poison(|| self.remove_files(|segment| segment.first >= height))?;
+        let mut catalog = self.catalog.lock();
+        while let Some(next) = catalog.present.first_from(height) {
+            catalog.drop_record(next);
+        }
+        drop(catalog);
         self.sync_as(&mut writer)
+    }
+
+    /// Gives up the heights to `through`, and removes the files that have no others. The caller
+    /// remembers it, and says so again after each start.
+    pub fn prune(&self, through: u64) -> Result<()> {
+        let mut writer = self.writer.lock();
+        self.catalog.lock().pruned = through;
+        writer.or_poison(|| self.remove_files(|segment| segment.heights().end - 1 <= through))
+    }
+
+    fn remove_files(&self, is_doomed: impl Fn(Segment) -> bool) -> Result<()> {
+        let mut catalog = self.catalog.lock();
+        let files = catalog.files.iter().map(|(segment, fill)| (*segment, *fill));
+        let doomed: Vec<_> = files.filter(|(segment, _)| is_doomed(*segment)).collect();
+        doomed.iter().for_each(|(segment, _)| catalog.drop_file(*segment));
+        drop(catalog);
+
+        for (segment, fill) in doomed.into_iter().rev() {
+            let name = segment.name(fill);
+            remove_if_present(&*self.disk, &name).about(&name)?;
+        }
+        self.disk.sync_folder().about("the data folder")
     }
 
     fn sync_as(&self, writer: &mut Writer) -> Result<()> {

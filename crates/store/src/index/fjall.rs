@@ -90,6 +90,12 @@ impl FjallIndex {
         let tree = tree.as_ref().ok_or(StoreError::Poisoned { store: "history index" })?;
         guarded(|| action(tree))
     }
+
+    fn write(&self, rows: &[(&[u8], &[u8])], removed: &[Vec<u8>]) -> Result<()> {
+        let mut tree = self.tree.write();
+        let tree = tree.as_mut().ok_or(StoreError::Poisoned { store: "history index" })?;
+        guarded(|| tree.write(rows, removed))
+    }
 }
 
 impl Index for FjallIndex {
@@ -98,10 +104,12 @@ impl Index for FjallIndex {
         // Neighbours in the tree are cheaper to insert together. The sort is stable.
         let mut sorted: Vec<_> = rows.iter().collect();
         sorted.sort_by_key(|(key, _)| *key);
+        self.write(&sorted, &[])
+    }
 
-        let mut tree = self.tree.write();
-        let tree = tree.as_mut().ok_or(StoreError::Poisoned { store: "history index" })?;
-        guarded(|| tree.insert(&sorted))
+    fn remove(&self, keys: &[Vec<u8>]) -> Result<()> {
+        check_keys(keys.iter().map(Vec::as_slice))?;
+        self.write(&[], keys)
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
@@ -168,7 +176,7 @@ impl Tree {
         tree.ok_or_else(|| damaged("a batch is missing from the middle"))
     }
 
-    fn insert(&mut self, rows: &[(&[u8], &[u8])]) -> fjall::Result<()> {
+    fn write(&mut self, rows: &[(&[u8], &[u8])], removed: &[Vec<u8>]) -> fjall::Result<()> {
         let number = self.batches;
         let mut batch = self.database.batch();
         batch.insert(&self.rows, [LATEST], number.to_be_bytes());
@@ -176,6 +184,7 @@ impl Tree {
         for (key, value) in rows {
             batch.insert(&self.rows, tagged(CALLER, key), *value);
         }
+        removed.iter().for_each(|key| batch.remove(&self.rows, tagged(CALLER, key)));
         batch.commit()?;
         self.batches += 1;
         if self.batches.is_multiple_of(MAX_MEMTABLE_BATCHES) {

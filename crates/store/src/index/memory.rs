@@ -73,6 +73,14 @@ impl Index for MemoryIndex {
         Ok(())
     }
 
+    fn remove(&self, keys: &[Vec<u8>]) -> Result<()> {
+        check_keys(keys.iter().map(Vec::as_slice))?;
+        let state = &mut *self.0.lock();
+        let map = Arc::make_mut(&mut state.rows);
+        state.unsynced.push(keys.iter().map(|key| (key.clone(), map.remove(key))).collect());
+        Ok(())
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         check_keys([key])?;
         Ok(self.0.lock().rows.get(key).cloned())

@@ -38,6 +38,9 @@ pub trait Index: Send + Sync {
     /// Inserts all the rows or none. Of two rows with one key, the later wins.
     fn insert(&self, rows: Rows) -> Result<()>;
 
+    /// Removes the rows with these keys, as one batch.
+    fn remove(&self, keys: &[Vec<u8>]) -> Result<()>;
+
     /// The value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
 

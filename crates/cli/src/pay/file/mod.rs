@@ -123,9 +123,9 @@ async fn read_payers(
             Payer::read(&connection.client, (id, account), key, references.into_iter()).await?;
         ensure!(
             payer.unseen == 0 || options.after_restore,
-            "nothing was sent: {} orders of account {id} came before this ledger was restored, and \
-             cannot be checked. Take out the lines that the old ledger had paid by the backup's \
-             height, and add --after-restore",
+            "nothing was sent: {} orders of account {id} came before this ledger was restored, or \
+             have been pruned, and cannot be checked. Take out the lines that had been paid by \
+             then, and add --after-restore or --after-pruning",
             payer.unseen
         );
         payers.insert(id, payer);
@@ -206,10 +206,11 @@ async fn send<'a>(
             }
         }
     }
-    let goes_on = !matches!(report.unpaid, Some(Unpaid::Refused | Unpaid::Unknown));
+    let goes_on =
+        !matches!(report.unpaid, Some(Unpaid::Refused | Unpaid::Unknown | Unpaid::NotKept));
     let rest = async move {
         if let Some(following) = following
-            && let Some(fate @ Fate::Acknowledged(_)) = following.await.pop()
+            && let Some(fate @ (Fate::Acknowledged(_) | Fate::NotKept)) = following.await.pop()
         {
             report.note(&fate, until);
         }
@@ -230,6 +231,7 @@ impl Report<'_> {
                 (progress.outcome().to_string(), unpaid)
             }
             Fate::Refused(error) => (format!("refused: {error}"), Some(Unpaid::Refused)),
+            Fate::NotKept => ("no longer kept".into(), Some(Unpaid::NotKept)),
             Fate::Conflict(_) | Fate::Unknown => ("unknown".into(), Some(Unpaid::Unknown)),
         };
     }

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
-use kedge_client::{Client, Fate, Outcome, Progress, Stage};
+use kedge_client::{Client, Error, Fate, Outcome, Progress, Stage};
 use kedge_ledger::{
     Account, AccountId, Nonce, Order, Orders, Receipt, Record, Reference, SecretKey, Signed,
     Transfer,
 };
-use kedge_service::{Cursor, MAX_PAGE, Recorded};
+use kedge_service::{Cursor, MAX_PAGE, Recorded, Refusal};
 
 use crate::pay::Request;
 
@@ -22,7 +22,7 @@ pub(super) struct Payer {
     next: Nonce,
     /// Where to go on reading the statement.
     cursor: Cursor,
-    /// How many of its orders the statement does not show, because they came before a restore.
+    /// How many of its orders the statement does not show, because of a restore or of pruning.
     pub(super) unseen: u64,
 }
 
@@ -87,7 +87,14 @@ impl Payer {
 
     async fn catch_up(&mut self, client: &Client) -> Result<()> {
         loop {
-            let page = client.statement(self.id, self.cursor, MAX_PAGE).await?;
+            let page = match client.statement(self.id, self.cursor, MAX_PAGE).await {
+                // The nonces that this skips are counted as unseen.
+                Err(Error::Refused(Refusal::Pruned(kept))) => {
+                    self.cursor = kept;
+                    continue;
+                }
+                page => page?,
+            };
             page.items.iter().for_each(|line| self.note(line.recorded));
             self.cursor = page.next;
             if !page.more {

@@ -6,13 +6,13 @@ use std::collections::btree_map::Entry;
 use kedge_ledger::{
     Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, ShardId, Shift,
 };
-use kedge_service::{Refusal, Reply};
+use kedge_service::{Cursor, Refusal, Reply};
 
 use super::{Past, Result};
 
 /// The time that a bucket spent on this shard in one epoch.
 pub(super) struct Stay {
-    /// The block that adopted it, or 0.
+    /// The block that adopted it, or 0 if none did or that one is pruned.
     pub(super) start: Height,
     /// The block that handed it over, and to whom.
     pub(super) end: Option<(Height, ShardId)>,
@@ -37,7 +37,8 @@ impl Past<'_> {
             None if now == here => Ok(Stay { start, end: None }),
             None if now.epoch < epoch => Err(Refusal::Moving),
             None if now.epoch == epoch => Err(Refusal::Elsewhere(now)),
-            None => Err(Refusal::Earlier),
+            None if self.history.pruned() == Height(0) => Err(Refusal::Earlier),
+            None => Err(Refusal::Pruned(Cursor::at(epoch.next(), Height(0)))),
         }
     }
 

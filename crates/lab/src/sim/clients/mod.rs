@@ -8,8 +8,8 @@ mod wallets;
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, BucketId, Checked, Height, Input, MAX_SHARDS, NodeId, Order, OrderId, Record, Seat,
-    ShardId, Ticket,
+    AccountId, BucketId, Checked, Height, Input, MAX_SHARDS, NodeId, Order, OrderId, Record, SEATS,
+    Seat, ShardId, Ticket,
 };
 use kedge_service::{Answer, Failure, Query, Recorded, Refusal, Reply, Request, RequestId};
 
@@ -161,7 +161,14 @@ impl Clients {
         id: RequestId,
         response: &Response,
     ) -> Check {
-        let Some(mut errand) = self.attempts.remove(&id) else { return Ok(()) };
+        let (errand, may_prune) = (self.attempts.remove(&id), world.keepers < SEATS);
+        if let Some(Err(Failure::Refused(it @ (Refusal::Pruned(_) | Refusal::NotKept)))) = response
+        {
+            require!(may_prune, "P3", "a member that keeps everything says: {it}");
+            world.paths.count("answers_pruned");
+            return Ok(());
+        }
+        let Some(mut errand) = errand else { return Ok(()) };
         let shard = errand.shard();
         match response {
             Some(Ok(Reply::Record(None))) => {
@@ -171,6 +178,7 @@ impl Clients {
             }
             Some(Ok(Reply::Orders(answers)))
                 if answers.contains(&Answer::Used)
+                    && !may_prune
                     && matches!(&errand, Errand::Submit(_, input, ..) if !self.has_moved(input)) =>
             {
                 errand.commit();

@@ -103,6 +103,11 @@ impl Judge<'_> {
             }
             (Refusal::Elsewhere(home), _) => return self.redirect(home),
             (Refusal::Moving | Refusal::Earlier, _) => self.disowned(refusal),
+            // What is pruned did happen.
+            (Refusal::NotKept, Request::Order(id)) => self.model.taken(*id).is_some(),
+            (Refusal::NotKept, Request::Delivery(it) | Request::AwaitDelivery(it)) => {
+                self.shard.arrivals.contains_key(it)
+            }
             (Refusal::NotYet, Request::Query(query)) => match *query {
                 Query::AccountsAt { height, .. }
                 | Query::SnapshotAt(height)

@@ -11,6 +11,7 @@ mod lies;
 mod links;
 mod moves;
 mod overload;
+mod retention;
 mod seeds;
 
 use std::time::Duration;

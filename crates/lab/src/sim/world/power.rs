@@ -178,7 +178,7 @@ impl World {
         let storage =
             Storage { disk: machine.tap.on(&machine.disk), index: machine.index.shared() };
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
-        let settings = self.settings.clone();
+        let mut settings = self.settings.clone();
         match node {
             NodeId::Main(seat) => {
                 Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)
@@ -189,6 +189,9 @@ impl World {
             NodeId::Shard(shard, seat) => {
                 let (identity, state) =
                     (identity(keys.member(shard, seat)), self.fixture.origin(shard));
+                if seat.index() < self.keepers {
+                    settings.disk.retention_blocks = 0;
+                }
                 let origin = Arc::new(move || Ok(state.clone()));
                 Host::open_shard(identity, settings, storage, origin, boot, now)
             }

@@ -1,0 +1,112 @@
+//! A ledger with a retention says what it has pruned, and goes on without it.
+
+mod common;
+
+use std::fs;
+
+use common::{BALANCE, Dev, eventually, refuse, succeed};
+
+fn pruning() -> Dev {
+    let settings =
+        ["disk.retention_blocks=6", "store.archive_segment_heights=2", "disk.upkeep_ms=50"];
+    let settings = settings.into_iter().chain(["disk.checkpoint_log_bytes=1000"]);
+    Dev::start(&Vec::from_iter(settings.flat_map(|it| ["--set", it])))
+}
+
+/// Makes blocks on the shard of account `payer`, until no member of it has the block `height`.
+fn age_past(dev: &Dev, payer: u64, height: u64) {
+    let is_old = |name: &str| {
+        let first = name.strip_prefix("archive-").and_then(|it| it[..12].parse::<u64>().ok());
+        first.is_some_and(|first| first <= height)
+    };
+    let members = (0..5).map(|seat| dev.node(&format!("shard-{}-{seat}", payer % 2)));
+    for member in members {
+        eventually("old blocks are pruned", || {
+            let mut files = fs::read_dir(&member.data_dir).unwrap();
+            let has_old = files.any(|it| is_old(it.unwrap().file_name().to_str().unwrap()));
+            has_old
+                .then(|| dev.ask(&format!("pay {payer} {payer} 1 --wait final")))
+                .is_none()
+                .then_some(())
+        });
+    }
+}
+
+/// The block of the record that `payment` shows under `side`.
+fn block_of(dev: &Dev, payment: &str, side: &str) -> u64 {
+    let place = dev.ask(&format!("payment {payment}"))[side]["place"].clone();
+    place.as_str().unwrap().split('.').next().unwrap().parse().unwrap()
+}
+
+/// Runs a command that is refused, and again from each place that it names, until it succeeds.
+fn what_is_left(dev: &Dev, line: &str) -> String {
+    let mut from = "0".to_owned();
+    eventually("the rest is shown", || {
+        let output = dev.command_line(&format!("{line} --from {from}")).output().unwrap();
+        if output.status.success() {
+            assert_ne!(from, "0", "nothing was said of the pruned part");
+            return Some(String::from_utf8(output.stdout).unwrap());
+        }
+        let said = String::from_utf8(output.stderr).unwrap();
+        let (_, rest) = said.split_once("is no longer kept; --from ").expect(&said);
+        from = rest.split(' ').next().unwrap().to_owned();
+        None
+    })
+}
+
+fn exit_code(dev: &Dev, line: &str) -> Option<i32> {
+    dev.command_line(line).output().unwrap().status.code()
+}
+
+#[test]
+fn what_is_pruned_is_refused_by_name_and_never_paid_again() {
+    let dev = pruning();
+    fs::write(dev.path().join("due.csv"), "payer,payee,amount,reference\n1,2,7,june\n").unwrap();
+    dev.ask("pay --file due.csv");
+    let height = dev.ask("balance 1 --anchored")["height"].clone();
+    let [debit, credit] = ["record", "delivery"].map(|side| block_of(&dev, "1 0", side));
+
+    // The payee's shard forgets first, and then the payer's.
+    for (payer, block) in [(4, credit), (3, debit + 1)] {
+        age_past(&dev, payer, block);
+        assert_eq!(exit_code(&dev, "pay 1 2 7 --reference june --nonce 0"), Some(7));
+        refuse(&mut dev.command_line("payment 1 0"), "is used, and its outcome is no longer kept");
+    }
+    refuse(&mut dev.command_line("evidence payment 1 0 --out paid"), "no longer kept");
+    refuse(&mut dev.command_line(&format!("balance 1 --at {height}")), "no longer kept");
+    refuse(&mut dev.command_line("pay --file due.csv"), "have been pruned");
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["balance"], BALANCE + 100 - 7);
+
+    dev.ask("open 1001");
+    dev.ask("pay 1 1001 9");
+    assert!(what_is_left(&dev, "statement 1").contains("9 from 1 to 1001"));
+    assert!(what_is_left(&dev, "follow 1 --limit 1").contains("from 3 to 3"));
+    assert_eq!(dev.ask("statement 1001")["lines"].as_array().unwrap().len(), 2);
+
+    let node = dev.node("shard-1-2");
+    node.kill();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    let _replacement = node.restart();
+    succeed(&mut dev.command_line("wait"));
+    assert_eq!(dev.ask("backup backup")["ok"], true);
+}
+
+#[test]
+fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
+    let dev = pruning();
+    dev.ask("pay 5 7 1");
+    dev.ask("move 5 --to 0");
+    dev.ask("pay 5 7 2");
+    let arrival = block_of(&dev, "5 1", "delivery");
+    dev.ask("pay 5 6 3");
+    dev.ask("move 5 --to 1");
+    age_past(&dev, 3, arrival);
+
+    // Its first home has forgotten both its orders and where it went. The second has not.
+    refuse(&mut dev.command_line("payment 5 0"), "no longer kept");
+    assert_eq!(dev.ask("payment 5 2")["outcome"], "credited");
+    assert!(
+        succeed(&mut dev.command_line("statement 5 --from 1:0 --limit 2"))
+            .contains("3 from 5 to 6")
+    );
+}
