@@ -59,4 +59,6 @@ def main(cluster: str, key_file: str, order: str, customer: str, shop: str, pric
 
 
 if __name__ == "__main__":
+    if len(sys.argv) != 7:
+        sys.exit(__doc__)
     main(*sys.argv[1:])

@@ -40,7 +40,7 @@ pub(crate) struct OpenArgs {
     #[arg(required = true, value_name = "ACCOUNT")]
     accounts: Vec<AccountId>,
     /// Their owner's public key [default: each one's key from the trial seed]
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_owner)]
     owner: Option<PublicKey>,
 }
 
@@ -124,4 +124,10 @@ pub(crate) fn balance(args: BalanceArgs) -> Result<()> {
             height.map_or(rows.clone(), |height| format!("{rows}\nat anchored height {height}"))
         })
     })
+}
+
+fn parse_owner(text: &str) -> Result<PublicKey> {
+    text.parse()
+        .ok()
+        .context("a public key is 64 hexadecimal digits, as `kedge key show FILE` prints it")
 }

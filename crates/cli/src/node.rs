@@ -13,7 +13,7 @@ use crate::dev::tether;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The node's settings, in the folder that `kedge init` made for it
+    /// The folder that `kedge init` made for the node, or the node.toml in it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Its data folder, in place of the one in its settings
@@ -60,7 +60,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn start(args: &Args) -> Result<()> {
-    let mut config = Config::load(&args.config, &args.set)?;
+    let file =
+        if args.config.is_dir() { args.config.join("node.toml") } else { args.config.clone() };
+    let mut config = Config::load(&file, &args.set)?;
     config.data = args.data.clone().unwrap_or(config.data);
     args.pid_file.as_deref().map(tether::claim).transpose()?;
     Ok(kedge_node::run(config)?)

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kedge_client::{Client, Cluster, Cut, Error, Trial, read_seed};
 use kedge_ledger::{AccountId, MainHeight, SecretKey};
 use kedge_service::Refusal;
@@ -39,8 +39,15 @@ pub(crate) struct Connection {
 
 impl Target {
     pub(crate) fn load(&self) -> Result<Cluster> {
-        Cluster::load(&self.cluster)
-            .context("no ledger to talk to; start one with `kedge dev`, or name one with --cluster")
+        let shown = self.cluster.display();
+        ensure!(
+            self.cluster.is_file(),
+            "no ledger to talk to, as there is no file {shown}; start one with `kedge dev`, or give \
+             its cluster.toml with --cluster or KEDGE_CLUSTER"
+        );
+        Cluster::load(&self.cluster).with_context(|| {
+            format!("mend {shown}, or the files that it names relative to its folder")
+        })
     }
 
     /// Connects, and does `work`.

@@ -19,6 +19,7 @@ pub(crate) struct IssueArgs {
     #[command(flatten)]
     target: Target,
     /// read, pay or operate; each includes those before it
+    #[arg(value_parser = |text: &str| text.parse::<Scope>().or(Err("give read, pay or operate")))]
     scope: Scope,
     /// A number that tells this holder from others, and revokes it [default: a random one]
     #[arg(long)]

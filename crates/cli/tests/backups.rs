@@ -36,6 +36,7 @@ fn backed_up() -> TempDir {
     let backup = dev.ask(&format!("backup backup --at {height}"));
     assert_eq!((&backup["ok"], &backup["in_flight"]), (&true.into(), &16.into()));
     refuse(&mut dev.command_line("backup backup"), "never overwritten");
+    assert_eq!(dev.ask("backup backups/monday")["ok"], true);
     dev.into_folder()
 }
 

@@ -67,7 +67,7 @@ pub enum Attested {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadEvidence {
     /// They are not evidence at all.
-    #[error("this is evidence neither of a record nor of a balance: {0}")]
+    #[error("this is not evidence, as `kedge evidence` writes it")]
     Unreadable(#[from] DecodeError),
     /// They do not lead to this ledger's genesis.
     #[error("the evidence is not valid: {0}")]

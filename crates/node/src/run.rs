@@ -45,7 +45,9 @@ pub enum NodeError {
     WrongKey { node: NodeId, path: PathBuf },
     #[error(transparent)]
     Pki(#[from] PkiError),
-    #[error("cannot listen on {address}")]
+    #[error(
+        "cannot listen on {address}; stop whatever has that port, or mend [listen] in node.toml"
+    )]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]
     Store(#[from] StoreError),

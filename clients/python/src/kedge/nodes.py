@@ -59,7 +59,7 @@ class Nodes:
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
         self.http = httpx.Client(
-            verify=ssl.create_default_context(cafile=cluster.authority),
+            verify=ssl.create_default_context(cadata=cluster.authority.read_text()),
             headers={"Authorization": f"Bearer {cluster.token}"},
             limits=httpx.Limits(max_connections=None),
             transport=transport,

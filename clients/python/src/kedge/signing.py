@@ -30,7 +30,10 @@ class Key:
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
-        return cls(bytes.fromhex(Path(path).read_text()))
+        try:
+            return cls(bytes.fromhex(Path(path).read_text()))
+        except ValueError:
+            raise ValueError(f"{path} is not a key; `kedge key new` makes one") from None
 
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""

@@ -45,7 +45,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     ensure!(!path.exists(), "{shown} exists already, and a backup is never overwritten");
     let parent = path.parent().context("name a folder")?;
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
-        let draft = tempfile::Builder::new().prefix(".unfinished-backup").tempdir_in(parent);
+        let make = |()| tempfile::Builder::new().prefix(".unfinished-backup").tempdir_in(parent);
+        let draft = fs::create_dir_all(parent).and_then(make);
         let draft = draft.with_context(|| format!("cannot write in {}", parent.display()))?;
         let cut = connection.cut(args.at).await?;
         let copying = Copying { client: connection.client, folder: Folder(draft.path().into()) };

@@ -152,7 +152,8 @@ fn take_folder(folder: &Path) -> Result<()> {
     let is_foreign = Ledger::is_begun(folder) && !pid_file.exists();
     ensure!(!is_foreign, "{shown} holds files that `kedge dev` did not make; choose another --dir");
     fs::create_dir_all(folder).with_context(|| format!("cannot create {shown}"))?;
-    tether::claim(&pid_file).context("is `kedge dev` running there already?")
+    tether::claim(&pid_file)
+        .context("`kedge dev` may be running there already, and --dir starts another")
 }
 
 /// Starts the nodes. Once they are ready, one that dies is reported and left dead. At SIGUSR1, any

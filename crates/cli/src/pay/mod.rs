@@ -35,7 +35,8 @@ pub(crate) struct Args {
     payer: Option<AccountId>,
     /// Who is paid
     payee: Option<AccountId>,
-    /// How much, in minor units
+    /// How much, in minor units such as cents
+    #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<Amount>,
     /// Up to 16 bytes of text, or 32 hexadecimal digits, for both statements
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
@@ -63,18 +64,27 @@ pub(crate) struct Args {
 
 #[derive(clap::Args)]
 pub(crate) struct CancelArgs {
-    payer: AccountId,
-    nonce: Nonce,
+    #[command(flatten)]
+    order: OrderArgs,
     #[command(flatten)]
     signer: Signer,
 }
 
 #[derive(clap::Args)]
 pub(crate) struct PaymentArgs {
-    payer: AccountId,
-    nonce: Nonce,
+    #[command(flatten)]
+    order: OrderArgs,
     #[command(flatten)]
     target: Target,
+}
+
+#[derive(clap::Args)]
+struct OrderArgs {
+    /// The account that pays
+    #[arg(value_parser = parse_payer)]
+    payer: AccountId,
+    /// Which of its orders: the 7 of 42/7
+    nonce: Nonce,
 }
 
 #[derive(clap::Args)]
@@ -123,14 +133,14 @@ pub(crate) fn cancel(args: CancelArgs) -> Result<()> {
     target.run(async |connection| {
         let mut session =
             Session::new(&connection, key.as_deref(), Stage::Acknowledged, target.json);
-        session.submit(Order::Cancel(OrderId { payer: args.payer, nonce: args.nonce }))?;
+        session.submit(Order::Cancel(args.order.id()))?;
         session.finish(|orders| json!(orders.first())).await
     })
 }
 
 pub(crate) fn payment(args: PaymentArgs) -> Result<()> {
     args.target.run(async |connection| {
-        let id = OrderId { payer: args.payer, nonce: args.nonce };
+        let id = args.order.id();
         let Some(progress) = connection.client.payment(id).await? else {
             let value = json!({ "payer": id.payer, "nonce": id.nonce, "outcome": "unused" });
             return output::print(args.target.json, &value, || {
@@ -175,9 +185,14 @@ async fn stream(session: &mut Session<'_>) -> Result<()> {
     Ok(())
 }
 
+impl OrderArgs {
+    fn id(&self) -> OrderId {
+        OrderId { payer: self.payer, nonce: self.nonce }
+    }
+}
+
 impl Request {
     async fn send(self, session: &mut Session<'_>, nonce: Option<Nonce>) -> Result<()> {
-        ensure!(self.amount > Amount::ZERO, "the amount must be above zero");
         let nonce = match nonce {
             Some(nonce) => nonce,
             None => session.next_nonce(self.payer).await?,
@@ -201,7 +216,21 @@ impl FromStr for Request {
             [payer, payee, amount, reference] => (payer, payee, amount, reference),
             _ => bail!("a line is PAYER PAYEE AMOUNT, and perhaps a REFERENCE"),
         };
-        let (payer, payee, amount) = (payer.parse()?, payee.parse()?, amount.parse()?);
+        let (payer, payee, amount) = (payer.parse()?, payee.parse()?, parse_amount(amount)?);
         Ok(Self { payer, payee, amount, reference: parse_reference(reference)? })
     }
+}
+
+fn parse_amount(text: &str) -> Result<Amount> {
+    let amount = text.parse().ok().filter(|&amount| amount > Amount::ZERO);
+    amount.with_context(|| format!("`{text}` is no amount: give whole minor units, above zero"))
+}
+
+fn parse_payer(text: &str) -> Result<AccountId> {
+    ensure!(
+        !text.contains('/'),
+        "give the payer and the nonce apart, as in `{}`",
+        text.replace('/', " ")
+    );
+    Ok(text.parse()?)
 }

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, path::Path, time::Instant};
 
 use anyhow::{Context, Result};
-use kedge_client::{Event, EventKind, Events, Outcome, Pipeline, Stage, Submission};
+use kedge_client::{Error, Event, EventKind, Events, Outcome, Pipeline, Stage, Submission};
 use kedge_ledger::{AccountId, Nonce, Order, Orders, Signed};
+use kedge_service::Refusal;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -176,6 +177,9 @@ impl Followed {
             EventKind::Conflict(other) => {
                 let other = RecordView::from(&other.record);
                 ("conflict", format!("another order has the nonce: {other}"), Some(Unpaid::Refused))
+            }
+            EventKind::Refused(error @ Error::Refused(Refusal::NotOwner(_))) => {
+                ("refused", format!("{error}; give its key with --key"), Some(Unpaid::Refused))
             }
             EventKind::Refused(error) => ("refused", error.to_string(), Some(Unpaid::Refused)),
             EventKind::InDoubt => return ("in doubt", "still trying".into(), None),

@@ -104,6 +104,11 @@ impl Ledger {
     }
 
     pub(crate) fn open(folder: &Path) -> Result<Self> {
+        ensure!(
+            Self::is_complete(folder),
+            "{} holds no ledger; give --dir the folder that `kedge init` or `kedge dev` made",
+            folder.display()
+        );
         let topology = Topology::load(&folder.join(TOPOLOGY))?;
         Ok(Self { folder: folder.into(), topology, genesis: read_genesis(&folder.join(GENESIS))? })
     }

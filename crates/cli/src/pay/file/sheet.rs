@@ -3,10 +3,13 @@
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use kedge_ledger::{Amount, Reference};
+use kedge_ledger::Reference;
 use serde::Deserialize;
 
-use crate::{pay::Request, record::parse_reference};
+use crate::{
+    pay::{Request, parse_amount},
+    record::parse_reference,
+};
 
 const COLUMNS: [&str; 4] = ["payer", "payee", "amount", "reference"];
 /// The most bad lines that are named.
@@ -49,12 +52,13 @@ impl Flaws {
     }
 }
 
-/// The good lines. The columns may come in any order, and others are ignored.
+/// The good lines. The columns may come in any order and any case, and others are ignored.
 pub(super) fn read(path: &Path, flaws: &mut Flaws) -> Result<Vec<Payout>> {
     let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut reader =
         csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(&text[..]);
-    let header = reader.byte_headers()?.clone();
+    let header =
+        csv::ByteRecord::from_iter(reader.byte_headers()?.iter().map(<[u8]>::to_ascii_lowercase));
     let has_once = |name: &&str| header.iter().filter(|&it| it == name.as_bytes()).count() == 1;
     ensure!(COLUMNS.iter().all(has_once), "line 1 must name the columns {}", COLUMNS.join(","));
 
@@ -86,10 +90,7 @@ impl Row {
     fn parse(&self) -> Result<Request> {
         let account = |text: &str| text.parse().with_context(|| format!("`{text}` is no account"));
         let (payer, payee) = (account(&self.payer)?, account(&self.payee)?);
-        let amount = self.amount.parse().ok().filter(|&amount| amount > Amount::ZERO);
-        let amount = amount.with_context(|| {
-            format!("`{}` is no amount: give whole minor units, above zero", self.amount)
-        })?;
+        let amount = parse_amount(&self.amount)?;
         let reference = parse_reference(&self.reference)?;
         ensure!(reference != Reference::default(), "it needs a reference, to be known by");
         Ok(Request { payer, payee, amount, reference })
