@@ -39,7 +39,8 @@ class Cluster:
     @classmethod
     def load(cls, path: str | Path) -> Self:
         file = tomllib.loads(Path(path).read_text())
-        return cls(file["nodes"], Path(path).parent / file["authority"], file["token"])
+        authority = (Path(path).parent / file["authority"]).resolve(strict=True)
+        return cls(file["nodes"], authority, file["token"])
 
 
 @dataclass
@@ -59,7 +60,7 @@ class Nodes:
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
         self.http = httpx.Client(
-            verify=ssl.create_default_context(cadata=cluster.authority.read_text()),
+            verify=ssl.create_default_context(cafile=cluster.authority),
             headers={"Authorization": f"Bearer {cluster.token}"},
             limits=httpx.Limits(max_connections=None),
             transport=transport,

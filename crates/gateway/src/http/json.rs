@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 pub(super) struct Amount(pub(super) u64);
 
 /// Where a record is in its shard, for good: its block, and its position there. As a cursor it
-/// stays valid for ever, and `0.0` is the beginning. A statement's cursor starts with an epoch and
+/// stays valid unless pruned, and `0.0` is the beginning. A statement's cursor starts with an epoch and
 /// a colon once it has followed the account to another shard.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]

@@ -277,3 +277,14 @@ proptest! {
         prop_assert_eq!(archive.get(1).unwrap().is_some(), archive.contains(1));
     }
 }
+
+#[test]
+fn pruning_removes_whole_files_and_leaves_no_hole_to_fill() {
+    let disk = filled(1..=14);
+    let archive = open(&disk);
+    assert_eq!(archive.file_end_through(10), 8);
+    archive.prune(10).unwrap();
+    archive.put(3, &record(3)).unwrap();
+    assert_eq!(archive.first_gap(15), Some(15..=15));
+    assert_eq!(readable(&open(&disk), 14), Vec::from_iter(9..=14));
+}

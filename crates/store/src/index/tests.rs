@@ -195,3 +195,17 @@ proptest! {
         prop_assert_eq!(answers(&real).unwrap(), answers(&MemoryIndex::new()).unwrap());
     }
 }
+
+#[test]
+fn removed_rows_stay_removed_after_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || FjallIndex::open(folder.path().join("index"), &settings()).unwrap();
+    let index = open();
+    (1..=2).for_each(|number| index.insert(batch(number)).unwrap());
+    index.flush().unwrap();
+    index.remove(&Vec::from_iter(batch(2).iter().map(|(key, _)| key.to_vec()))).unwrap();
+    index.insert(batch(1)).unwrap();
+    index.sync().unwrap();
+    drop(index);
+    assert_eq!(whole_batches(&open()).unwrap(), 1);
+}
