@@ -106,7 +106,7 @@ impl Ledger {
     pub(crate) fn open(folder: &Path) -> Result<Self> {
         ensure!(
             Self::is_complete(folder),
-            "{} holds no ledger; give --dir the folder that `kedge init` or `kedge dev` made",
+            "there is no ledger in `{}`; give --dir the folder that `kedge init` or `kedge dev` made",
             folder.display()
         );
         let topology = Topology::load(&folder.join(TOPOLOGY))?;
