@@ -45,7 +45,7 @@ have had to find and fetch them singly, with nothing to show that it had them al
 
 The first runs the simulator's storms with two seats of each committee pruning to the last one to three blocks.
 The other three keep everything, so that the oracle has a whole history to judge every answer by.
-`KEDGE_PRUNING_SEEDS=1000` runs more of them.
+It runs 24, and with `KEDGE_PRUNING_SEEDS=1000` all of a thousand passed.
 
 A ledger under `kedge dev` took 1,000 payments a second for 100 s, with 20 blocks a second, a retention of 128
 and files of 64. One member's archive stayed between 1.1 and 1.5 MB while it pruned 1,792 blocks. Its index

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::fs;
+use std::{fs, io};
 
 use common::{BALANCE, Dev, eventually, refuse, succeed};
 
@@ -15,19 +15,16 @@ fn pruning() -> Dev {
 
 /// Makes blocks on the shard of account `payer`, until no member of it has the block `height`.
 fn age_past(dev: &Dev, payer: u64, height: u64) {
-    let is_old = |name: &str| {
-        let first = name.strip_prefix("archive-").and_then(|it| it[..12].parse::<u64>().ok());
-        first.is_some_and(|first| first <= height)
+    let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
+        file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
     };
-    let members = (0..5).map(|seat| dev.node(&format!("shard-{}-{seat}", payer % 2)));
-    for member in members {
+    for member in (0..5).map(|seat| dev.node(&format!("shard-{}-{seat}", payer % 2))) {
+        let oldest = || fs::read_dir(&member.data_dir).unwrap().filter_map(first_height).min();
         eventually("old blocks are pruned", || {
-            let mut files = fs::read_dir(&member.data_dir).unwrap();
-            let has_old = files.any(|it| is_old(it.unwrap().file_name().to_str().unwrap()));
-            has_old
-                .then(|| dev.ask(&format!("pay {payer} {payer} 1 --wait final")))
-                .is_none()
-                .then_some(())
+            oldest().filter(|&oldest| oldest > height).or_else(|| {
+                dev.ask(&format!("pay {payer} {payer} 1 --wait final"));
+                None
+            })
         });
     }
 }
