@@ -33,10 +33,13 @@ up only a hole at the very start of its archive, so the rule never deletes a blo
 a client asks every shard instead. Keeping such blocks for ever was the other way, but a replacement would
 have had to find and fetch them singly, with nothing to show that it had them all.
 
-## A wrong guess
+## Wrong guesses
 
 "An old order just gets the answer that a restored ledger gives." Reading did. Sending it again ended as
 `unknown`, and a payment whose debit was kept and whose credit was pruned would have been reported in flight.
+
+The cache of blocks that were last read went on answering for pruned ones. Its answers were true, but depended on
+what had been asked before. A test on a running ledger showed it; the simulator accepts any true answer.
 
 ## Tests
 

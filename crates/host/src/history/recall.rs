@@ -59,7 +59,7 @@ impl History {
     pub(crate) fn recall_kept(&self, recall: &Recall) -> (Result<Reply, Refusal>, bool) {
         let mut found_all = true;
         let find = |key| {
-            let found = self.kept.find(key);
+            let found = self.kept.find(key, self.pruned());
             found_all &= found.is_some();
             found
         };
@@ -72,7 +72,9 @@ impl History {
     }
 
     fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
-        self.kept.find(key).map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
+        self.kept
+            .find(key, self.pruned())
+            .map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
     }
 
     fn read(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
@@ -107,8 +109,9 @@ fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Resu
 }
 
 impl Kept {
-    fn find(&self, key: Key) -> Option<Recorded> {
-        self.0.lock().iter().find_map(|block| block.find(key))
+    /// Pruned blocks are passed over, so that an answer does not depend on what was asked before.
+    fn find(&self, key: Key, pruned: Height) -> Option<Recorded> {
+        self.0.lock().iter().filter(|block| block.height > pruned).find_map(|block| block.find(key))
     }
 
     /// The core thread takes this lock too, so the blocks that make way are freed outside it.
