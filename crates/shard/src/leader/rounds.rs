@@ -15,7 +15,7 @@ const PATIENCE: u32 = 4;
 pub(super) struct Rounds {
     /// The least time between two.
     gap: Duration,
-    /// When the last one began, and where it ended.
+    /// When the last one began, and where the log ends.
     began: Moment,
     last: LogIndex,
     /// The earliest time for the next, unless more is committed before.
@@ -35,11 +35,13 @@ impl Rounds {
         self.next <= now
     }
 
-    /// Notes where the log ends. Whatever has made it longer was a round.
+    /// Notes where the log ends. Only if a round was due has a longer log begun one. Parcels and full
+    /// pieces go in between, and a stream of them must not keep putting the next round off.
     pub(super) fn note(&mut self, now: Moment, last: LogIndex) {
-        if last > self.last {
-            (self.began, self.last, self.next) = (now, last, now + self.gap * PATIENCE);
+        if last > self.last && self.next <= now {
+            (self.began, self.next) = (now, now + self.gap * PATIENCE);
         }
+        self.last = last;
     }
 }
 
@@ -56,5 +58,17 @@ mod tests {
             (0..).find(|&ms| rounds.is_due(Moment(millis(ms)), LogIndex((ms >= commit_ms).into())))
         };
         assert_eq!([1, 5, 80].map(wait_ms), [2, 5, 8].map(Some));
+    }
+
+    #[test]
+    fn entries_between_rounds_do_not_put_the_next_one_off() {
+        let mut rounds = Rounds::new(millis(2));
+        let is_round = |&ms: &u32| {
+            let (now, last) = (Moment(millis(ms)), LogIndex(ms.into()));
+            let is_due = rounds.is_due(now, last);
+            rounds.note(now, last.next());
+            is_due
+        };
+        assert_eq!(Vec::from_iter((0..7).filter(is_round)), [0, 2, 4, 6]);
     }
 }
