@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
     Amount, Anchor, Candidate, Epoch, Finding, Format, Hash, Header, Home, LedgerId, NodeId,
-    Receipt, Seat, Signature, Verdict, VerifierId, testing::Keys,
+    Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId, testing::Keys,
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
@@ -105,10 +105,7 @@ impl Liars {
                 self.anchors(from, anchors)
             }
             Message::CatchUp(CatchUp::Chunk { bytes, .. }) if lies(Lie::Checkpoint) => {
-                // Most of a shard's checkpoint is its bucket map, and all that is subtle comes first.
-                let within = self.dice.pick(&[50, 500, 2000, usize::MAX]);
-                self.spoil(bytes, within);
-                "forged_checkpoint"
+                self.checkpoint(bytes)
             }
             Message::CatchUp(CatchUp::Archive { records, .. }) if lies(Lie::Archive) => {
                 records.iter_mut().for_each(|record| self.spoil(record, SIGNED_PREFIX_BYTES));
@@ -119,14 +116,7 @@ impl Liars {
                 *verdict = self.verdict(verdict.finding.header, accepted);
                 "forged_finding"
             }
-            Message::Gossip(Gossip::Roster(evidence)) if lies(Lie::Roster) => {
-                let mut bytes = evidence.encode();
-                self.flip_bit(&mut bytes);
-                if let Ok(forged) = Format::decode(&bytes) {
-                    *evidence = Arc::new(forged);
-                }
-                "forged_roster"
-            }
+            Message::Gossip(Gossip::Roster(evidence)) if lies(Lie::Roster) => self.roster(evidence),
             _ => return vec![(to, message)],
         };
         faults.count(told);
@@ -252,6 +242,22 @@ impl Liars {
             None => anchor.listed.header = self.other_header(anchor.header),
         }
         "forged_anchor"
+    }
+
+    /// Most of a shard's checkpoint is its bucket map, and all that is subtle comes first.
+    fn checkpoint(&mut self, chunk: &mut Bytes) -> &'static str {
+        let within = self.dice.pick(&[50, 500, 2000, usize::MAX]);
+        self.spoil(chunk, within);
+        "forged_checkpoint"
+    }
+
+    fn roster(&mut self, evidence: &mut Arc<RosterEvidence>) -> &'static str {
+        let mut bytes = evidence.encode();
+        self.flip_bit(&mut bytes);
+        if let Ok(forged) = Format::decode(&bytes) {
+            *evidence = Arc::new(forged);
+        }
+        "forged_roster"
     }
 
     /// It still extends its shard and keeps the supply, so that only signatures can give it away.
