@@ -4,7 +4,8 @@ use std::{fmt, num::ParseIntError, str::FromStr, sync::Arc};
 
 use kedge_ledger::{
     Account, Amount, Anchor, Balance, BucketMap, Bundle, Epoch, Evidence, Height, Home, Inclusion,
-    MainHeight, Order, Place, Record, RosterEvidence, ShardId, Snapshot, Standing, Timestamp,
+    MainHeight, Order, Place, Record, RosterEvidence, ShardId, Snapshot, Stamp, Standing,
+    Timestamp,
 };
 
 use crate::Status;
@@ -71,6 +72,19 @@ pub struct Recorded {
     pub time: Timestamp,
     /// The main block that anchored it, once it is final.
     pub anchored: Option<MainHeight>,
+}
+
+impl Recorded {
+    /// The record at `place`, given the records and times of its block.
+    pub fn at(
+        shard: ShardId,
+        place: Place,
+        (records, stamps): (&[Record], &[Stamp]),
+        anchored: Option<MainHeight>,
+    ) -> Option<Self> {
+        let record = *records.get(place.index as usize)?;
+        Some(Self { record, shard, place, time: Stamp::time_of(stamps, place.index), anchored })
+    }
 }
 
 /// What became of a submitted order. It is the same however often the order is sent.

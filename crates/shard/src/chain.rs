@@ -417,12 +417,9 @@ impl Chain {
     }
 
     fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
-        let at = |height, records: &[Record], stamps: &[Stamp], index: u32| Recorded {
-            record: records[index as usize],
-            shard: self.books().shard,
-            place: Place { height, index },
-            time: Stamp::time_of(stamps, index),
-            anchored: None,
+        let found = |place, lists: (&[Record], &[Stamp]), anchored| {
+            let recorded = Recorded::at(self.books().shard, place, lists, anchored);
+            Lookup::Found(recorded.expect("a directory names only its own block's records"))
         };
         let hashing = match &self.hashing {
             Hashing::Busy { closed, directory, .. } => Some((closed.block(), directory)),
@@ -432,20 +429,15 @@ impl Chain {
             [(self.executor.open(), &self.open_directory)].into_iter().chain(hashing)
         {
             if let Some(&index) = look(directory) {
-                return Lookup::Found(at(
-                    block.books().height,
-                    block.records(),
-                    block.stamps(),
-                    index,
-                ));
+                let place = Place { height: block.books().height, index };
+                return found(place, (block.records(), block.stamps()), None);
             }
         }
         for recent in self.recent.iter().rev() {
             if let Some(&index) = look(&recent.directory) {
-                let block = &recent.block;
-                let recorded = at(block.header.height(), &block.records, &block.stamps, index);
+                let (block, place) = (&recent.block, Place { height: recent.height(), index });
                 let anchored = recent.anchor().map(|anchor| anchor.main_height());
-                return Lookup::Found(Recorded { anchored, ..recorded });
+                return found(place, (&block.records, &block.stamps), anchored);
             }
         }
         Lookup::Archived

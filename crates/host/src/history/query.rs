@@ -96,13 +96,8 @@ impl<'a> Records<'a> {
     }
 
     fn at(self, index: u32) -> Option<Recorded> {
-        Some(Recorded {
-            record: *self.records.get(index as usize)?,
-            shard: self.shard,
-            place: Place { height: self.height, index },
-            time: Stamp::time_of(self.stamps, index),
-            anchored: self.anchored,
-        })
+        let place = Place { height: self.height, index };
+        Recorded::at(self.shard, place, (self.records, self.stamps), self.anchored)
     }
 
     fn from(self, place: Place) -> impl Iterator<Item = Recorded> {

@@ -149,13 +149,7 @@ impl KeptBlock {
     }
 
     fn find(&self, key: Key) -> Option<Recorded> {
-        let index = *self.positions.get(&key)?;
-        Some(Recorded {
-            record: self.records[index as usize],
-            shard: self.shard,
-            place: Place { height: self.height, index },
-            time: Stamp::time_of(&self.stamps, index),
-            anchored: self.anchored,
-        })
+        let place = Place { height: self.height, index: *self.positions.get(&key)? };
+        Recorded::at(self.shard, place, (&self.records, &self.stamps), self.anchored)
     }
 }
