@@ -2,7 +2,7 @@
 
 use crate::{
     Disk, Result,
-    disk::remove_if_present,
+    disk::replace,
     error::About,
     frame::{self, Frame},
 };
@@ -15,17 +15,9 @@ pub fn read_note(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
 
 /// Replaces the file `name` durably. A loss of power leaves either the old content or the new.
 pub fn write_note(disk: &dyn Disk, name: &str, content: &[u8]) -> Result<()> {
-    let (draft, mut bytes) = (format!("{name}.draft"), Vec::new());
+    let mut bytes = Vec::new();
     frame::write(&mut bytes, 0, |out| out.extend(content));
-    let write = || {
-        remove_if_present(disk, &draft)?;
-        let file = disk.create(&draft)?;
-        file.write_at(0, &bytes)?;
-        file.sync()?;
-        disk.rename(&draft, name)?;
-        disk.sync_folder()
-    };
-    write().about(name)
+    replace(disk, name, &bytes).about(name)
 }
 
 #[cfg(test)]

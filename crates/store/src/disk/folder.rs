@@ -17,7 +17,6 @@ use crate::{Result, StoreError, archive, checkpoints, frame, log};
 pub const FORMAT_VERSION: u32 = 1;
 
 const IDENTITY: &str = "identity";
-const IDENTITY_DRAFT: &str = "identity.draft";
 const MAX_OWNER_BYTES: usize = 1024;
 const MAX_IDENTITY_BYTES: u64 = 4096;
 
@@ -45,7 +44,7 @@ impl FolderDisk {
         let line = identity_line(FORMAT_VERSION, owner);
         let wanted = format!("{line}\n{line}\n");
         if found != wanted.as_bytes() {
-            disk.write_identity(&wanted).about(&shown)?;
+            super::replace(&disk, IDENTITY, wanted.as_bytes()).about(&shown)?;
         }
         Ok(disk)
     }
@@ -83,15 +82,6 @@ impl FolderDisk {
         let prefixes = [log::PREFIX, checkpoints::PREFIX, archive::PREFIX];
         let names = self.list().about(&self.path.display().to_string())?;
         Ok(names.iter().any(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))))
-    }
-
-    fn write_identity(&self, identity: &str) -> io::Result<()> {
-        super::remove_if_present(self, IDENTITY_DRAFT)?;
-        let file = self.create(IDENTITY_DRAFT)?;
-        file.write_at(0, identity.as_bytes())?;
-        file.sync()?;
-        self.rename(IDENTITY_DRAFT, IDENTITY)?;
-        self.sync_folder()
     }
 }
 

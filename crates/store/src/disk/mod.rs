@@ -83,6 +83,17 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
         || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
+/// Replaces a small file durably. A loss of power leaves either the old bytes or the new.
+pub(crate) fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}.draft");
+    remove_if_present(disk, &draft)?;
+    let file = disk.create(&draft)?;
+    file.write_at(0, bytes)?;
+    file.sync()?;
+    disk.rename(&draft, name)?;
+    disk.sync_folder()
+}
+
 /// Removes a file, if it is there.
 pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
     match disk.remove(name) {
