@@ -18,11 +18,15 @@
 //! | in the leader only | |
 //! |---|---|
 //! | `admission` | which orders go in, in nonce order, and who is waiting for them |
+//! | `early` | submissions that wait for an earlier nonce |
+//! | `rounds` | when to write to the log |
+//! | `stagger` | sealing out of step with other shards |
 //! | `room` | the limits on the open block and on unanchored work |
 //! | `turns` | who proves which block |
 //! | `form` | who has lately been quick at it |
 //! | `anchoring` | getting proved blocks anchored, and their anchors into the log |
 //! | `inbox` | pulling receipts from other shards |
+//! | `deliveries` | clients that wait for one of those receipts |
 //! | `channels` | which destinations are busy |
 //! | `departures` | the operator's moves |
 //! | `arrivals` | fetching the accounts of buckets that are coming |
