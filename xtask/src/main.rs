@@ -16,6 +16,7 @@ const STEPS: &[Step] = &[
     ("lock", lock_file),
     ("format", || run("cargo fmt --all --check")),
     ("typos", || run("typos")),
+    ("planted", planted),
     ("dependencies", || run("cargo-machete")),
     ("clippy", || run("cargo clippy --workspace --all-targets -- --deny warnings")),
     ("docs", || run("cargo doc --workspace --no-deps --document-private-items --keep-going")),
@@ -67,6 +68,17 @@ fn lock_file() -> Result<()> {
         bail!("Cargo.lock names a source other than crates.io: {line}");
     }
     run("cargo fetch --locked")
+}
+
+/// Every planted bug still applies. `crates/lab/planted/run.sh` is what tests them, and is slow.
+fn planted() -> Result<()> {
+    for entry in fs::read_dir("crates/lab/planted")? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "patch") {
+            run(&format!("git apply --check {}", path.display()))?;
+        }
+    }
+    Ok(())
 }
 
 /// All that is served over HTTP, tried by clients that share no code with it.
