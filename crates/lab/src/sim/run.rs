@@ -206,7 +206,9 @@ impl Run {
 
         // Faults may have left a survivor paused, or with news of its colleagues still to come.
         self.run_for(seconds(4) + REFUSAL_TIME)?;
-        let payment = self.clients.wallets.pay(account(shard.get()), account(0), 1);
+        // Admissions can make more shards than there are accounts.
+        let payer = account(shard.get() % self.clients.wallets.accounts().len() as u64);
+        let payment = self.clients.wallets.pay(payer, account(0), 1);
         for node in survivors {
             let asked = self.world.now;
             let response = self.call(node, Request::Submit(payment.1.clone()))?;
