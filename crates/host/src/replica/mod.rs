@@ -281,10 +281,8 @@ impl Replica {
     }
 
     pub(crate) fn deadline(&self) -> Moment {
-        self.lookout
-            .deadline()
-            .into_iter()
-            .fold(self.committee.deadline().min(self.now + TICK), Moment::min)
+        let tick = self.committee.deadline().min(self.now + TICK);
+        self.lookout.deadline().map_or(tick, |round| round.min(tick))
     }
 
     pub(crate) fn report(&self, status: &mut Status) {
