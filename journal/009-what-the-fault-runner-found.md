@@ -138,7 +138,7 @@ Three things cost more time than we had thought.
    simulator has the story; we have not run the fix on separate machines.
 2. **A leader waits for its own disk,** though four followers may have the entry. It hands over when one
    sync takes a second. Syncs that took just under that kept it in place, and every payment waited for
-   them. This is not mended.
+   them. It was [mended later](029-half-broken-links.md#a-leader-with-a-slow-disk).
 3. **A committee that lost all power replays up to 16 MiB of log before it takes writes.** That took from
    0.5 to 2.8 s after the processes had started. A smaller `disk.checkpoint_log_bytes` should shorten it.
 

@@ -58,8 +58,8 @@ quiet host, with less work in the rest.
 
 ## Broken links
 
-Twice the network lost many of a few machines' links, and kept the rest. No money was lost, but two weaknesses showed, and
-neither is mended:
+Twice the network lost many of a few machines' links, and kept the rest. No money was lost, but two weaknesses showed,
+which [029](029-half-broken-links.md) takes up:
 
 - A member that reaches its colleagues and not the verifiers keeps getting proving turns, since it is judged by its burn alone.
   Its generator's credit p99 was 2,257 ms, where the others had about 1,810.
