@@ -237,6 +237,15 @@ fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
         assert_eq!(merged[figure], whole[figure]);
     }
     refuse(&mut merge(&["1.json", "2.json"]), "exactly once");
+    let write = |name, text: String| fs::write(dev.path().join(name), text).unwrap();
+    write("audit.json", r#"{"ok": true, "fingerprint": "0"}"#.into());
+    let audited = ["1.json", "2.json", "3.json", "--audits", "audit.json", "audit.json"];
+    refuse(&mut merge(&audited), "not what the outcomes imply");
+    let mut part: Value =
+        serde_json::from_slice(&fs::read(dev.path().join("1.json")).unwrap()).unwrap();
+    part["counts"]["unknown"] = 2.into();
+    write("1.json", part.to_string());
+    refuse(&mut merge(&audited), "the outcome of 2 payments is unknown");
 
     assert_eq!(ask(&dev, "reconcile --before before.csv 1.csv 2.csv 3.csv")["mismatches"], 0);
     let mut one_short = dev.kedge(&["reconcile", "--before", "before.csv", "1.csv", "2.csv"]);
