@@ -6,7 +6,7 @@ At 64 shards the network lost most links of fourteen machines, and kept the rest
 Raft asks only whether a leader's colleagues hear it. Five such leaders stayed, and 382,270 payments were never taken. The
 simulator had cut a node off from everybody, or a committee from the rest, and never a leader from the rest alone.
 
-Every figure below is from the simulator. **None of this has met that network.**
+All that was timed below was timed in the simulator. **None of this has met that network.**
 
 ## A leader that others cannot reach
 
@@ -22,7 +22,7 @@ We built none of those. Instead a leader makes a **survey** when something goes 
 in doubt; then its colleagues ping whoever is silent; and only if they hear more do all five ping the whole ledger. The lead goes to
 whoever misses the fewest. That is one measure for all five, so it cannot go round, and the dead count against all alike.
 
-A false alarm costs ten small messages, at most once a second. To lose the lead, a leader must miss ten pings in 2.5 s from a node
+A false alarm costs ten small messages for each committee in doubt, at most once a second. To lose the lead, a leader must miss ten pings in 2.5 s from a node
 that answers its colleague, whose reports wait in the same queue as those answers would. So a busy processor does not do it.
 
 A lost link has two ends, and both complain. So a leader that misses only a little more than its colleagues waits ten seconds, by when the
@@ -63,7 +63,7 @@ stalls. But then a member's checkpoint could be ahead of its log in good times, 
 So it hands over, once four syncs have each taken four times as long as the followers did, and 100 ms more.
 
 Our first rule was "the commit index has been past my disk for 100 ms". With three slow disks it fired by chance, and under load
-some entry is always past it. The rule now compares times for the same entries. With four or five slow disks, nobody is elected.
+some entry would always be past it. The rule now compares times for the same entries. With four or five slow disks, nobody is elected.
 
 ## The piece that was too large
 
@@ -77,4 +77,4 @@ smaller than a block. Admission now leaves the room.
 - On a channel that has gone quiet, a leader takes up to 10 s more to notice that its pull is lost.
 - If no member of a committee reaches another shard's leader, credits flow, but that leader never hears how far. In the end it declines payments there as busy.
 - Openings, moves and amendments are not relayed. The `Ledger` service of any node that reaches the leader takes openings.
-- `kedge-lab chaos` and `scenario` have no such fault. The simulator has: `partition_some_links`.
+- `kedge-lab chaos` cuts links at random, but has no fault aimed at this. The simulator has: `partition_some_links`.
