@@ -5,8 +5,10 @@ An independent review read the tree at c797282 as somebody who is about to take 
 had the least reading, so those were read for correctness too. Scripts looked for repeated lines, unused public
 items, long functions, and names, paths, links and commits in the docs that do not exist.
 
-It did not read the inside of `committee`, `merkle`, `proof` or `lab`, nor most of `store` and `node`, and read
-only parts of `shard`, `host` and `anchor`.
+Another then read all that the first had not, at 8978022: `merkle`, `proof`, `committee`, `shard`, `anchor`,
+`store`, `host` and `node`, without their tests. In `lab` it read the simulator's plan, phases, audit and oracle,
+and the fault runner with its checker. It read [retention](030-retention.md) as that came in, and found no wrong
+answer. Neither review read the rest of `lab`: its scenarios, recorder, tampering and crowd, and most of the simulated world.
 
 ## One wrong answer
 
@@ -19,6 +21,13 @@ Funding the payout account from its own shard was enough. Four tests missed it, 
 three runs at once, because their payer had its money from the genesis and was never paid. The rule in the
 module's comment was right, and the code lacked one word of it: *whose* orders.
 `payments_into_the_account_are_not_taken_for_its_own` showed a payee paid twice before ca3bbe8.
+
+## One that could cost time
+
+**Any entry counted as a round of the log.** A round waits until the one before is committed, and for 2 ms. But
+parcels and full pieces are proposed between rounds, and each started that wait again. So a steady stream of
+parcels could keep orders waiting until the seal, and credits for as long as it lasted. Now only what is written
+when a round is due begins one. This was found by reading, and is shown by a unit test. Nobody timed it.
 
 ## Docs that could have cost money
 
@@ -41,6 +50,11 @@ module's comment was right, and the code lacked one word of it: *whose* orders.
 | In the gateway, `Cut` and `Place` each meant two things. | Its own are `Breakoff` and `Lease`. |
 | Nothing but tests called `Archive::forget_from`. | It is built only for them. |
 | One of the five counts of refusals did not start at zero for Prometheus. | It does. |
+| `Recorded` was put together three times. | `Recorded::at` |
+| The identity file and the notes each had their own way to replace a file. | `disk::replace` |
+| The simulator's table of lies had 76 lines. | It has 66. |
+| Nothing in CI applied the planted bugs. | `cargo xtask ci planted` checks that each applies, though not that it builds or is caught. |
+| The list of a leader's parts lacked four. | It has them. |
 | The architecture named a file that had moved, sent readers of the seal to a file that members do not seal with, and said that `store` does no I/O. | Corrected. |
 
 The docs' other paths, links, flags and names of tests were all there. No file has 500 lines, and a search found
@@ -48,14 +62,19 @@ no comment that tells the story of a change.
 
 ## Left
 
-- **"Hand-over" is a bucket's, and also a leader's.** The second is in the schema, and all through `committee`.
-  `Standing` has two meanings too, and `MainBlock::registry` is the root of the whole roster.
-- **`Recorded` is put together three times,** in `shard/chain.rs`, `host/history/query.rs` and `recall.rs`.
-  Cursors are parsed three times, and most strictly over HTTP.
+- **Some words have two meanings:** hand-over, round, stranded and `Standing`. The [glossary](../docs/glossary.md)
+  lists them. `MainBlock::registry` is the root of the whole roster.
+- **Cursors are parsed three times,** and most strictly over HTTP.
 - **`shard/chain.rs` holds two ideas:** applying entries, and finding the records that are still in memory. It is
-  the file to split first.
+  the file to split first. `host/replica/writer.rs` also judges whether its disk is slow.
 - **`load/csv.rs` reads CSV by hand,** though `pay --file` uses the `csv` crate. It bounds a line's length, and
   is part of the yardstick, so it stays as it is.
-- **Clippy allows a function 80 lines, and we say 70.** One is over: the simulator's table of lies, at 76.
-- **Nothing in CI applies the planted bugs,** so they will go stale again.
+- **Clippy allows a function 80 lines, and we say 70.**
 - **`kedge token --id` issues a token for an id that is revoked,** because it asks no node. The token opens nothing.
+- **A node cannot catch a panic of `fjall`.** The index means to take one for damage, but a node's panic hook ends
+  the process first. We wrote a fix and took it out again, for want of a case that it mends. 6,120 flipped bits in
+  an index caused no panic. Renaming one of its folders did, but with a second panic in a destructor, which nothing
+  can catch. A node that dies so at every start needs its `index` folder deleted.
+- **Only tests and a benchmark scan an index backwards,** or call `first_at_or_after` and `last_at_or_before`.
+- **In the simulator, a later cut of a link replaces an earlier one,** even if it ends sooner. So some partitions
+  are shorter than they were drawn.
