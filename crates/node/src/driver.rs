@@ -125,10 +125,11 @@ pub(crate) struct Driver {
 impl Driver {
     /// Runs `host`, and a new one after each that diverges, until one stops or the inbox is closed.
     pub(crate) fn run(mut self, mut host: Host) -> Result<(), NodeError> {
-        let threads = self.opener.config.settings.runtime.signature_threads;
-        let checkers = Arc::new(Checkers::new(threads.get()));
+        let runtime = self.opener.config.settings.runtime;
+        let checkers = Arc::new(Checkers::new(runtime.signature_threads.get()));
         loop {
-            let lanes = Lanes::new(self.door.inbox.clone(), checkers.clone());
+            let lanes =
+                Lanes::new(self.door.inbox.clone(), checkers.clone(), runtime.prover_processors);
             let mut boot = Boot { host, lanes, asked: Asked::default(), messages_dropped: 0 };
             let halt = boot.run(&mut self)?;
             self.door.ready.send_replace(false);

@@ -53,7 +53,9 @@ impl Elbow {
 
     fn set(&mut self, kept: Option<usize>) {
         if std::mem::replace(&mut self.kept, kept) != kept {
-            process::keep_others_off(kept);
+            let mut others = process::allowed();
+            others.retain(|&it| Some(it) != kept);
+            process::confine_others(&others);
         }
     }
 }

@@ -16,7 +16,9 @@ use kedge_host::{Job, Lane};
 use kedge_ledger::{Checked, Genesis, Piece};
 use kedge_proof::Cpu;
 
-use crate::{checkers::Checkers, elbow::Elbow, inbox::Inbox, process, thrift::Thrift};
+use crate::{
+    checkers::Checkers, claims::Claimant, elbow::Elbow, inbox::Inbox, process, thrift::Thrift,
+};
 
 /// Steps of busywork between looks at the clock: a few microseconds' worth.
 const BURN_STEPS: u64 = 4096;
@@ -37,10 +39,11 @@ struct Worker {
 }
 
 impl Lanes {
-    pub(crate) fn new(inbox: Arc<Inbox>, checkers: Arc<Checkers>) -> Self {
+    /// `shared` is how many processors the provers of all the nodes on this machine may claim.
+    pub(crate) fn new(inbox: Arc<Inbox>, checkers: Arc<Checkers>, shared: Option<usize>) -> Self {
         Self {
             inbox,
-            burner: Burner::new(checkers),
+            burner: Burner::new(checkers, shared),
             has_written: Arc::default(),
             workers: Vec::new(),
         }
@@ -81,26 +84,25 @@ impl Lanes {
         let (jobs, queue) = channel::<Job>();
         let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
         let has_written = self.has_written.clone();
-        let thread =
-            thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
-                if lane == Lane::Prove {
-                    process::give_way();
+        let thread = thread::Builder::new().name(process::thread_name(lane)).spawn(move || {
+            if lane == Lane::Prove {
+                process::give_way();
+            }
+            let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
+            for job in queue {
+                let done = job.run(&mut burner);
+                burner.ground.release();
+                inbox.push_done(done);
+                if let Some(thrift) = &mut thrift {
+                    let has_written = has_written.swap(false, Ordering::Relaxed);
+                    thread::sleep(thrift.rest(
+                        Instant::now(),
+                        process::thread_cpu_time(),
+                        has_written,
+                    ));
                 }
-                let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
-                for job in queue {
-                    let done = job.run(&mut burner);
-                    burner.elbow.release();
-                    inbox.push_done(done);
-                    if let Some(thrift) = &mut thrift {
-                        let has_written = has_written.swap(false, Ordering::Relaxed);
-                        thread::sleep(thrift.rest(
-                            Instant::now(),
-                            process::thread_cpu_time(),
-                            has_written,
-                        ));
-                    }
-                }
-            })?;
+            }
+        })?;
         Ok(Worker { lane, jobs, thread })
     }
 }
@@ -111,13 +113,16 @@ struct Burner {
     checkers: Arc<Checkers>,
     burnt_ns: Arc<AtomicU64>,
     unwanted: Arc<AtomicBool>,
-    elbow: Elbow,
+    ground: Ground,
 }
 
 impl Burner {
-    fn new(checkers: Arc<Checkers>) -> Self {
-        let elbow = Elbow::new(process::processors().get());
-        Self { checkers, burnt_ns: Arc::default(), unwanted: Arc::default(), elbow }
+    fn new(checkers: Arc<Checkers>, shared: Option<usize>) -> Self {
+        let ground = match shared.filter(|&count| count > 0) {
+            Some(count) => Ground::Shared(Claimant::new(count)),
+            None => Ground::Own(Elbow::new(process::processors().get())),
+        };
+        Self { checkers, burnt_ns: Arc::default(), unwanted: Arc::default(), ground }
     }
 }
 
@@ -131,7 +136,7 @@ impl Cpu for Burner {
     }
 
     fn burn(&mut self, time: Duration) -> bool {
-        self.elbow.keep();
+        self.ground.keep();
         let began = process::thread_cpu_time();
         let mut burnt = Duration::ZERO;
         while burnt < time && !self.unwanted.load(Ordering::Relaxed) {
@@ -143,6 +148,29 @@ impl Cpu for Burner {
     }
 }
 
+/// How the prover gets a processor to itself, by whose machine it is.
+#[derive(Clone)]
+enum Ground {
+    Own(Elbow),
+    Shared(Claimant),
+}
+
+impl Ground {
+    fn keep(&mut self) {
+        match self {
+            Self::Own(elbow) => elbow.keep(),
+            Self::Shared(claimant) => claimant.keep(),
+        }
+    }
+
+    fn release(&mut self) {
+        match self {
+            Self::Own(elbow) => elbow.release(),
+            Self::Shared(claimant) => claimant.release(),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -150,7 +178,7 @@ mod tests {
     #[test]
     fn a_burn_costs_cpu_time_and_counts_no_more_than_it_cost() {
         let (mut burner, time) =
-            (Burner::new(Arc::new(Checkers::new(1))), Duration::from_millis(20));
+            (Burner::new(Arc::new(Checkers::new(1)), None), Duration::from_millis(20));
         let before = process::thread_cpu_time();
         assert!(burner.burn(time));
         let cost = process::thread_cpu_time() - before;
@@ -160,7 +188,7 @@ mod tests {
 
     #[test]
     fn an_unwanted_proof_is_given_up() {
-        let mut burner = Burner::new(Arc::new(Checkers::new(1)));
+        let mut burner = Burner::new(Arc::new(Checkers::new(1)), None);
         burner.unwanted.store(true, Ordering::Relaxed);
         assert!(!burner.burn(Duration::MAX));
     }

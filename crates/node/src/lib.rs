@@ -15,6 +15,7 @@
 
 mod addresses;
 mod checkers;
+mod claims;
 mod config;
 mod driver;
 mod elbow;
@@ -32,6 +33,7 @@ mod switchboard;
 mod thrift;
 
 pub use addresses::{Addresses, Directory};
+pub use claims::keep_off_provers;
 pub use config::{Config, Listen, NodeFile, file};
 pub use links::LinkSettings;
 pub use origin::{Holding, OriginWriter, origin_state, read_origin};

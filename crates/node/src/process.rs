@@ -1,9 +1,12 @@
 //! What a node asks of the operating system about itself.
 
-use std::{fs, num::NonZeroUsize, panic, thread, time::Duration};
+use std::{fs, io, num::NonZeroUsize, os::unix::net::SocketAddr, panic, thread, time::Duration};
 
+use kedge_host::Lane;
+#[cfg(target_os = "linux")]
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::{
-    process::{Resource, Rlimit, getrlimit, setrlimit},
+    process::{Pid, Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
 
@@ -47,20 +50,52 @@ pub(crate) fn processor() -> Option<usize> {
     None
 }
 
-/// Lets every other thread run wherever this one may, except on `processor`. Nothing depends on it,
-/// so what fails is ignored.
+/// The processors that this thread may run on, where the system tells.
+pub(crate) fn allowed() -> Vec<usize> {
+    #[cfg(target_os = "linux")]
+    if let Ok(set) = sched_getaffinity(None) {
+        return (0..CpuSet::MAX_CPU).filter(|&it| set.is_set(it)).collect();
+    }
+    Vec::new()
+}
+
+/// Keeps this thread to `processors`.
+pub(crate) fn confine(processors: &[usize]) {
+    set_affinity(None, processors);
+}
+
+/// Keeps every thread but the prover's to `processors`.
+pub(crate) fn confine_others(processors: &[usize]) {
+    for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let id = task.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
+        let name = fs::read_to_string(task.path().join("comm"));
+        if id.is_some() && name.is_ok_and(|name| name.trim_end() != thread_name(Lane::Prove)) {
+            set_affinity(id, processors);
+        }
+    }
+}
+
+/// Nothing depends on it, so what fails is ignored.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(crate) fn keep_others_off(processor: Option<usize>) {
+fn set_affinity(thread: Option<Pid>, processors: &[usize]) {
     #[cfg(target_os = "linux")]
     {
-        use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
-
-        let Ok(mut allowed) = sched_getaffinity(None) else { return };
-        processor.into_iter().filter(|&it| it < CpuSet::MAX_CPU).for_each(|it| allowed.unset(it));
-        let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        let ids = tasks.filter_map(|task| Pid::from_raw(task.file_name().to_str()?.parse().ok()?));
-        ids.filter(|&id| id != gettid()).for_each(|id| _ = sched_setaffinity(Some(id), &allowed));
+        let mut set = CpuSet::new();
+        processors.iter().for_each(|&it| set.set(it));
+        _ = sched_setaffinity(thread, &set);
     }
+}
+
+pub(crate) fn thread_name(lane: Lane) -> String {
+    format!("{lane:?}").to_lowercase()
+}
+
+/// A socket's name that is known to the whole machine, and is in no folder. Only Linux has them.
+pub(crate) fn abstract_address(name: &str) -> io::Result<SocketAddr> {
+    #[cfg(target_os = "linux")]
+    return <SocketAddr as std::os::linux::net::SocketAddrExt>::from_abstract_name(name);
+    #[cfg(not(target_os = "linux"))]
+    Err(io::Error::new(io::ErrorKind::Unsupported, name))
 }
 
 pub(crate) fn thread_cpu_time() -> Duration {

@@ -23,6 +23,7 @@ use crate::{
     file,
     follow::follow,
     inbox::{Arrivals, Inbox, inbox},
+    keep_off_provers,
     links::{Endpoint, Links},
     pki::Tls,
     process,
@@ -69,6 +70,9 @@ pub enum NodeError {
 pub fn run(config: Config) -> Result<(), NodeError> {
     process::abort_on_panic();
     process::allow_many_files();
+    if config.settings.runtime.prover_processors.is_some_and(|count| count > 0) {
+        keep_off_provers().map_err(NodeError::System)?;
+    }
     let runtime = runtime::Builder::new_multi_thread()
         .worker_threads(config.settings.runtime.workers.get())
         .thread_name("network")

@@ -30,12 +30,19 @@ pub struct RuntimeSettings {
     /// How many share the signatures of a proof that is being verified. With one, each of the
     /// verifier's threads checks its own.
     pub signature_threads: NonZeroUsize,
+    /// For nodes that share a machine: how many of its processors their provers may claim between
+    /// them. Give each node the same number.
+    pub prover_processors: Option<usize>,
 }
 
 impl Default for RuntimeSettings {
     fn default() -> Self {
         let eight = NonZeroUsize::MIN.saturating_add(7);
-        Self { workers: NonZeroUsize::MIN, signature_threads: process::processors().min(eight) }
+        Self {
+            workers: NonZeroUsize::MIN,
+            signature_threads: process::processors().min(eight),
+            prover_processors: None,
+        }
     }
 }
 

@@ -108,6 +108,8 @@ struct Check {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
+    // The ledger may be on this machine.
+    kedge_node::keep_off_provers()?;
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;

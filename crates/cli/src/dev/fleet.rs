@@ -16,7 +16,7 @@ use kedge_node::file;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::tether;
+use super::{share, tether};
 use crate::provision::{Ledger, PUBLIC, write_file};
 
 /// How long nodes are given to stop before they are killed.
@@ -45,7 +45,7 @@ impl Fleet {
         ["logs", "pids"]
             .into_iter()
             .try_for_each(|name| fs::create_dir_all(self.folder.join(name)))?;
-        let program = env::current_exe()?;
+        let (program, sharing) = (env::current_exe()?, share::argument(&ledger.topology)?);
         let (path, mut listing) = (self.folder.join("nodes.json"), Vec::new());
         if !self.nodes.is_empty() {
             // A script that has restarted a node may have noted its pid there.
@@ -57,7 +57,7 @@ impl Fleet {
             }
             self.nodes.push(node);
             let data = self.folder.join(super::DATA).join(node.to_string());
-            let argv = [
+            let mut argv = vec![
                 program.clone(),
                 "node".into(),
                 "--config".into(),
@@ -67,6 +67,7 @@ impl Fleet {
                 "--pid-file".into(),
                 self.pid_file(node),
             ];
+            argv.extend(sharing.iter().map(PathBuf::from));
             let child = self.spawn(node, &argv).with_context(|| format!("cannot start {node}"))?;
             let pid = child.id();
             self.children.push((node, child));

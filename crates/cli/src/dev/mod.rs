@@ -6,6 +6,7 @@
 mod fleet;
 pub(crate) mod grow;
 mod ports;
+mod share;
 pub(crate) mod tether;
 mod welcome;
 
