@@ -91,7 +91,7 @@ impl Leader {
             rounds: Rounds::new(Duration::from_micros(
                 context.settings.block.group_commit_us.into(),
             )),
-            stagger: Stagger::new(context.shard, interval),
+            stagger: Stagger::new(context.now, context.shard, interval),
             turns: Turns::new(context, chain),
             anchoring: Anchoring::new(context, chain),
             inbox: Inbox::new(context, chain),
@@ -163,6 +163,9 @@ impl Leader {
         if context.stopping && self.has_majority {
             return self.hand_over(context, &followers, log.committee);
         }
+        if let Some(until) = self.stagger.hold(context.now, self.open_operations()) {
+            self.next_seal = self.next_seal.max(until);
+        }
         let sealing = self.may_seal(context, chain, &followers);
         if self.admission.is_due(is_round || sealing) {
             let busy = self.channels.busy(context, chain);
@@ -174,8 +177,7 @@ impl Leader {
         if sealing && let Some(index) = log.propose(Entry::Seal) {
             let cost = context.settings.proof.of_orders(self.room.seal().operations);
             self.last_seal = index;
-            let stretch = self.stagger.stretch(context.now.since(self.next_seal));
-            self.next_seal = context.now + self.turns.pace(context, cost, &followers) + stretch;
+            self.next_seal = context.now + self.turns.pace(context, cost, &followers);
         }
         if self.is_block_empty() {
             self.departures.begin_block(context, chain, &mut self.room, log);
@@ -219,8 +221,12 @@ impl Leader {
         }
     }
 
+    fn open_operations(&self) -> u64 {
+        self.room.operations() + self.admission.drafted().operations
+    }
+
     fn is_block_empty(&self) -> bool {
-        self.room.is_empty() && self.admission.drafted().operations == 0
+        self.open_operations() == 0
     }
 
     /// When provers are busy the open block stays open, and grows, instead of joining a queue.

@@ -44,8 +44,8 @@ impl Room {
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        (self.orders + self.credits).operations == 0
+    pub(crate) fn operations(&self) -> u64 {
+        (self.orders + self.credits).operations
     }
 
     pub(crate) fn add_orders(&mut self, size: Size) {

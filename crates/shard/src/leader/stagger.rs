@@ -1,51 +1,76 @@
 //! Takes shards out of step with each other.
 //!
 //! When load comes to them all at once, they seal together, and would for hours. The verifiers would
-//! then get every proof in the same moment, and nothing for the rest of the interval. So after a
-//! pause each shard stretches its first blocks a little, by an amount that is its own.
+//! then get every proof in the same moment, and nothing for the rest of the interval. So the first
+//! block after a pause stays open for a part of the interval that is the shard's own, unless its
+//! first order proves to be alone. No order waits longer for that seal than it might for any other.
 
 use std::time::Duration;
 
+use kedge_committee::Moment;
 use kedge_ledger::ShardId;
 
-/// Over how many blocks a shard falls behind, by less than one interval in all.
-const BLOCKS: u32 = 32;
+use crate::settings::millis;
+
+/// An order that no other has followed in this time is alone.
+const LULL: Duration = millis(20);
 
 pub(super) struct Stagger {
     interval: Duration,
-    stretch: Duration,
-    /// Blocks sealed since the last pause.
-    streak: u32,
+    offset: Duration,
+    /// The open block's operations at the last look, and when it last had any.
+    operations: u64,
+    busy_at: Moment,
+    /// The shard's own time for the first seal after the last pause.
+    turn: Moment,
 }
 
 impl Stagger {
-    pub(super) fn new(shard: ShardId, interval: Duration) -> Self {
-        // 0, 1/2, 1/4, 3/4 and so on, which is even for any number of shards.
-        let share = u32::from((shard.get() as u8).reverse_bits());
-        Self { interval, stretch: interval * share / (256 * BLOCKS), streak: 0 }
+    /// A new leader has not paused, however long its orders have waited for it.
+    pub(super) fn new(now: Moment, shard: ShardId, interval: Duration) -> Self {
+        // 0, 1/2, 1/4, 3/4 and so on, which is nearly even for any number of shards.
+        let offset = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
+        Self { interval, offset, operations: 0, busy_at: now, turn: now }
     }
 
-    /// What to add to the interval after a seal that came this `late`.
-    pub(super) fn stretch(&mut self, late: Duration) -> Duration {
-        self.streak = if late >= self.interval { 0 } else { self.streak.saturating_add(1) };
-        if self.streak < BLOCKS { self.stretch } else { Duration::ZERO }
+    /// A time before which the open block, which now has `operations`, should not be sealed.
+    pub(super) fn hold(&mut self, now: Moment, operations: u64) -> Option<Moment> {
+        let before = std::mem::replace(&mut self.operations, operations);
+        if operations == 0 {
+            return None;
+        }
+        let idle = now.since(std::mem::replace(&mut self.busy_at, now));
+        if before == 0 && idle >= self.interval {
+            self.turn = now + self.offset;
+            return Some(self.turn.min(now + LULL));
+        }
+        (operations > before).then_some(self.turn)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::settings::millis;
+
+    /// How long the first block stays open, if its second order comes after `gap_ms`.
+    fn open_ms(shard: u64, pause_ms: u32, gap_ms: u32) -> u32 {
+        let (at, mut held) = (|ms| Moment::default() + millis(pause_ms + ms), None);
+        let mut stagger =
+            Stagger::new(Moment::default(), ShardId::new(shard).unwrap(), millis(500));
+        let is_sealed = |&ms: &u32| {
+            held = held.max(stagger.hold(at(ms), if ms < gap_ms { 1 } else { 2 }));
+            held <= Some(at(ms))
+        };
+        (0..1000).find(is_sealed).unwrap()
+    }
 
     #[test]
-    fn shards_that_wake_together_end_up_evenly_apart_after_each_pause() {
-        for (shard, behind_ms) in ShardId::first(4).zip([0, 250, 125, 375]) {
-            let mut stagger = Stagger::new(shard, millis(500));
-            for _pause in 0..2 {
-                let lateness = [millis(9000)].into_iter().chain([millis(1); 100]);
-                let behind: Duration = lateness.map(|late| stagger.stretch(late)).sum();
-                assert_eq!(behind, millis(behind_ms));
-            }
-        }
+    fn a_stream_after_a_pause_is_first_sealed_at_its_shards_own_time() {
+        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [0, 250, 125, 375]);
+    }
+
+    #[test]
+    fn a_lone_order_is_hardly_held_and_a_new_leaders_first_not_at_all() {
+        assert_eq!([open_ms(3, 500, 100), open_ms(3, 499, 5)], [20, 0]);
     }
 }
