@@ -50,6 +50,10 @@ The first runs the simulator's storms with two seats of each committee pruning t
 The other three keep everything, so that the oracle has a whole history to judge every answer by.
 It runs 24, and with `KEDGE_PRUNING_SEEDS=1000` all of a thousand passed.
 
+Four bugs were planted. Those tests caught three: a statement that begins wherever it can, a pruned height
+that is answered, and a block that goes before its receipts arrive. They missed a stale row that is believed
+until it is swept, which now has a test of its own.
+
 A ledger under `kedge dev` took 1,000 payments a second for 100 s, with 20 blocks a second, a retention of 128
 and files of 64. One member's archive stayed between 1.1 and 1.5 MB while it pruned 1,792 blocks. Its index
 shrinks only when the store compacts it: from 0.6 to 0.3 MB once, and it ended at 0.9. A member that was emptied

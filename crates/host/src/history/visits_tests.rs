@@ -132,3 +132,13 @@ fn a_row_that_makes_no_sense_is_damage() {
         assert!(matches!(span.probe(&index, account), Err(StoreError::Damaged { .. })));
     }
 }
+
+/// A member that was away skips the blocks that were pruned meanwhile, and they may have had later visits.
+#[test]
+fn a_visit_in_a_pruned_block_is_not_taken_for_the_last_while_it_waits_to_be_swept() {
+    let (mut story, account) = (Story::default(), AccountId::TREASURY);
+    story.add_block([account]);
+    let (pruned, indexed) = (Height(3), Height(3));
+    let lookups = crate::history::rows::Lookups { index: &story.index, pruned, indexed };
+    assert_eq!(lookups.last_of(account, pruned).unwrap(), None);
+}
