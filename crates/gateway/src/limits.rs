@@ -88,7 +88,7 @@ impl Default for Settings {
             connections: 4096,
             streams: 1024,
             orders: 65_536,
-            orders_per_stream: 32_768,
+            orders_per_stream: 49_152,
             deliveries: 262_144,
             deliveries_per_stream: 65_536,
             reads: 4096,

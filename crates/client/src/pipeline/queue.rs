@@ -18,7 +18,7 @@ const MAX_WAITING: usize = 1 << 21;
 /// The most submissions on the stream and unanswered.
 const WINDOW: usize = 16_384;
 /// The most orders in them. With one more batch, that is all that a gateway allows a stream.
-const WINDOW_ORDERS: usize = 32_768 - MAX_BATCH;
+const WINDOW_ORDERS: usize = 49_152 - MAX_BATCH;
 /// The window after a refusal, in orders. It grows fourfold at each tick that brings no other.
 const NARROW_WINDOW: usize = 32;
 /// The most submissions in one message.
@@ -31,6 +31,8 @@ const SIT_OUT: Duration = Duration::from_millis(50);
 const OVERDUE: Duration = Duration::from_millis(100);
 /// The least pause after a refusal that goes for every submission.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
+/// How long after an overload the gaps that batches meet are put down to it.
+const AFTERMATH: Duration = Duration::from_secs(1);
 
 const FULL: Error = Error::Refused(Refusal::Overloaded {
     cause: Overload::Queue,
@@ -50,6 +52,7 @@ pub(super) struct Queue {
     submissions_sent: usize,
     orders_sent: usize,
     throttle: Option<Throttle>,
+    last_overload: Option<(Error, Instant)>,
 }
 
 struct Entry {
@@ -197,18 +200,36 @@ impl Queue {
         let is_given_up = entry.job.submission.give_up.is_some_and(|give_up| give_up <= now);
         let is_over = !entry.job.uncertain && (is_given_up || retry_after.is_none());
 
-        if is_about_leader || matches!(error, Error::Refused(Refusal::Overloaded { .. })) {
+        if let Some(reason) = self.reason_to_pause(id, &error, now) {
             self.ready.insert(id);
             if self.throttle.as_ref().is_none_or(|throttle| throttle.paused_until <= now) {
                 let paused_until = now + jittered(retry_after.unwrap_or_default().max(LEAST_PAUSE));
                 let window = if is_about_leader { WINDOW } else { NARROW_WINDOW };
-                self.throttle = Some(Throttle { reason: error.clone(), paused_until, window });
+                self.throttle = Some(Throttle { reason, paused_until, window });
             }
         } else if !is_over {
             self.benched.get_or_insert_with(|| (now + SIT_OUT, Vec::new())).1.push(id);
         }
         if is_over && let Some(job) = self.remove(id) {
             job.fail(&error, now, reports);
+        }
+    }
+
+    /// Why every submission should wait, if `error` is not this one's own affair.
+    ///
+    /// The gaps that follow an overload are its doing. Were a batch to sit out for one, every later
+    /// batch would meet the gap that it left, and the gateway would slow the stream down for them all.
+    fn reason_to_pause(&mut self, id: u64, error: &Error, now: Instant) -> Option<Error> {
+        match error {
+            Error::Refused(Refusal::Overloaded { .. }) => {
+                self.last_overload = Some((error.clone(), now));
+                Some(error.clone())
+            }
+            Error::Refused(Refusal::NonceGap(_)) if self.entries[&id].job.orders() > 1 => {
+                let (overload, at) = self.last_overload.as_ref()?;
+                (now < *at + AFTERMATH).then(|| overload.clone())
+            }
+            _ => is_about_leader(error).then(|| error.clone()),
         }
     }
 
@@ -276,7 +297,7 @@ pub(super) fn is_about_leader(error: &Error) -> bool {
 mod tests {
     use kedge_api::Stage;
     use kedge_ledger::{
-        Input,
+        Input, Order, Orders, PublicKey, Signature, Signed,
         testing::{Setup, transfer},
     };
 
@@ -299,5 +320,41 @@ mod tests {
             queue.park(job.id, now, |_| false);
             queue.unpark(job.bucket());
         }
+    }
+
+    /// Sends four batches of one payer's, has the first refused with `refusal` and the next two for
+    /// the gap that it left, and tells which are sent after the pause, before any has sat out.
+    fn sent_after(refusal: Refusal) -> Vec<usize> {
+        let (mut queue, reports, now) = (Queue::default(), &mut Reports::default(), Instant::now());
+        let (mut ids, order) = (Vec::new(), |nonce| Order::Pay(transfer(0, nonce, 1, 1)));
+        for tag in 0..4 {
+            let body = Orders(vec![order(2 * tag), order(2 * tag + 1)]);
+            let orders = Signed { body, signer: PublicKey([0; 32]), signature: Signature([0; 64]) };
+            let (until, deadline) = (Stage::Final, now + 100 * SIT_OUT);
+            let submission = Submission { tag, orders, until, give_up: None, deadline };
+            let sink = tokio::sync::mpsc::unbounded_channel().0;
+            let job = Job::new(submission, sink, false);
+            ids.push(job.id);
+            queue.push(job, now, reports);
+            if tag == 2 {
+                assert_eq!(queue.send(now).len(), 3);
+            }
+        }
+        let gap = Refusal::NonceGap(order(0).id());
+        for (id, refusal) in ids.iter().copied().zip([refusal, gap, gap]) {
+            queue.failed(id, refusal.into(), now, reports);
+        }
+        queue.send(now + SIT_OUT / 2).iter().map(|it| ids.binary_search(&it.id).unwrap()).collect()
+    }
+
+    #[test]
+    fn batches_behind_one_that_found_no_room_keep_their_places() {
+        let full = Refusal::Overloaded { cause: Overload::BlockFull, retry_after: LEAST_PAUSE };
+        assert_eq!(sent_after(full), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn batches_with_a_gap_of_their_own_hold_up_no_other() {
+        assert_eq!(sent_after(Refusal::NonceGap(transfer(0, 0, 1, 1).id())), [3]);
     }
 }
