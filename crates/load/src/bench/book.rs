@@ -60,9 +60,9 @@ struct Entry {
     nonce: Nonce,
     /// Its latest submission.
     tag: Option<u64>,
-    /// Whether its next submission is to wait until it is due, and to count as lag if later.
     /// Whether it left its shard, or would have by the map of the start.
     crosses: bool,
+    /// Whether its next submission is to wait until it is due, and to count as lag if later.
     is_paced: bool,
     finished: bool,
 }

@@ -1,6 +1,6 @@
 //! What a bench will send.
 
-use std::path::PathBuf;
+use std::{iter, path::PathBuf, thread};
 
 use kedge_client::{Client, Trial};
 use kedge_ledger::{AccountId, Amount, BucketMap};
@@ -78,13 +78,26 @@ impl Plan {
             }
         }
         Ok(Prepared {
-            payments: Box::new(payments.filter(move |it| it.as_ref().map_or(true, &is_ours))),
+            payments: drawn_ahead(Box::new(
+                payments.filter(move |it| it.as_ref().map_or(true, &is_ours)),
+            )),
             count,
             length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
             learning: payers::learn(client, &map, &pays).await?,
             map,
         })
     }
+}
+
+/// The same payments, drawn or read on a thread of their own. The bench's loop has enough to do.
+fn drawn_ahead(mut payments: Payments) -> Payments {
+    const GROUP: usize = 1024;
+    const GROUPS_AHEAD: usize = 64;
+    let (ready, groups) = flume::bounded(GROUPS_AHEAD);
+    let draw =
+        move || Some(Vec::from_iter(payments.by_ref().take(GROUP))).filter(|it| !it.is_empty());
+    thread::spawn(move || iter::from_fn(draw).try_for_each(|group| ready.send(group)).ok());
+    Box::new(groups.into_iter().flatten())
 }
 
 /// Fits a recipe to the money that the accounts have.

@@ -11,7 +11,7 @@
 //! A payment changes its nonce only once it is certainly not in the ledger under the old one, so
 //! none applies twice. It is dropped only once its hole is gone, so no nonce is ever left unused.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use kedge_ledger::{AccountId, Nonce, OrderId};
 use rustc_hash::FxHashMap;
@@ -52,7 +52,8 @@ pub(crate) struct Nonces {
 
 #[derive(Default)]
 struct Line {
-    held: BTreeMap<Nonce, Held>,
+    /// In order of nonce. Nearly all join at the back, and leave at the front.
+    held: VecDeque<Held>,
     holes: BTreeSet<Nonce>,
     /// Payments past their time, oldest first: one for each hole.
     lapsed: VecDeque<Number>,
@@ -63,6 +64,7 @@ struct Line {
 }
 
 struct Held {
+    nonce: Nonce,
     payment: Number,
     recalled: bool,
 }
@@ -103,7 +105,7 @@ impl Nonces {
     pub(crate) fn doubt(&mut self, payer: AccountId, nonce: Nonce) {
         self.change(payer, |line| {
             if let Some(payment) = line.release(nonce) {
-                line.held.insert(nonce, Held { payment, recalled: false });
+                line.insert(nonce, payment);
             }
             line.pinned = line.pinned.max(nonce.next());
         });
@@ -145,7 +147,7 @@ impl Nonces {
         }
         if let Some(&lowest) = line.holes.first() {
             let wanted = line.holes.len().saturating_sub(line.recalls);
-            let above = line.held.range_mut(lowest..).rev().map(|(_, held)| held);
+            let above = line.held.iter_mut().rev().take_while(|held| held.nonce >= lowest);
             for held in above.filter(|held| !held.recalled).take(wanted) {
                 held.recalled = true;
                 line.recalls += 1;
@@ -160,17 +162,31 @@ impl Nonces {
 
 impl Line {
     fn hold(&mut self, nonce: Nonce, payment: Number) -> Step {
-        self.held.insert(nonce, Held { payment, recalled: false });
-        let turn = match self.held.last_key_value() {
+        self.insert(nonce, payment);
+        let turn = match self.held.back() {
             _ if nonce < self.pinned => Turn::Insisting,
-            Some((&highest, _)) if nonce < highest => Turn::Filling,
+            Some(highest) if nonce < highest.nonce => Turn::Filling,
             _ => Turn::Last,
         };
         Step::Send { payment, nonce, turn }
     }
 
+    fn place_of(&self, nonce: Nonce) -> usize {
+        match (self.held.front(), self.held.back()) {
+            (Some(first), _) if nonce <= first.nonce => 0,
+            (_, Some(last)) if last.nonce < nonce => self.held.len(),
+            _ => self.held.partition_point(|held| held.nonce < nonce),
+        }
+    }
+
+    fn insert(&mut self, nonce: Nonce, payment: Number) {
+        self.held.insert(self.place_of(nonce), Held { nonce, payment, recalled: false });
+    }
+
     fn release(&mut self, nonce: Nonce) -> Option<Number> {
-        let held = self.held.remove(&nonce)?;
+        let at = self.place_of(nonce);
+        self.held.get(at).filter(|held| held.nonce == nonce)?;
+        let held = self.held.remove(at)?;
         self.recalls -= usize::from(held.recalled);
         Some(held.payment)
     }
