@@ -179,13 +179,13 @@ impl Boot {
         while !driver.door.inbox.is_closed() {
             let mut taken = 0;
             for input in driver.arrivals.batch() {
+                taken += input.weight();
                 let now = driver.opener.now();
                 let event = match input {
                     Input::Event(event) => event,
                     Input::Call(call) => self.asked.enter(call, now.moment),
                 };
                 self.host.handle(now, event);
-                taken += 1;
             }
             let now = driver.opener.now();
             self.host.advance(now);

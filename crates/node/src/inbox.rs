@@ -9,6 +9,7 @@
 //! stall the core.
 
 use std::{
+    iter,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -20,6 +21,7 @@ use std::{
 use crossbeam_utils::sync::{Parker, Unparker};
 use kedge_gateway::Call;
 use kedge_host::{Done, Event};
+use kedge_service::Request;
 use kedge_wire::Traffic;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -27,6 +29,9 @@ use crate::links::TRAFFIC;
 
 /// The most that a batch takes from one queue.
 const BATCH_SHARE: usize = 256;
+/// This many orders under one signature count as one call. Were all that a custodian has sent taken
+/// in one batch, it would go through every later step together, while the other steps stood idle.
+const ORDERS_LIKE_A_CALL: u64 = 16;
 /// What an event is counted as beyond its encoding, so that tiny ones are bounded too.
 const EVENT_BYTES: usize = 512;
 
@@ -111,16 +116,33 @@ impl Inbox {
     }
 }
 
+impl Input {
+    /// How much of its queue's share it takes up.
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Call(Call { request: Request::Submit(input), .. }) => {
+                input.as_ref().size().operations.div_ceil(ORDERS_LIKE_A_CALL) as usize
+            }
+            _ => 1,
+        }
+    }
+}
+
 impl Arrivals {
     /// Up to a share of each queue, the most urgent first.
     pub(crate) fn batch(&self) -> impl Iterator<Item = Input> {
         let done = self.done.try_iter().take(BATCH_SHARE).map(Event::Done);
         let peers = self.peers.iter().flat_map(|queue| queue.try_iter().take(BATCH_SHARE));
-        let calls = self.calls.try_iter().take(BATCH_SHARE).map(Input::Call);
+        let mut taken = 0;
+        let calls = iter::from_fn(move || {
+            let call = Input::Call((taken < BATCH_SHARE).then(|| self.calls.try_recv().ok())??);
+            taken += call.weight();
+            Some(call)
+        });
         done.chain(peers.map(|(event, _room)| event)).map(Input::Event).chain(calls)
     }
 
-    /// Sleeps until `deadline`, unless the last batch, of `taken` inputs, may have left some behind
+    /// Sleeps until `deadline`, unless the last batch, whose weight was `taken`, may have left some behind
     /// or more have come since.
     pub(crate) fn wait(&self, taken: usize, deadline: Instant) {
         if taken < BATCH_SHARE {

@@ -220,6 +220,7 @@ impl Admission {
     /// live elsewhere are passed over: a move may have parted them since they were signed for.
     fn judge_orders(&self, chain: &Chain, signed: &Signed<Orders>) -> Result<Novelty, Refusal> {
         let (mut moved, mut all_applied) = (FxHashMap::default(), true);
+        moved.reserve(signed.body.0.len());
         let mut homes = signed.body.0.iter().map(|it| chain.map().home(it.id().payer.bucket()));
         if let Some(home) = homes.next().filter(|home| home.shard != chain.books().shard)
             && homes.all(|other| other == home)
