@@ -47,7 +47,7 @@ impl Job {
         self.lane
     }
 
-    /// Does it. Only proving and verifying use `cpu`.
+    /// Does it. Only hashing, proving and verifying use `cpu`.
     pub fn run(self, cpu: &mut dyn Cpu) -> Done {
         Done((self.work)(cpu))
     }

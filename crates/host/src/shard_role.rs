@@ -109,7 +109,7 @@ impl ShardRole {
                 self.start_read(outlet, id, Read::Absent(account))
             }
             Action::Check(job) => outlet.run(Lane::Check, |_| Outcome::Checked(job.run())),
-            Action::Seal(job) => outlet.run(Lane::Seal, |_| Outcome::Hashed(job.run())),
+            Action::Seal(job) => outlet.run(Lane::Seal, |cpu| Outcome::Hashed(job.run(cpu))),
             Action::Prove(job) => outlet.run(Lane::Prove, |cpu| Outcome::Proved(job.run(cpu))),
             Action::Archive(block) => self.replica.archive(Record::Shard(block)),
             Action::Checkpoint(it) => self.replica.checkpoint(Checkpoint::Shard(it)),

@@ -35,9 +35,10 @@ impl Account {
         Self { balance, nonce, ..self }
     }
 
-    /// The leaf of a slot that may be empty.
-    pub fn leaf_of(slot: Option<Self>) -> Leaf {
-        slot.map_or(Leaf::ABSENT, |account| account.leaf())
+    /// The leaves of some slots that may be empty, each at its position.
+    pub fn leaves_at(slots: impl Iterator<Item = (u32, Option<Self>)> + Clone) -> Vec<(u32, Leaf)> {
+        let leaves = Self::leaves(slots.clone().map(|(_, account)| account));
+        slots.map(|(slot, _)| slot).zip(leaves).collect()
     }
 }
 

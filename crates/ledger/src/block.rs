@@ -7,13 +7,13 @@ use kedge_merkle::{Hash, Multiproof, Tree};
 
 use crate::{
     Account, AccountId, Amount, BUCKETS, Books, BucketId, BucketSummary, Bundle, Channel, Format,
-    Genesis, HandOver, Height, Inclusion, LedgerId, Limits, MAX_OPERATIONS, MAX_SHARDS, OpenBlock,
-    Piece, Record, Residents, ShardId, Shift, Standing, Summary, Ticket, Timestamp, at_most,
+    Genesis, HandOver, Height, Inclusion, LedgerId, Limits, MAX_OPERATIONS, OpenBlock, Piece,
+    Record, Residents, ShardId, Shift, Standing, Summary, Threads, Ticket, Timestamp, at_most,
     formats,
 };
 
 /// No operation looks at more than two accounts.
-const MAX_TOUCHED: usize = 2 * MAX_OPERATIONS;
+pub(crate) const MAX_TOUCHED: usize = 2 * MAX_OPERATIONS;
 
 /// All that the main shard ever sees of a block. A verifier recomputes every field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,35 +74,27 @@ pub struct Change {
 
 /// A sealed block as the archive keeps it: what went in, what came of it, and how to step back
 /// over it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     /// Its header.
     pub header: Header,
     /// What went in.
-    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
     pub pieces: Vec<Piece>,
     /// What came of it.
-    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
     pub records: Vec<Record>,
     /// When.
-    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
     pub stamps: Vec<Stamp>,
     /// Every existing account that it looked at, in tree order.
-    #[borsh(deserialize_with = "at_most::<MAX_TOUCHED, _>")]
     pub changes: Vec<Change>,
     /// Their buckets, before it.
-    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
     pub prior_buckets: Vec<(BucketId, Option<BucketSummary>)>,
     /// The channels, before it.
-    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub prior_channels: Vec<Channel>,
     /// The sum of the balances, before it.
     pub prior_balances: Amount,
     /// What it did to the map, in order of bucket.
-    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
     pub shifts: Vec<Shift>,
     /// The accounts of each bucket that it handed over, in the order of its first records.
-    #[borsh(deserialize_with = "at_most::<BUCKETS, _>")]
     pub departed: Vec<Residents>,
 }
 
@@ -170,13 +162,25 @@ pub struct BucketWitness {
 impl OpenBlock {
     /// The header that this block has if sealed now, given the root before it and the new root over
     /// the buckets.
-    pub fn header(&self, genesis: &Genesis, prior_root: Hash, buckets: Hash) -> Header {
+    pub fn header(
+        &self,
+        threads: &dyn Threads,
+        genesis: &Genesis,
+        prior_root: Hash,
+        buckets: Hash,
+    ) -> Header {
+        let hashes = self.records.len();
+        let (inputs, records) = threads.both(
+            hashes,
+            || list_on(threads, hashes / 4, &self.pieces).root(),
+            || list_on(threads, hashes, &self.records).root(),
+        );
         Header {
             ledger: genesis.id(),
             prior_root,
             state: self.books.summary(buckets),
-            inputs: list(&self.pieces).root(),
-            records: list(&self.records).root(),
+            inputs,
+            records,
             outbox: list(&bundles(&self.records, &genesis.limits)).root(),
         }
     }
@@ -219,7 +223,15 @@ fn with_room<'a>(
 }
 
 fn list<T: Format>(items: &[T]) -> Tree {
-    items.iter().map(T::leaf).collect()
+    T::leaves(items.iter().map(Some)).into_iter().collect()
+}
+
+/// The same list, whose leaves are about as much work as `hashes` records.
+fn list_on<T: Format + Sync>(threads: &dyn Threads, hashes: usize, items: &[T]) -> Tree {
+    const RUNS: usize = 64;
+    let runs = items.chunks(items.len() / RUNS + 1).collect();
+    let leaves = threads.map(hashes, runs, &|run: &[T]| T::leaves(run.iter().map(Some)));
+    leaves.into_iter().flatten().collect()
 }
 
 formats!(Header = "header", Block = "block", Witness = "witness");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
     Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
-    Snapshot, Spoiled, Staging, Void, hand_overs, residents::Staged,
+    Snapshot, Spoiled, Staging, Void, hand_overs, residents::Staged, trees::Update,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
@@ -101,7 +101,8 @@ impl Executor {
         if self.open.pieces.is_empty() {
             return None;
         }
-        let next = OpenBlock::after(&self.open.books);
+        let mut next = OpenBlock::after(&self.open.books);
+        next.reserve(self.open.overlay.touched.len(), self.open.records.len());
         let block = std::mem::replace(&mut self.open, next);
         let mut adopted = Vec::new();
         for shift in self.closed.books.map.shifts(&block.books.map) {
@@ -124,7 +125,8 @@ impl Executor {
     /// Joins the block that was last closed with its hashes.
     pub fn finish(&mut self, closed: Closed, commitment: Commitment) -> Sealed {
         let Closed { block, prior, departed, .. } = closed;
-        let Commitment { header, witness, changes, prior_buckets, buckets } = commitment;
+        let Commitment { header, state: Update { witness, changes, prior_buckets, buckets } } =
+            commitment;
         for (id, summary) in buckets {
             self.closed.bucket_mut(id).summary = summary;
         }

@@ -1,7 +1,9 @@
 //! One encoding for everything that is stored, sent, hashed or signed.
 
+use std::borrow::Borrow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Hash, Leaf, Tag};
+use kedge_merkle::{Hash, Leaf, Leaves, Tag};
 
 /// Bytes that are not the one encoding of any value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +63,18 @@ pub trait Format: BorshSerialize + BorshDeserialize {
     /// This value as a leaf of a tree.
     fn leaf(&self) -> Leaf {
         with_encoding(self, |bytes| const { Tag::new(Self::NAME) }.leaf(bytes))
+    }
+
+    /// The [`leaf`](Self::leaf) of each value, or an absent one, much faster than one at a time.
+    fn leaves(values: impl Iterator<Item = Option<impl Borrow<Self>>>) -> Vec<Leaf> {
+        let mut leaves = Leaves::new(const { Tag::new(Self::NAME) }, values.size_hint().0);
+        for value in values {
+            match value {
+                Some(value) => with_encoding(value.borrow(), |bytes| leaves.push(bytes)),
+                None => leaves.push_absent(),
+            }
+        }
+        leaves.finish()
     }
 }
 

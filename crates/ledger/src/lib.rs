@@ -18,6 +18,7 @@
 mod account;
 mod amendment;
 mod block;
+mod block_bytes;
 mod books;
 mod evidence;
 mod executor;
@@ -39,6 +40,7 @@ mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod threads;
 mod transition;
 mod trees;
 mod units;
@@ -66,6 +68,7 @@ pub use residents::*;
 pub use roster::*;
 pub use snapshot::*;
 pub use state::*;
+pub use threads::*;
 pub use transition::*;
 pub use trees::*;
 pub use units::*;

@@ -15,7 +15,7 @@ use crate::{
 pub struct Snapshot {
     pub(crate) books: Books,
     #[debug(skip)]
-    buckets: Arc<Vec<Option<Arc<Bucket>>>>,
+    buckets: Arc<Vec<Option<Bucket>>>,
 }
 
 #[derive(Clone, Default)]
@@ -101,16 +101,16 @@ impl Snapshot {
     }
 
     pub(crate) fn bucket(&self, id: BucketId) -> Option<&Bucket> {
-        self.buckets[id.index()].as_deref()
+        self.buckets[id.index()].as_ref()
     }
 
     pub(crate) fn bucket_mut(&mut self, id: BucketId) -> &mut Bucket {
-        Arc::make_mut(Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default())
+        Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default()
     }
 
     pub(crate) fn remove(&mut self, id: BucketId) -> Residents {
         let bucket = Arc::make_mut(&mut self.buckets)[id.index()].take();
-        bucket.map(|bucket| Arc::unwrap_or_clone(bucket).accounts).unwrap_or_default()
+        bucket.map(|bucket| bucket.accounts).unwrap_or_default()
     }
 
     pub(crate) fn held(&self) -> impl Iterator<Item = (BucketId, &Bucket)> {

@@ -1,6 +1,9 @@
 //! Tagged BLAKE3 hashes.
 
-use blake3::{IncrementCounter, platform::Platform};
+use blake3::{
+    IncrementCounter,
+    platform::{Platform, words_from_le_bytes_32},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
@@ -27,6 +30,12 @@ pub struct Hash(pub [u8; 32]);
 const NODE: Tag = Tag([0xFF; 32]);
 const ROOT: Tag = Tag([0xFE; 32]);
 
+/// How many blocks are hashed side by side.
+const LANES: usize = 16;
+
+/// What BLAKE3 takes in one step.
+type Block = [u8; 64];
+
 impl Hash {
     /// A leaf or subtree with nothing in it.
     pub const EMPTY: Self = Self([0; 32]);
@@ -52,7 +61,7 @@ impl Hash {
 
 /// The two children of a node, as they are hashed.
 #[derive(Clone, Copy)]
-pub(crate) struct Family([u8; 64]);
+pub(crate) struct Family(Block);
 
 impl Family {
     /// The node at `index` and its sibling.
@@ -65,18 +74,8 @@ impl Family {
     }
 
     /// Gives [`Hash::node`] of each family, in order, hashing sixteen side by side.
-    ///
-    /// `blake3` leaves `hash_many` out of its documentation, so the tests hold every root against
-    /// one that is made with its ordinary functions.
     pub(crate) fn parents(mut families: impl Iterator<Item = Self>, mut parent: impl FnMut(Hash)) {
-        const LANES: usize = 16;
-        const KEY: [u32; 8] = [u32::from_le_bytes([NODE.0[0]; 4]); 8];
-        // BLAKE3's flags for a keyed hash whose one block both starts and ends the only chunk.
-        const KEYED: u8 = 16;
-        const START: u8 = 1;
-        const END_AND_ROOT: u8 = 2 | 8;
-
-        let (mut blocks, mut hashes) = ([[0; 64]; LANES], [[0; 32]; LANES]);
+        let mut blocks = [[0; 64]; LANES];
         loop {
             let mut count = 0;
             for family in families.by_ref().take(LANES) {
@@ -86,11 +85,8 @@ impl Family {
             if count == 0 {
                 return;
             }
-            let (inputs, out) = (&blocks.each_ref()[..count], hashes.as_flattened_mut());
-            let no = IncrementCounter::No;
-            Platform::detect().hash_many(inputs, &KEY, 0, no, KEYED, START, END_AND_ROOT, out);
-            for (&block, hash) in inputs.iter().zip(&hashes) {
-                parent(if *block == [0; 64] { Hash::EMPTY } else { Hash(*hash) });
+            for (block, hash) in blocks[..count].iter().zip(NODE.hash_each(&blocks, count)) {
+                parent(if *block == [0; 64] { Hash::EMPTY } else { Hash(hash) });
             }
         }
     }
@@ -114,8 +110,86 @@ impl Tag {
     }
 
     /// The leaf that holds `bytes`.
+    ///
+    /// Fewer than 64 are filled out to that with zeros and then their count, because only whole blocks
+    /// can be hashed side by side. Any others get a zero after them, and so are never 64 in all.
     pub fn leaf(&self, bytes: &[u8]) -> Leaf {
-        Leaf(self.hash(bytes))
+        let long = || blake3::Hasher::new_keyed(&self.0).update(bytes).update(&[0]).finalize();
+        Leaf(filled_out(bytes).map_or_else(|| Hash(long().into()), |block| self.hash(&block)))
+    }
+
+    /// Gives [`hash`](Self::hash) of each of the first `count` blocks.
+    ///
+    /// `blake3` leaves `hash_many` out of its documentation, so the tests hold every root and leaf
+    /// against one that is made with its ordinary functions.
+    fn hash_each(&self, blocks: &[Block; LANES], count: usize) -> [[u8; 32]; LANES] {
+        // BLAKE3's flags for a keyed hash whose one block both starts and ends the only chunk.
+        const KEYED: u8 = 16;
+        const START: u8 = 1;
+        const END_AND_ROOT: u8 = 2 | 8;
+
+        let (key, mut hashes) = (words_from_le_bytes_32(&self.0), [[0; 32]; LANES]);
+        let (inputs, out) = (&blocks.each_ref()[..count], hashes.as_flattened_mut());
+        let no = IncrementCounter::No;
+        Platform::detect().hash_many(inputs, &key, 0, no, KEYED, START, END_AND_ROOT, out);
+        hashes
+    }
+}
+
+fn filled_out(bytes: &[u8]) -> Option<Block> {
+    let mut block = [0; 64];
+    let [room @ .., count] = &mut block;
+    room.get_mut(..bytes.len())?.copy_from_slice(bytes);
+    *count = bytes.len() as u8;
+    Some(block)
+}
+
+/// Makes many leaves with one tag, several times as fast as [`Tag::leaf`] if they are short.
+#[derive(Debug)]
+pub struct Leaves {
+    tag: Tag,
+    leaves: Vec<Leaf>,
+    /// The first `waiting` blocks are yet to be hashed, for these places among the leaves.
+    blocks: [Block; LANES],
+    places: [usize; LANES],
+    waiting: usize,
+}
+
+impl Leaves {
+    /// None yet, with room for `capacity`.
+    pub fn new(tag: Tag, capacity: usize) -> Self {
+        let leaves = Vec::with_capacity(capacity);
+        Self { tag, leaves, blocks: [[0; 64]; LANES], places: [0; LANES], waiting: 0 }
+    }
+
+    /// Adds the leaf that holds `bytes`.
+    pub fn push(&mut self, bytes: &[u8]) {
+        let Some(block) = filled_out(bytes) else { return self.leaves.push(self.tag.leaf(bytes)) };
+        (self.blocks[self.waiting], self.places[self.waiting]) = (block, self.leaves.len());
+        self.leaves.push(Leaf::ABSENT);
+        self.waiting += 1;
+        if self.waiting == LANES {
+            self.hash_waiting();
+        }
+    }
+
+    /// Adds [`Leaf::ABSENT`].
+    pub fn push_absent(&mut self) {
+        self.leaves.push(Leaf::ABSENT);
+    }
+
+    /// The leaves, in order.
+    pub fn finish(mut self) -> Vec<Leaf> {
+        self.hash_waiting();
+        self.leaves
+    }
+
+    fn hash_waiting(&mut self) {
+        let count = std::mem::take(&mut self.waiting);
+        for (&at, hash) in self.places[..count].iter().zip(self.tag.hash_each(&self.blocks, count))
+        {
+            self.leaves[at] = Leaf(Hash(hash));
+        }
     }
 }
 

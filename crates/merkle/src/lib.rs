@@ -21,7 +21,7 @@ mod tree;
 use std::io;
 
 use borsh::BorshDeserialize;
-pub use hash::{Hash, Leaf, Tag};
+pub use hash::{Hash, Leaf, Leaves, Tag};
 pub use paged::Paged;
 pub use proof::{Multiproof, Path, ProofError};
 pub use tree::Tree;

@@ -1,6 +1,8 @@
 //! An array that is dense where it is used and free where it is not.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{iter, sync::Arc};
+
+use smallvec::SmallVec;
 
 use crate::Position;
 
@@ -12,32 +14,47 @@ const PAGE_LENGTH: Position = 128;
 /// checkpoint be written while the ledger moves on.
 #[derive(Clone, Debug, Default)]
 pub struct Paged<T> {
-    pages: BTreeMap<Position, Arc<Vec<T>>>,
+    /// In order of their numbers. Up to two are found without a further step through memory.
+    pages: SmallVec<[(Position, Arc<[T]>); 2]>,
 }
 
 impl<T: Copy + Default> Paged<T> {
     /// The value at `position`.
     pub fn get(&self, position: Position) -> T {
-        let page = self.pages.get(&(position / PAGE_LENGTH));
+        let page = self.find(position).ok().map(|index| &self.pages[index].1);
         let value = page.and_then(|page| page.get((position % PAGE_LENGTH) as usize));
         value.copied().unwrap_or_default()
     }
 
     /// Replaces the value at `position`, and gives the one that was there.
     pub fn set(&mut self, position: Position, value: T) -> T {
-        let page = Arc::make_mut(self.pages.entry(position / PAGE_LENGTH).or_default());
-        let offset = (position % PAGE_LENGTH) as usize;
+        let index = self.find(position).unwrap_or_else(|index| {
+            self.pages.insert(index, (position / PAGE_LENGTH, Arc::default()));
+            index
+        });
+        let (page, offset) = (&mut self.pages[index].1, (position % PAGE_LENGTH) as usize);
         if offset >= page.len() {
-            page.resize((offset + 1).next_power_of_two(), T::default());
+            let values = page.iter().copied().chain(iter::repeat(T::default()));
+            *page = values.take((offset + 1).next_power_of_two()).collect();
         }
-        std::mem::replace(&mut page[offset], value)
+        std::mem::replace(&mut Arc::make_mut(page)[offset], value)
     }
 
     /// Every position from `first` on that was ever written, and some default neighbours, in order.
     pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, T)> {
-        let pages = self.pages.range(first / PAGE_LENGTH..).flat_map(|(number, page)| {
+        let (Ok(index) | Err(index)) = self.find(first);
+        let pages = self.pages[index..].iter().flat_map(|(number, page)| {
             (0..).zip(page.iter()).map(move |(at, value)| (number * PAGE_LENGTH + at, *value))
         });
         pages.skip_while(move |&(position, _)| position < first)
+    }
+
+    /// Where the page for `position` is, or would go. With no gap before it, that takes no search.
+    fn find(&self, position: Position) -> Result<usize, usize> {
+        let number = position / PAGE_LENGTH;
+        match self.pages.get(number as usize) {
+            Some(page) if page.0 == number => Ok(number as usize),
+            _ => self.pages.binary_search_by_key(&number, |page| page.0),
+        }
     }
 }

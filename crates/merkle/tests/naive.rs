@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_merkle::{Hash, Leaf, Paged, Position, Tag, Tree};
+use kedge_merkle::{Hash, Leaf, Leaves, Paged, Position, Tag, Tree};
 use proptest::{collection, option, prelude::*};
 
 const TAG: Tag = Tag::new("test");
@@ -48,7 +48,7 @@ impl Naive {
             None => [0; 32],
             Some((_, &byte)) if width == 1 => {
                 let key = b"test\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
-                blake3::keyed_hash(key, &[byte]).into()
+                blake3::keyed_hash(key, &[&[byte][..], &[0; 62], &[1]].concat()).into()
             }
             Some(_) => {
                 let halves = [start, start + width / 2].map(|at| self.subtree(at, width / 2));
@@ -87,8 +87,31 @@ fn both(depth: u8, writes: &[(Position, Content)]) -> (Tree, Naive) {
     (tree, naive)
 }
 
+#[test]
+fn content_is_not_mistaken_for_the_same_content_filled_out() {
+    let zeros = (0..130).map(|count| vec![0; count]);
+    let filled_out = (1..130).map(|count| [vec![0; 63], vec![count]].concat());
+    let leaves: Vec<_> = zeros.chain(filled_out).map(|bytes| TAG.leaf(&bytes)).collect();
+    assert!((0..leaves.len()).all(|at| !leaves[..at].contains(&leaves[at])));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn leaves_that_are_made_together_are_those_that_are_made_alone(
+        contents in collection::vec(option::weighted(0.9, collection::vec(any::<u8>(), 0..70)), 0..70),
+    ) {
+        let mut together = Leaves::new(TAG, 0);
+        for content in &contents {
+            match content {
+                Some(bytes) => together.push(bytes),
+                None => together.push_absent(),
+            }
+        }
+        let alone = contents.iter().map(|it| it.as_ref().map_or(Leaf::ABSENT, |it| TAG.leaf(it)));
+        prop_assert_eq!(together.finish(), Vec::from_iter(alone));
+    }
 
     #[test]
     fn writes_in_any_order_give_the_naive_root(

@@ -1,4 +1,4 @@
-//! The threads that share the signatures and hashes of one proof, so that its verdict comes sooner.
+//! The threads that share the signatures and hashes of one proof or block, so that it is final sooner.
 
 use std::sync::OnceLock;
 
@@ -13,7 +13,7 @@ const BYTES_LIKE_AN_INPUT: u64 = 8192;
 /// One pool for all of a verifier's proofs, so that a crowd of them takes no more processors.
 pub(crate) struct Checkers {
     threads: usize,
-    /// Started when first needed, which for a shard's member is never.
+    /// Started when first needed, which for a shard's member takes a large block.
     pool: OnceLock<Option<ThreadPool>>,
 }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use kedge_host::{Job, Lane};
-use kedge_ledger::{Checked, Genesis, Piece};
+use kedge_ledger::{Checked, Genesis, Piece, Threads};
 use kedge_proof::Cpu;
 
 use crate::{
@@ -126,13 +126,15 @@ impl Burner {
     }
 }
 
+impl Threads for Burner {
+    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
+        self.checkers.join(left, right);
+    }
+}
+
 impl Cpu for Burner {
     fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
         self.checkers.check_pieces(genesis, pieces)
-    }
-
-    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
-        self.checkers.join(left, right);
     }
 
     fn burn(&mut self, time: Duration) -> bool {

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use kedge_ledger::{
-    AccountId, Checked, Format, Input, Order, Orders, Piece, State,
+    AccountId, Checked, Format, Input, Order, Orders, Piece, State, ThisThread,
     testing::{Fixture, Setup, shard, transfer},
 };
 use kedge_proof::{Proof, Trace, verify};
@@ -57,7 +57,7 @@ fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
         marks.push(Instant::now());
         let closed = executor.close().unwrap();
         marks.push(Instant::now());
-        let commitment = trees.commit(genesis, &closed);
+        let commitment = trees.commit(&ThisThread, genesis, &closed);
         let sealed = executor.finish(closed, commitment);
         marks.push(Instant::now());
         let (header, witness) = (sealed.block.header, sealed.witness.clone());

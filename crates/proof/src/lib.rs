@@ -10,7 +10,6 @@
 
 mod prover;
 mod rejection;
-mod sharing;
 mod verifier;
 mod witness;
 

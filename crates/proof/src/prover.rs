@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Block, Checked, Enrolment, Genesis, Header, MAX_OPERATIONS, Piece, Quorum, Witness, at_most,
-    check_pieces, formats,
+    Block, Checked, Enrolment, Genesis, Header, MAX_OPERATIONS, Piece, Quorum, ThisThread, Threads,
+    Witness, at_most, check_pieces, formats,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ impl Cost {
 }
 
 /// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
-pub trait Cpu: Sync {
+pub trait Cpu: Threads {
     /// Keeps busy for `time`. It gives up, returning `false`, if the proof is no longer wanted.
     fn burn(&mut self, time: Duration) -> bool;
 
@@ -49,11 +49,12 @@ pub trait Cpu: Sync {
     fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
         check_pieces(genesis, pieces)
     }
+}
 
-    /// Calls each of the two once, at the same time if it likes.
-    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
-        left();
-        right();
+/// It can verify, and gives up any proof.
+impl Cpu for ThisThread {
+    fn burn(&mut self, _: Duration) -> bool {
+        false
     }
 }
 

@@ -1,11 +1,12 @@
 //! The stateless verifier.
 
-use std::time::Duration;
-
 use derive_more::Deref;
-use kedge_ledger::{CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, Void};
+use kedge_ledger::{
+    CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, ThisThread, Threads,
+    Void,
+};
 
-use crate::{Cpu, HeaderField, Proof, Rejection, Trace, sharing, witness::Prior};
+use crate::{Cpu, HeaderField, Proof, Rejection, Trace, witness::Prior};
 
 /// Something that [`verify`] has accepted. There is no other way to make one.
 #[derive(Clone, Copy, Debug, Deref, PartialEq, Eq)]
@@ -18,12 +19,6 @@ pub fn verify(
     prior_root: Hash,
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
-    struct ThisThread;
-    impl Cpu for ThisThread {
-        fn burn(&mut self, _: Duration) -> bool {
-            false
-        }
-    }
     verify_on(&mut ThisThread, genesis, prior_root, proof)
 }
 
@@ -37,10 +32,11 @@ pub fn verify_on(
     let keys = committee(genesis, &proof)?;
     let Proof { header, endorsements, trace: Trace { pieces, witness }, .. } = proof;
     endorsements.check(genesis.id(), &keys, &header).map_err(Rejection::Endorsements)?;
-    check_size(genesis, &pieces)?;
+    let size = check_size(genesis, &pieces)?;
     let prior = Prior::open(cpu, genesis, prior_root, &witness)?;
 
     let mut block = OpenBlock::after(&witness.books);
+    block.reserve(witness.accounts.len(), size.operations as usize);
     for piece in cpu.check_pieces(genesis, pieces) {
         for void in block.execute(genesis, &prior, piece).expect("the size was checked") {
             if let Void::OtherAccounts(bucket) = void {
@@ -50,11 +46,11 @@ pub fn verify_on(
     }
 
     // The roots of the block's lists need not wait for the root over its buckets.
-    let (buckets, lists) = sharing::both(
-        cpu,
+    let threads: &dyn Threads = cpu;
+    let (buckets, lists) = threads.both(
         block.records().len(),
-        || prior.buckets_after(cpu, &block),
-        || block.header(genesis, prior_root, Hash::EMPTY),
+        || prior.buckets_after(threads, &block),
+        || block.header(threads, genesis, prior_root, Hash::EMPTY),
     );
     compare(&header, &Header { state: block.books().summary(buckets?), ..lists })?;
     Ok(Verified(header))
@@ -69,14 +65,12 @@ fn committee(genesis: &Genesis, proof: &Proof) -> Result<CommitteeKeys, Rejectio
     Ok(enrolment.keys)
 }
 
-fn check_size(genesis: &Genesis, pieces: &[Piece]) -> Result<(), Rejection> {
+fn check_size(genesis: &Genesis, pieces: &[Piece]) -> Result<Size, Rejection> {
     if pieces.is_empty() {
         return Err(Rejection::Empty);
     }
-    if !pieces.iter().map(Piece::size).sum::<Size>().fits(genesis.limits.block()) {
-        return Err(Rejection::TooLarge);
-    }
-    Ok(())
+    let size: Size = pieces.iter().map(Piece::size).sum();
+    size.fits(genesis.limits.block()).then_some(size).ok_or(Rejection::TooLarge)
 }
 
 fn compare(claimed: &Header, executed: &Header) -> Result<(), Rejection> {

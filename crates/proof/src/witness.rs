@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, Channel,
-    Genesis, Hash, OpenBlock, PriorState, Tally, Touched, Witness,
+    Genesis, Hash, OpenBlock, PriorState, Tally, Threads, Touched, Witness,
 };
 use kedge_merkle::Leaf;
 
-use crate::{Cpu, Rejection, sharing};
+use crate::Rejection;
 
 /// No counter gets this far in a million years, and one that is below it cannot overflow in a block.
 const COUNTER_END: u64 = 1 << 63;
@@ -28,7 +28,7 @@ impl<'a> Prior<'a> {
     /// Checks the witness. Its accounts are then known to ascend, because each multiproof insists
     /// that its own positions do.
     pub(crate) fn open(
-        cpu: &dyn Cpu,
+        threads: &dyn Threads,
         genesis: &Genesis,
         prior_root: Hash,
         witness: &'a Witness,
@@ -38,10 +38,9 @@ impl<'a> Prior<'a> {
         if groups().count() != witness.buckets.len() {
             return Err(Rejection::BucketCount);
         }
-        let pairs: Vec<_> = groups().zip(&witness.buckets).collect();
-        let buckets = sharing::map(cpu, witness.accounts.len(), &pairs, &|(group, bucket)| {
-            let leaves: Vec<_> =
-                group.iter().map(|&(id, account)| (id.slot(), Account::leaf_of(account))).collect();
+        let pairs = groups().zip(&witness.buckets).collect();
+        let buckets = threads.map(witness.accounts.len(), pairs, &|(group, bucket)| {
+            let leaves = Account::leaves_at(group.iter().map(|&(id, it)| (id.slot(), it)));
             let summary = BucketSummary { root: bucket.proof.root(&leaves)?, total: bucket.total };
             Ok((group[0].0.bucket(), summary))
         });
@@ -66,7 +65,7 @@ impl<'a> Prior<'a> {
             && witness.books.channels.iter().all(is_possible);
 
         let (mut slots, mut ranges) = (Vec::new(), vec![0..0; BUCKETS]);
-        for (group, _) in pairs {
+        for group in groups() {
             ranges[group[0].0.bucket().index()] = slots.len()..slots.len() + group.len();
             slots.extend(group.iter().map(|it| it.0.slot()));
         }
@@ -78,7 +77,7 @@ impl<'a> Prior<'a> {
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
     pub(crate) fn buckets_after(
         &self,
-        cpu: &dyn Cpu,
+        threads: &dyn Threads,
         block: &OpenBlock,
     ) -> Result<Hash, Rejection> {
         let touched = block.touched();
@@ -88,11 +87,9 @@ impl<'a> Prior<'a> {
                 missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
             );
         }
-        let groups = touched.chunk_by(|left, right| left.id.bucket() == right.id.bucket());
-        let pairs: Vec<_> = groups.zip(&self.witness.buckets).collect();
-        let buckets = sharing::map(cpu, touched.len(), &pairs, &|(group, bucket)| {
-            let leaves: Vec<_> =
-                group.iter().map(|it| (it.id.slot(), Account::leaf_of(it.after))).collect();
+        let pairs = Touched::by_bucket(&touched).zip(&self.witness.buckets).collect();
+        let buckets = threads.map(touched.len(), pairs, &|(group, bucket)| {
+            let leaves = Account::leaves_at(group.iter().map(|it| (it.id.slot(), it.after)));
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
             let summary = BucketSummary { root: bucket.proof.root_after(&leaves)?, total };
             Ok(bucket_leaf(block.books(), (group[0].id.bucket(), summary)))

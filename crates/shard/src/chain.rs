@@ -358,7 +358,9 @@ impl Chain {
         if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
             self.checkpoint = CheckpointStage::AwaitingAnchor(position, self.at_seal());
         }
-        let directory = std::mem::take(&mut self.open_directory);
+        let mut next = Directory::default();
+        next.orders.reserve(self.open_directory.orders.len());
+        let directory = std::mem::replace(&mut self.open_directory, next);
         let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at: context.now };
         let Hashing::Idle(trees) = std::mem::replace(&mut self.hashing, busy) else {
             unreachable!("no block is closed while another is being hashed");

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{
-    Block, Candidate, Enrolment, Format, Header, Height, NodeId, Quorum, Verdict, VerifierId,
-    Witness,
+    Block, Candidate, Enrolment, Format, Header, Height, NodeId, Quorum, Threads, Verdict,
+    VerifierId, Witness,
 };
 use kedge_proof::{Cost, Cpu, Proof, prove};
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
@@ -62,6 +62,8 @@ struct WhileWanted<'a> {
     cpu: &'a mut dyn Cpu,
     wanted: &'a AtomicBool,
 }
+
+impl Threads for WhileWanted<'_> {}
 
 impl Cpu for WhileWanted<'_> {
     fn burn(&mut self, mut time: Duration) -> bool {

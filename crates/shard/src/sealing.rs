@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::{Closed, Commitment, Genesis, Trees};
+use kedge_ledger::{Closed, Commitment, Genesis, Threads, Trees};
 
 /// Hashes one block. It has the trees for as long as it runs.
 #[derive(Debug)]
@@ -26,9 +26,9 @@ pub struct Hashed {
 
 impl SealJob {
     /// Does the work.
-    pub fn run(self) -> Box<Hashed> {
+    pub fn run(self, threads: &dyn Threads) -> Box<Hashed> {
         let Self { genesis, mut trees, closed } = self;
-        let commitment = trees.commit(&genesis, &closed);
+        let commitment = trees.commit(threads, &genesis, &closed);
         Box::new(Hashed { trees, closed, commitment })
     }
 }

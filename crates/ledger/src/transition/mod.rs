@@ -106,6 +106,12 @@ impl OpenBlock {
         }
     }
 
+    /// Makes room for this many accounts and records, which is quicker than growing to hold them.
+    pub fn reserve(&mut self, accounts: usize, records: usize) {
+        self.overlay.reserve(accounts);
+        self.records.reserve(records);
+    }
+
     /// Executes one more piece, and tells which parts of it were void.
     pub fn execute(
         &mut self,
@@ -167,7 +173,7 @@ impl OpenBlock {
     }
 
     /// Every account that was looked at, in tree order.
-    pub fn touched(&self) -> Vec<Touched> {
+    pub fn touched(&self) -> Vec<&Touched> {
         self.overlay.in_tree_order()
     }
 }

@@ -115,7 +115,7 @@ fn root_of(witness: &Witness) -> Hash {
     let groups = witness.accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket());
     let mut buckets = Vec::new();
     for (group, bucket) in groups.zip(&witness.buckets) {
-        let leaves: Vec<_> = group.iter().map(|it| (it.0.slot(), Account::leaf_of(it.1))).collect();
+        let leaves = Account::leaves_at(group.iter().map(|it| (it.0.slot(), it.1)));
         let root = bucket.proof.root(&leaves).unwrap();
         let summary = BucketSummary { root, total: bucket.total };
         buckets.push((group[0].0.bucket().position(), summary.leaf()));

@@ -7,7 +7,7 @@ use std::{
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_host::{Done, Event, Host, Job, Lane, Now};
-use kedge_ledger::{Edition, Timestamp};
+use kedge_ledger::{Edition, Threads, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::Readiness;
 use kedge_store::{MemoryDisk, MemoryIndex};
@@ -205,6 +205,8 @@ impl Clock {
         apparent * 100 / self.rate_percent
     }
 }
+
+impl Threads for Burnt {}
 
 impl Cpu for Burnt {
     fn burn(&mut self, time: Duration) -> bool {
