@@ -1,7 +1,7 @@
 //! A block that is exactly at a limit is made and verified. One unit more starts the next.
 
 use kedge_ledger::{
-    Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, Void,
+    Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, State, Void,
     testing::{Fixture, Setup, account, shard, transfer},
 };
 use kedge_proof::{Proof, Trace, verify};
@@ -89,5 +89,19 @@ fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
     let one_more = ledger.piece([ledger.open([account(1)])]);
     let sealed = state.execute(&ledger.genesis, one_more).unwrap().sealed.unwrap();
     assert_eq!(sealed.block.records.len() as u64, operations);
+    assert_verifies(&ledger, &sealed);
+}
+
+#[test]
+fn a_block_that_is_hashed_in_shares_has_the_roots_of_one_that_is_hashed_whole() {
+    let ledger = Setup::new(1, [1]).build();
+    let mut state = ledger.origin(shard(0));
+    let open = |nth: u64| ledger.open((1 + nth * 4000..).take(4000).map(account));
+    let sealed = ledger.block(&mut state, (0..10).map(open));
+    assert_eq!(sealed.block.changes.len(), 40_000);
+
+    assert!(sealed.block.matches_header());
+    let afresh = State::restore(state.sealed().books().clone(), state.sealed().accounts()).unwrap();
+    assert_eq!(*afresh.summary(), sealed.block.header.state);
     assert_verifies(&ledger, &sealed);
 }
