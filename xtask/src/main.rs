@@ -26,6 +26,7 @@ const STEPS: &[Step] = &[
     ("tutorial", || run(".venv/bin/python -m pytest -p no:cacheprovider tests/tutorial")),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
     ("chaos", chaos),
+    ("review", review),
 ];
 
 #[derive(Parser)]
@@ -100,6 +101,12 @@ fn python() -> Result<()> {
 fn chaos() -> Result<()> {
     run("cargo build --workspace")?;
     run("cargo run --package kedge-lab -- chaos --seconds 60 --seed 1")
+}
+
+/// Another minute of them, judged by a client and a checker that were written from the documents.
+fn review() -> Result<()> {
+    run("cargo build --workspace")?;
+    run(".venv/bin/python -m review --quick --kedge target/debug/kedge")
 }
 
 /// Runs a command that the README must give, word for word, on a line of its own.

@@ -1,0 +1,151 @@
+"""python -m review [run|record|check]. README.md says what each does."""
+
+import argparse
+import gc
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import doctor, subjects
+from .api import Api, Record, until
+from .attacks import Attacks
+from .checker import Checker, load, summary, verifier
+from .clients import Clients
+from .faults import Faults
+from .ledger import DevLedger, NetworkedLedger
+
+
+def record(flags):
+    api = Api(flags.cluster, Record(flags.dir / "clients.jsonl"))
+    Clients(api, flags.kedge, flags.dir).run()
+    return True
+
+
+def check(flags):
+    gc.set_threshold(10**6)  # A record is millions of small objects.
+    lines, verify = load(flags.dir), verifier(flags.kedge, flags.genesis)
+    checker = Checker([json.loads(it) for it in lines], verify).run()
+    for it in checker.violations[:20]:
+        print("VIOLATION", str(it)[:1500])
+    for name, value in summary(checker).items():
+        print(f"{name}: {json.dumps(value, sort_keys=True)}")
+    return not checker.violations and (not flags.doctor or doctor.all_are_caught(lines, verify))
+
+
+def torment(flags, faults):
+    """Rounds of faults for as long as was asked, with each of the rarer events between them."""
+    ledger, backup = faults.ledger, flags.dir / "backup"
+
+    def grow():
+        faults.note("grow")
+        ledger.grow(3)
+        faults.api.reload()
+        with ThreadPoolExecutor(1) as thread:
+            rebalance = thread.submit(ledger.insist, "rebalance")
+            faults.round()
+            rebalance.result()
+
+    def relocate():
+        for committee in ("main", 1):
+            faults.note("relocate", node := ledger.status()[committee]["leader"] or "main-0")
+            ledger.relocate(node)
+            faults.api.reload()
+            faults.heal()
+
+    def restore():
+        faults.note("backup and restore")
+        subjects.restore(
+            faults, backup, json.loads(ledger.insist("backup", backup, "--json"))["height"]
+        )
+
+    events = [lambda: faults.outage(random.randrange(2)), lambda: faults.outage("main")]
+    if not flags.quick:
+        events += [grow, faults.blackout, *([] if flags.dev else [relocate, restore])]
+    for event in events:
+        end = time.monotonic() + flags.seconds / len(events)
+        while time.monotonic() < end:
+            faults.round()
+        event()
+
+
+def exercise(flags, ledger):
+    api = Api(ledger.cluster_file, Record(flags.dir / "faults.jsonl"))
+    faults, over = Faults(ledger, api), threading.Event()
+    command = [sys.executable, "-m", "review", "record", "--kedge", flags.kedge, "--dir", flags.dir]
+    recorder = subprocess.Popen([*command, "--cluster", ledger.cluster_file])
+    ledger.children.append(recorder)
+    until((flags.dir / "started").exists, "the clients")
+    with ThreadPoolExecutor(3) as threads:
+        shipped = [threads.submit(it, ledger, api.record, over)
+                   for it in (subjects.python_client, subjects.payout_files)]  # fmt: skip
+        try:
+            Attacks(faults).run(forgeries=30 if flags.quick else 2000)
+            torment(flags, faults)
+        finally:
+            over.set()
+        for it in shipped:
+            it.result()
+    (flags.dir / "stop").touch()
+    faults.expect(recorder.wait() == 0, "heals", "the clients must finish")
+    faults.heal()
+    for log in (ledger.folder / "logs").iterdir():
+        found = [it for it in log.open(errors="replace") if "panicked" in it]
+        faults.expect(not found, "heals", f"{log.name} must tell of no panic", found[:3])
+
+
+def run(flags):
+    flags.dev, flags.doctor = flags.dev or flags.quick, flags.doctor or flags.quick
+    flags.seconds = flags.seconds or (16 if flags.quick else 300)
+    if not flags.dev and "REVIEW_NAMESPACE" not in os.environ:
+        os.environ["REVIEW_NAMESPACE"] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])
+    flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-review-"))
+    flags.dir.mkdir(exist_ok=True)
+    print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
+    folder = flags.dir / "ledger"
+    ledger = (
+        DevLedger(flags.kedge, folder) if flags.dev else NetworkedLedger(flags.kedge, folder, 1)
+    )
+    try:
+        ledger.open(2)
+        exercise(flags, ledger)
+    finally:
+        ledger.close()
+    flags.genesis = ledger.genesis
+    if (is_sound := check(flags)) and not flags.keep:
+        shutil.rmtree(flags.dir)
+    return is_sound
+
+
+def main():
+    def path(text):
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser(prog="python -m review")
+    add = parser.add_argument
+    add("task", nargs="?", default="run", choices=["run", "record", "check"])
+    add("--kedge", type=path, default="target/release/kedge", help="the program under review")
+    add("--dir", type=path, help="the record's folder")
+    add("--seconds", type=float, help="run: how long the rounds of faults go on")
+    add("--dev", action="store_true", help="run: under `kedge dev`, with no namespaces or cuts")
+    add("--quick", action="store_true", help="run: a short --dev --doctor, with no growth")
+    add("--keep", action="store_true", help="run: keep the record even if nothing is wrong")
+    add("--doctor", action="store_true", help="also falsify the record, to see the checker fail")
+    add("--cluster", type=path, help="record: the operator's cluster file, of an unused ledger")
+    add("--genesis", type=path, help="check: the ledger's genesis file")
+    flags = parser.parse_args()
+    is_sound = {"run": run, "record": record, "check": check}[flags.task](flags)
+    print(f"{flags.task}: {'ok' if is_sound else 'FAILED'}")
+    sys.exit(not is_sound)
+
+
+if __name__ == "__main__":
+    main()

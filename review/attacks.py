@@ -1,0 +1,222 @@
+"""Attacks on the front door, on evidence, and on the peers' port, while the load goes on.
+
+Their orders are left out of the record, so the checker objects to any that takes effect.
+"""
+
+import random
+import socket
+import ssl
+import struct
+from contextlib import closing, suppress
+
+from . import impostor
+from .api import BROKEN, cancellation, key_of, public, sign, transfer, until
+from .checker import EXCUSES, verifier
+from .clients import ATTACKED, BANK, NOBODY
+from .ledger import Ledger, shell, topology
+
+#: The order of Ed25519's group. A signature with this added is the same number, spelt wrongly.
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+
+
+class Attacks:
+    def __init__(self, faults):
+        self.ledger, self.api, self.expect = faults.ledger, faults.api, faults.expect
+        self.other = Ledger(self.ledger.kedge, self.ledger.folder.with_name("other"))
+        path = self.other.folder.with_suffix(".toml")
+        path.write_text(topology([[f"{it}-{seat}" for seat in range(5)] for it in "ab"]))
+        shell(self.other.kedge, "init", path, "--dir", self.other.folder)
+        self.key = key_of(ATTACKED)
+        self.honest = [transfer(ATTACKED, 0, BANK, 5)]
+        self.api.settle(self.key, self.honest)
+
+    def run(self, forgeries):
+        self.tokens()
+        self.signatures()
+        self.revoked_stream()
+        self.evidence(forgeries)
+        self.peers_port()
+        self.large_and_slow()
+
+    def signed(self, items, key=None, name="orders"):
+        return sign(self.api.ledger_id, key or self.key, name, items)
+
+    def refused(self, what, reasons, path, body=None, token=None):
+        def attempt():
+            entry = self.api.call(None, path, body, token=token, timeout=15)
+            return entry["reply"] and entry["reply"].get("reason") not in EXCUSES and entry
+
+        entry = until(attempt, f"an answer to {what}")
+        holds = entry["outcome"] == "refused" and entry["reply"]["reason"] in reasons.split()
+        self.expect(holds, "attack", f"{what} at {path} must be refused", entry["reply"])
+
+    def token(self, scope, number, ledger=None):
+        return (ledger or self.ledger).insist("token", scope, "--id", number).strip()
+
+    def tokens(self):
+        opening = [{"account": NOBODY, "owner": public(self.key)}]
+        writes = {
+            "/payments": self.signed([transfer(ATTACKED, 1, BANK, 1)]),
+            f"/payments/{ATTACKED}/1/cancel": self.signed([cancellation(ATTACKED, 1)]),
+            "/accounts": self.signed(opening, self.api.operator_key(), "openings"),
+        }
+        del writes[f"/payments/{ATTACKED}/1/cancel"]["orders"]
+        reads = """/ledger /accounts/1 /accounts/1/statement /accounts/1/evidence /payments/1/0
+            /payments/1/0/record /payments/1/0/evidence /shards/0/feed /shards/0/feed/events"""
+        calls = dict.fromkeys(reads.split()) | {"/balances": {"accounts": [1]}} | writes
+        read, pay, revoked = self.token("read", 1), self.token("pay", 2), self.token("operate", 3)
+        self.ledger.insist("revoke", 3)
+        tokens = {
+            "no token": ("", "token_missing"),
+            "a token cut short": (read[:-2], "token_malformed"),
+            "another ledger's token": (self.token("operate", 1, self.other), "token_not_issued"),
+            "a revoked token": (revoked, "token_revoked"),
+        }
+        for path, body in calls.items():
+            for what, (token, reason) in tokens.items():
+                self.refused(what, reason, path, body, token)
+        for path, body in writes.items():
+            self.refused("a token to read", "forbidden", path, body, read)
+        self.refused("a token to pay", "forbidden", "/accounts", writes["/accounts"], pay)
+        # Its id and its scope are among these digits.
+        for index in range(len("kedge_"), len(revoked), 2):
+            altered = revoked[: index + 1] + f"{int(revoked[index + 1], 16) ^ 1:x}"
+            altered += revoked[index + 2 :]
+            self.refused(
+                "an altered token", "token_malformed token_not_issued", "/ledger", None, altered
+            )
+
+    def signatures(self):
+        order, thief = transfer(ATTACKED, 1, BANK, 1), key_of("thief")
+        good, old = self.signed([order]), self.signed(self.honest)
+        signature = bytes.fromhex(good["signature"])
+        scalar = (int.from_bytes(signature[32:], "little") + GROUP_ORDER).to_bytes(32, "little")
+        neutral, second = "01" + "00" * 31, order | {"nonce": 2}
+        forgeries = {
+            "an old signature on the next nonce": old | {"orders": [self.honest[0] | {"nonce": 1}]},
+            "another amount": good | {"orders": [order | {"amount": "2"}]},
+            "another payee": good | {"orders": [order | {"payee": NOBODY}]},
+            "another reference": good | {"orders": [order | {"reference": "11" * 16}]},
+            "a payment's signature on a cancellation": good
+            | {"orders": [cancellation(ATTACKED, 1)]},
+            "a batch cut short": self.signed([order, second]) | {"orders": [order]},
+            "a batch made longer": good | {"orders": [order, second]},
+            "another ledger's signature": sign("ab" * 32, self.key, "orders", [order]),
+            "a signature spelt wrongly": good | {"signature": (signature[:32] + scalar).hex()},
+            "a thief's signature": self.signed([order], thief) | {"signer": good["signer"]},
+            "a thief's key": self.signed([order], thief),
+            "the operator's key": self.signed([order], self.api.operator_key()),
+            "a key that anybody can sign for": good
+            | {"signer": neutral, "signature": neutral + "00" * 32},
+            "another's account": self.signed([transfer(0, 1, ATTACKED, 1)]),
+        }
+        for what, body in forgeries.items():
+            self.refused(what, "bad_signature not_owner weak_key", "/payments", body)
+        nothing, too_much = order | {"amount": "0"}, order | {"amount": str(2**64)}
+        self.refused("no money", "zero_amount", "/payments", self.signed([nothing]))
+        self.refused("too much", "malformed", "/payments", good | {"orders": [too_much]})
+        many = self.signed([order | {"nonce": it} for it in range(1, 4098)])
+        self.refused("4,097 orders", "batch_size malformed too_large", "/payments", many)
+        for what, reasons, owner, key in [
+            ("a thief's opening", "not_operator", public(thief), thief),
+            ("an owner that anybody can sign for", "weak_key", neutral, self.api.operator_key()),
+        ]:
+            body = self.signed([{"account": NOBODY, "owner": owner}], key, "openings")
+            self.refused(what, reasons, "/accounts", body)
+        # A true replay is answered, and the checker sees that it is applied once.
+        self.api.settle(self.key, self.honest)
+
+    def revoked_stream(self):
+        token, count = self.token("read", 4), 0
+
+        def opened():
+            stream = self.api.events(0, "0.0", token, token_id=4)
+            return next(stream, None) and stream
+
+        stream = until(opened, "a stream")
+        self.ledger.insist("revoke", 4)
+        shard = self.ledger.status()[0]
+        for count, cursor in enumerate(stream):
+            if int(cursor.split(".")[0]) > shard["sealed"] + 8:
+                return self.expect(False, "token", "a revocation must end open streams", cursor)
+        return self.expect(True, "token", "a revocation must end open streams", count)
+
+    def evidence(self, count):
+        verify = verifier(self.ledger.kedge, self.ledger.genesis)
+        for path in (f"/payments/{ATTACKED}/0/evidence", f"/accounts/{ATTACKED}/evidence"):
+            true = bytes.fromhex(self.api.read(None, path)["evidence"])
+            self.expect(verify(true.hex()), "evidence", "true evidence must pass")
+            forgeries = [true[:-1], true + b"\0", b""]
+            for it in random.sample(range(len(true)), min(count, len(true))):
+                forgeries.append(true[:it] + impostor.flip(true[it : it + 1]) + true[it + 1 :])
+            for it in forgeries:
+                self.expect(not (found := verify(it.hex())), "attack", "forged evidence", found)
+            found = verifier(self.ledger.kedge, self.other.genesis)(true.hex())
+            self.expect(not found, "attack", "evidence of another ledger", found)
+
+    def peers_port(self):
+        """A node greets only its own ledger's nodes, and hangs up on a false hello or frame."""
+        victim, ledger_id = "shard-0-0", bytes.fromhex(self.api.ledger_id)
+
+        def hello_to(tls, then=lambda _: b""):
+            """What the node said, once it has hung up."""
+            tls.load_verify_locations(self.api.file("authority"))
+            raw, heard = socket.create_connection(impostor.peer_address(self.api, victim), 60), b""
+            with (
+                suppress(ssl.SSLError, ConnectionError),
+                tls.wrap_socket(raw, server_hostname=victim) as stream,
+            ):
+                heard = impostor.receive(stream, impostor.HELLO_BYTES)
+                stream.sendall(then(heard))
+                stream.recv(1)
+            return heard
+
+        for what, tls in {
+            "no certificate": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+            "another ledger's certificate": impostor.context(self.other.folder, "shard-0-1"),
+            "the node's own certificate": impostor.context(self.ledger.folder, victim),
+        }.items():
+            self.expect(not hello_to(tls), "attack", f"{what} must not open a link")
+        member = impostor.context(self.ledger.folder, "shard-1-1")
+        for what, then in {
+            "another ledger's hello": lambda hello: hello.replace(ledger_id, bytes(32)),
+            "a frame of 4 GiB": lambda hello: hello + b"\xff" * 4,
+            "a frame of noise": lambda hello: hello + struct.pack("<I", 99) + b"\xee" * 99,
+        }.items():
+            heard = until(lambda: hello_to(member, then), "a hello")
+            self.expect(ledger_id in heard, "attack", f"{what} must end a link")
+
+    def large_and_slow(self):
+        """Each is turned away or hung up on, and meanwhile the node answers others."""
+        node = "shard-1-0"
+        token = self.api.cluster["token"]
+        head = f"POST /v1/payments HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n"
+        head += "content-type: application/json\r\n"
+
+        def body(text):
+            return f"{head}content-length: {len(text)}\r\n\r\n{text}"
+
+        requests = {
+            "a body of 8 MiB": body(" " * (8 << 20)),
+            "a body that claims 1 TiB": f"{head}content-length: {1 << 40}\r\n\r\n",
+            "chunks with no end": f"{head}transfer-encoding: chunked\r\n\r\n"
+            + f"1000\r\n{' ' * 4096}\r\n" * 600,
+            "headers of 1 MiB": f"{head}x: {'x' * (1 << 20)}\r\n\r\n",
+            "JSON nested 100,000 deep": body('{"orders":' + "[" * 100_000),
+            "silence": "",
+            **{f"headers that stop ({it})": head for it in range(20)},
+            **{f"a body that stops ({it})": body(" " * 100)[:-50] for it in range(20)},
+        }
+        streams = {}
+        for what, request in requests.items():
+            streams[what] = self.api.connect(node, 120)
+            with suppress(OSError):
+                streams[what].sock.sendall(request.encode())
+        self.api.read("account", "/accounts/0", account=0, node=node)
+        for what, connection in streams.items():
+            with closing(connection):
+                try:
+                    answer = connection.sock.recv(12).decode()
+                except BROKEN as error:
+                    answer = "it never ended" if isinstance(error, TimeoutError) else ""
+            self.expect(answer[:10] in ("", "HTTP/1.1 4"), "attack", f"{what} must end", answer)

@@ -1,0 +1,345 @@
+"""Judges a record: the books must keep the rules, and every answer must agree with the books.
+
+"Known" always means by the recorder's clock. What one client had been told before another's call
+began, that call must show.
+"""
+
+import json
+import subprocess
+import tempfile
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+from math import inf
+
+from .api import encode, payments
+from .books import Books, order_of, place
+
+#: What an honest call may be told while there are faults. Any other refusal is a wrong answer.
+EXCUSES = {
+    "unknown", "unreachable", "no_majority", "not_leader", "catching_up", "history_incomplete",
+    "queue_full", "block_full", "proving_behind", "disk_full", "nonce_gap", "not_yet", "moving",
+}  # fmt: skip
+MAX_VERIFIED = 300
+
+
+def load(folder):
+    return [line for path in sorted(folder.glob("*.jsonl")) for line in path.open()]
+
+
+def state_of(fact):
+    """What an order's state is in the end."""
+    if fact.record["kind"] != "sent":
+        return {"paid": "credited"}.get(fact.record["kind"], fact.record["kind"])
+    arrival = fact.delivery.record if fact.delivery else {}
+    is_back = arrival.get("is_return") or arrival.get("delivery") == "refunded"
+    return "returned" if is_back else "credited"
+
+
+def records_in(reply):
+    for it in [reply, *reply.get("payments", []), *reply.get("lines", [])]:
+        yield from filter(None, [it.get("record"), it.get("delivery")])
+    yield from reply.get("records", [reply] * ("place" in reply))
+
+
+class Checker:
+    def __init__(self, entries, verify):
+        self.verify, self.violations, self.counts = verify, [], Counter()
+        self.entries, self.calls = entries, defaultdict(list)
+        self.answers = [it for it in entries if it.get("outcome") == "answered"]
+        for it in entries:
+            self.calls[it["call"]].append(it)
+
+    def require(self, holds, rule, what, *about):
+        self.counts[rule] += 1
+        if not holds:
+            self.violations.append((rule, what, *about))
+        return holds
+
+    def run(self):
+        for it in self.calls["expect"]:
+            self.require(it["holds"], it["rule"], it["what"], it["got"])
+        if not self.require(self.calls["closed"], "heals", "the books were never closed"):
+            return self
+        self.open_books()
+        self.learn()
+        self.check_orders()
+        self.check_refusals()
+        self.check_outages()
+        self.check_revocations()
+        notes = [it for call in ("audit", "restored", "claim") for it in self.calls[call]]
+        for it in self.answers + notes:
+            if judge := getattr(self, "on_" + it["call"].replace(" ", "_"), None):
+                judge(it, it["reply"])
+        return self
+
+    def open_books(self):
+        copies, supply = self.calls["copy"], self.calls["closed"][0]["supply"]
+        feeds = {it["shard"]: it["records"] for it in copies if "records" in it}
+        descriptions = [it["reply"] for it in self.answers if it["call"] == "ledger"]
+        self.books = Books(feeds, supply, min(it["shards"] for it in descriptions), self.require)
+        self.supply = supply
+        facts = [it for feed in self.books.feeds.values() for it in feed]
+        self.facts = {(it.record["shard"], it.record["place"]): it for it in facts}
+        for shard in feeds:
+            digests = {it["digest"] for it in copies if it["shard"] == shard}
+            self.require(len(digests) == 1, "P11", "members tell different feeds", shard)
+        left = self.books.histories[0][-1].balance
+        self.require(left == supply, "P4", "not all the supply came back to the treasury", left)
+
+    def fact(self, record):
+        return self.facts.get((record["shard"], record["place"]))
+
+    def learn(self):
+        """Holds every record that anybody was shown against the books, and notes when."""
+        finals = []
+        for entry in self.answers:
+            for record in records_in(entry["reply"]):
+                fact, height = self.fact(record), record.get("anchored_height")
+                unsaid = {"anchored_height": None} | ({} if record["time_us"] else {"time_us": 0})
+                is_kept = fact and fact.record | unsaid == record | unsaid
+                if self.require(is_kept, "P3", "a record was taken back", entry["node"], record):
+                    fact.known = min(fact.known, entry["ended"])
+                    self.require(height in (None, fact.height), "P2", "a false height", record)
+                    finals.append((entry["ended"], height or 0))
+            for payment in filter(lambda it: it.get("is_final"), payments(entry)):
+                if fact := self.fact(payment["record"]):
+                    finals.append((entry["ended"], fact.height))
+        self.moments = defaultdict(lambda: defaultdict(list))
+        for account, history in self.books.histories.items():
+            for index, step in enumerate(history):
+                self.moments[account][step.balance, step.nonce].append(index)
+        for entry in self.answers:
+            if entry["call"] == "account" and (indexes := self.matches(entry)):
+                fact = self.books.histories[entry["account"]][indexes[0]].fact
+                fact.known = min(fact.known, entry["ended"])
+        histories = [[it.fact for it in history] for history in self.books.histories.values()]
+        for facts in [*self.books.feeds.values(), *histories]:
+            for later, earlier in zip(facts[:0:-1], facts[-2::-1]):
+                earlier.known = min(earlier.known, later.known)
+        finals.sort()
+        self.final_times = [it[0] for it in finals]
+        self.final_heights = [0, *accumulate((it[1] for it in finals), max)]
+
+    def matches(self, entry):
+        reply = entry["reply"]
+        return self.moments[entry["account"]].get((int(reply["balance"]), reply["nonce"]), [])
+
+    def check_orders(self):
+        """All that took effect was signed, and was sent by a call that was not refused."""
+        self.first_sent = {}
+        for entry in self.calls["pay"] + self.calls["cancel"]:
+            if entry["outcome"] in ("answered", "unknown"):
+                for it in map(encode, entry["orders"]):
+                    self.first_sent[it] = min(self.first_sent.get(it, inf), entry["began"])
+        others = {0, *(it["payer"] for it in self.calls["claim"])}
+        self.by_reference = defaultdict(list)
+        for (payer, _), fact in self.books.orders.items():
+            if payer in others:
+                self.by_reference[payer, order_of(fact.record).get("reference")].append(fact)
+            else:
+                is_due = self.sent_at(fact) < fact.known
+                self.require(is_due, "refusal", "refused or never sent, yet applied", fact.record)
+
+    def sent_at(self, fact):
+        return self.first_sent.get(encode(order_of(fact.record)), inf)
+
+    def check_refusals(self):
+        for entry in self.entries:
+            if entry.get("outcome") in ("refused", "unknown") and entry["reply"]:
+                reason = entry["reply"].get("reason")
+                if reason == "no_such_record" and "nonce" in entry:
+                    self.on_payment(entry, {"state": "unused"})
+                elif reason != "token_revoked" or "token_id" not in entry:
+                    self.require(reason in EXCUSES, "refusal", "turned away for good", entry)
+
+    def check_outages(self):
+        """What is sent while a committee has no majority is not acknowledged, or not final."""
+        for outage in self.calls["outage"]:
+            began, ended = outage["began"], outage["ended"]
+            anchored = self.final_heights[bisect_right(self.final_times, ended)]
+            for fact in self.books.orders.values():
+                if fact.known < ended and began < self.sent_at(fact) < ended:
+                    is_fine = fact.record["shard"] != outage["committee"]
+                    self.require(is_fine, "P1", "acknowledged with no majority", fact.record)
+                    is_fine = outage["committee"] != "main" or fact.height > anchored
+                    self.require(is_fine, "P2", "final with no main shard", fact.record)
+
+    def check_revocations(self):
+        for revoked in self.calls["revoked"]:
+            for it in self.entries:
+                if it.get("token_id") == revoked["id"] and it["began"] > revoked["ended"]:
+                    is_fine = it["outcome"] != "answered" or it["node"] in revoked["unconfirmed"]
+                    self.require(is_fine, "token", "a revoked token worked", it)
+
+    # One method for each kind of answer.
+
+    def on_pay(self, entry, _):
+        told = payments(entry)
+        self.require(len(told) == len(entry["orders"]), "P6", "not one answer an order", entry)
+        for order, payment in zip(entry["orders"], told):
+            if payment["state"] == "unknown":
+                continue
+            fact = self.books.orders.get((order["payer"], order["nonce"]))
+            won = fact and order_of(fact.record) == order
+            is_cancel = entry["call"] == "cancel" and payment["state"] != "conflict"
+            self.judge_payment(entry, payment, fact, won or is_cancel)
+            if entry.get("affordable") and fact:
+                is_poor = fact.record.get("reason") == "insufficient_funds"
+                self.require(not is_poor, "spendable", "money could not be spent", fact.record)
+
+    on_cancel = on_pay
+
+    def judge_payment(self, entry, payment, fact, is_its_own):
+        about = entry["call"], entry["node"], entry["ended"], payment
+        is_kept = fact and payment.get("record") and self.fact(payment["record"]) is fact
+        if not self.require(is_kept, "P3", "an outcome is not the nonce's", *about):
+            return
+        allowed = [state_of(fact)] + ["in_flight"] * (fact.record["kind"] == "sent")
+        allowed = allowed if is_its_own else ["conflict"]
+        self.require(payment["state"] in allowed, "P6", f"the state is not in {allowed}", *about)
+        if fact.record["kind"] == "sent" and payment["state"] in ("credited", "returned"):
+            is_there = payment.get("delivery") and self.fact(payment["delivery"]) is fact.delivery
+            self.require(is_there, "P5", "a false delivery", *about)
+
+    def on_payment(self, entry, reply):
+        fact = self.books.orders.get((entry["payer"], entry["nonce"]))
+        if reply["state"] != "unused":
+            self.judge_payment(entry, reply, fact, True)
+        missed = {"unused": fact, "in_flight": fact and fact.delivery}.get(reply["state"])
+        self.require(not missed or missed.known > entry["began"], "P7", "a stale payment", entry)
+
+    def on_record(self, entry, reply):
+        fact = self.books.orders.get((entry["payer"], entry["nonce"]))
+        self.require(self.fact(reply) is fact, "P3", "not the nonce's record", entry)
+
+    def on_account(self, entry, _):
+        history, indexes = self.books.histories.get(entry["account"], []), self.matches(entry)
+        if self.require(indexes, "P7", "an account never stood so", entry):
+            known = bisect_left(history, entry["began"], key=lambda it: it.fact.known)
+            self.require(indexes[-1] >= known - 1, "P7", "a stale account", entry)
+
+    def on_open(self, entry, reply):
+        is_open = reply["results"] == ["open"] and entry["account"] in self.books.histories
+        self.require(is_open, "P3", "an opening was lost", entry)
+
+    def on_balances(self, entry, reply):
+        height, asked = reply["anchored_height"], entry["anchored_height"]
+        self.require(asked in (None, height), "P8", "another height was read", entry)
+        if asked is None:
+            known = self.final_heights[bisect_left(self.final_times, entry["began"])]
+            self.require(height >= known, "P2", f"height {known} was final, and is not", entry)
+        steps = [self.books.at(it, height) for it in entry["accounts"]]
+        due = [(True, it.balance, it.nonce) if it else (False, 0, 0) for it in steps]
+        got = [(it["exists"], int(it["balance"]), it["nonce"]) for it in reply["standings"]]
+        self.require(got == due, "P8", f"the cut should be {due}", entry)
+
+    def judge_page(self, entry, rule, items, span, shown):
+        """`items` are (fact, balance). A page is those between its cursors, with none missed."""
+        is_exact = items(span[0], span[1]) == shown
+        self.require(is_exact, rule, "a page misses, repeats or alters something", entry)
+        if entry["call"] != "events" and not entry["reply"]["more"]:
+            is_whole = all(it.known > entry["began"] for it, _ in items(span[1], span[1] + 1))
+            self.require(is_whole, "P7", "a page ends early", entry)
+
+    def on_feed(self, entry, reply):
+        feed, places = self.books.feeds[entry["shard"]], self.books.places[entry["shard"]]
+        span = [bisect_left(places, place(it)) for it in (entry["cursor"], reply["next"])]
+        shown = [(self.fact(it), None) for it in reply["records"]]
+        self.judge_page(entry, "feed", lambda a, b: [(it, None) for it in feed[a:b]], span, shown)
+
+    on_events = on_feed
+
+    def on_statement(self, entry, reply):
+        history = self.books.histories[entry["account"]]
+        cursors = map(place, (entry["cursor"], reply["next"]))
+        span = [bisect_left(history, it, key=lambda step: step.cursor) for it in cursors]
+        shown = [(self.fact(it["record"]), int(it["balance"])) for it in reply["lines"]]
+
+        def lines(start, end):
+            return [(it.fact, it.balance) for it in history[start:end]]
+
+        self.judge_page(entry, "statement", lines, span, shown)
+
+    def on_evidence(self, entry, reply):
+        fact = self.books.orders.get((entry["payer"], entry["nonce"]))
+        if self.require(fact and self.fact(reply["record"]) is fact, "P2", "not its own", entry):
+            why = f" ({fact.record['reason'].replace('_', ' ')})" if "reason" in fact.record else ""
+            claim = order_of(fact.record) | {"what": fact.record["kind"] + why}
+            self.judge_evidence(entry, claim, fact.height)
+
+    def on_balance_evidence(self, entry, reply):
+        step, shown = self.books.at(entry["account"], reply["anchored_height"]), reply["account"]
+        is_right = step and (step.balance, step.nonce) == (int(shown["balance"]), shown["nonce"])
+        if self.require(is_right, "P8", "evidence of a false balance", entry):
+            claim = {"account": entry["account"], "balance": step.balance, "nonce": step.nonce}
+            self.judge_evidence(entry, claim, reply["anchored_height"])
+
+    def judge_evidence(self, entry, claim, height):
+        if self.counts["evidence"] < MAX_VERIFIED:
+            found = self.verify(entry["reply"]["evidence"]) or {"claim": {}, "height": None}
+            shared = (set(claim) - {"kind"}) if found["claim"] else ()
+            is_same = all(str(claim[it]) == str(found["claim"].get(it)) for it in shared)
+            self.require(is_same and found["height"] == height, "evidence", "false", claim, found)
+
+    def on_audit(self, entry, reply):
+        flying = sum(it.amount for it in self.books.in_flight(reply["height"]))
+        due = True, self.supply - flying, flying
+        is_right = (reply["ok"], reply["balances"], reply["in_flight"]) == due
+        self.require(is_right, "P4", f"the audit should give {due}", reply)
+
+    def on_restored(self, entry, reply):
+        """A restored ledger has each account as it was, and what was on its way to it."""
+        steps = {it: self.books.at(it, entry["height"]) for it in self.books.histories}
+        due = {account: [it.balance, it.nonce] for account, it in steps.items() if it}
+        for it in self.books.in_flight(entry["height"]):
+            if order := it.sent.record.get("transfer"):
+                is_back = it.is_return or order["payee"] not in due
+                due[order["payer" if is_back else "payee"]][0] += it.amount
+        got = {account: rest for account, *rest in reply}
+        wrong = {it: (due.get(it), got.get(it)) for it in due | got if due.get(it) != got.get(it)}
+        self.require(not wrong, "restore", "accounts differ: (due, restored)", wrong)
+
+    def on_claim(self, entry, told):
+        """What a shipped client said of a payment, which it made under a reference of its own."""
+        found = [state_of(it) for it in self.by_reference[entry["payer"], entry["reference"]]]
+        paid = found.count("credited")
+        allowed = {"credited": [1], "unknown": [0, 1], "pending": [0, 1]}.get(told, [0])
+        is_right = paid in allowed and not (told == "refused" and found)
+        self.require(is_right, "clients", f"it said {told}, and the books say {found}", entry)
+
+
+def verifier(kedge, genesis):
+    """Checks evidence offline. Its bytes are not documented, so this has to ask `kedge verify`."""
+    verdicts = {}
+
+    def verify(evidence):
+        if evidence not in verdicts:
+            with tempfile.NamedTemporaryFile(buffering=0) as file:
+                file.write(bytes.fromhex(evidence))
+                command = [kedge, "verify", file.name, "--genesis", genesis, "--json"]
+                done = subprocess.run(command, capture_output=True)
+            verdicts[evidence] = done.returncode == 0 and json.loads(done.stdout)
+        return verdicts[evidence]
+
+    return verify
+
+
+def summary(checker):
+    calls = [it for it in checker.entries if "outcome" in it]
+    feeds = [it.get("records", []) for it in checker.calls["copy"]]
+    kinds = ((it["kind"], it.get("reason") or it.get("delivery")) for feed in feeds for it in feed)
+    failures = (
+        it["reply"].get("reason") for it in calls if it["outcome"] != "answered" and it["reply"]
+    )
+    return {
+        "calls": len(calls),
+        "by_kind": Counter(it["call"] for it in calls),
+        "outcomes": Counter(it["outcome"] for it in calls),
+        "reasons": Counter(failures),
+        "records": Counter(" ".join(filter(None, it)) for it in kinds),
+        "claims": Counter(it["reply"] for it in checker.calls["claim"]),
+        "faults": Counter(it["kind"] for it in checker.calls["fault"]),
+        "comparisons": checker.counts,
+        "violations": Counter(f"{it[0]}: {it[1][:60]}" for it in checker.violations),
+    }

@@ -1,0 +1,277 @@
+"""The recorder: clients that pay, race, resend and read at any node, and judge nothing.
+
+It needs only a cluster file, so the faults can come from anywhere.
+"""
+
+import hashlib
+import json
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+
+from .api import cancellation, key_of, public, sign, states, transfer, until
+
+TREASURY, BANK, ATTACKED, LIBRARY, PAYROLL = range(5)
+MERCHANT, FLOODERS = 7, [8, 9]
+WALLETS = [*range(100, 112), 4196, 4197]
+#: One owner signs for all these at once. They start on one shard, and moves part them.
+CUSTODY = [240, 300, 360, 420]
+#: Nobody else pays these. One coin goes round each ring, and is spent the moment that it arrives.
+RINGS = [[500, 501, 503], [510, 511, 512, 514]]
+COIN = 777
+#: Accounts from here on are opened while they are being paid, and those from NOBODY on never are.
+NEWCOMERS, NOBODY = 5000, 1_000_000
+RICH = [ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
+FUNDS = {
+    **dict.fromkeys(RICH, 10**7),
+    **dict.fromkeys(WALLETS + CUSTODY, 3000),
+    **{ring[0]: COIN for ring in RINGS},
+}
+ACCOUNTS = [BANK, MERCHANT, *RICH, *WALLETS, *CUSTODY, *sum(RINGS, [])]
+
+
+def owner_of(account):
+    return key_of(CUSTODY[0] if account in CUSTODY else account)
+
+
+class Clients:
+    def __init__(self, api, kedge, folder):
+        self.api, self.kedge, self.folder = api, kedge, folder
+        self.accounts = list(ACCOUNTS)
+        self.nonces = dict.fromkeys(ACCOUNTS, 0)
+        self.shards = api.read("ledger", "/ledger")["shards"]
+        self.height, self.newcomer = 0, NEWCOMERS
+        self.pool = ThreadPoolExecutor(16)
+
+    def run(self):
+        """Goes on until the folder has a file named `stop`."""
+        self.open_and_fund()
+        (self.folder / "started").touch()
+        roles = [partial(self.payer, [it]) for it in WALLETS]
+        roles += [partial(self.payer, CUSTODY), self.opener, self.haunter, self.follower]
+        roles += [partial(self.flooder, it) for it in FLOODERS]
+        roles += [partial(self.ring, it) for it in RINGS] + [self.reader] * 4
+        try:
+            with ThreadPoolExecutor(len(roles)) as threads:
+                for role in [threads.submit(it) for it in roles]:
+                    role.result()
+            self.pool.shutdown()
+            self.spend_everything()
+        except TimeoutError as error:
+            self.api.record.write("expect", holds=False, rule="heals", what=str(error), got=None)
+        ledger = self.api.read("ledger", "/ledger")
+        self.api.reload()
+        for shard in range(ledger["shards"]):
+            self.copy_feed(shard)
+        self.api.record.write("closed", supply=int(ledger["supply"]))
+
+    def going(self, pause_s=0.0):
+        time.sleep(random.uniform(0, 2 * pause_s))
+        return not (self.folder / "stop").exists()
+
+    def open(self, account):
+        opening = {"account": account, "owner": public(owner_of(account))}
+        body = sign(self.api.ledger_id, self.api.operator_key(), "openings", [opening])
+        self.api.read("open", "/accounts", body, account=account)
+
+    def open_and_fund(self):
+        list(self.pool.map(self.open, ACCOUNTS))
+        # The documents do not say how the treasury's key follows from its seed.
+        command = [self.kedge, "pay", "--cluster", self.api.cluster_file, "--nonce", "0"]
+        command += map(str, [TREASURY, BANK, sum(FUNDS.values())])
+        until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the treasury")
+        orders = [transfer(BANK, nonce, *it) for nonce, it in enumerate(FUNDS.items())]
+        self.see_through(orders)
+
+    def see_through(self, orders, **about):
+        key = owner_of(orders[0]["payer"])
+        return self.api.settle(key, orders, ("unknown", "in_flight"), "credited", **about)
+
+    def draft(self, payer, nonce):
+        if random.random() < 0.04:
+            return cancellation(payer, nonce)
+        if random.random() < 0.12:
+            stranger = random.choice([self.newcomer, NOBODY]) + random.randrange(-1, 4)
+            return transfer(payer, nonce, stranger, 1)
+        return transfer(
+            payer, nonce, random.choice(WALLETS + CUSTODY), random.choice([1, 20, 300, 1500])
+        )
+
+    def payer(self, accounts):
+        key, old = owner_of(accounts[0]), []
+        while self.going(0.04):
+            count = random.choice([1, 1, 1, 3])
+            slots = [(it, self.nonces[it] + step) for it in accounts for step in range(count)]
+            orders = [self.draft(*it) for it in slots]
+            # Beside it may go a rival for the same nonce, one that is early, or an old one again.
+            rival, early = [self.draft(*slots[0])], [self.draft(slots[-1][0], slots[-1][1] + 1)]
+            if random.random() < 0.25:
+                self.pool.submit(self.api.pay, key, random.choice([rival, early, *old[-2:]]))
+            if old and random.random() < 0.1:
+                self.api.pay(key, random.choice(old))
+            if self.pursue(key, orders):
+                self.nonces |= {payer: nonce + 1 for payer, nonce in slots}
+                old.append(orders)
+        # A stray order must not land after the books are closed.
+        for it in accounts:
+            self.api.settle(key, [cancellation(it, self.nonces[it] + step) for step in range(4)])
+
+    def pursue(self, key, orders):
+        """Whether the nonces were used. Orders that were only ever refused may be abandoned."""
+        only_refused = True
+        while self.going():
+            stage = random.choices(["acknowledged", "final", "credited"], [14, 1, 1])[0]
+            if len(orders) == 1 and orders[0]["kind"] == "cancel":
+                entry = self.api.cancel(key, orders[0])
+            else:
+                entry = self.api.pay(key, orders, stage, random.choice([1, 50, *[2000] * 8]))
+            if states(entry) and "unknown" not in states(entry):
+                return True
+            only_refused &= entry["outcome"] in ("refused", "unsent")
+            if random.random() < 0.3:
+                if only_refused:
+                    break
+                orders = [cancellation(it["payer"], it["nonce"]) for it in orders]
+            time.sleep(0.03)
+        return False
+
+    def flooder(self, account):
+        """Bursts at one merchant, enough to fill a small channel."""
+        while self.going(2):
+            nonces = range(self.nonces[account], self.nonces[account] + 300)
+            orders = [transfer(account, it, MERCHANT, 1) for it in nonces]
+            self.api.settle(key_of(account), orders)
+            self.nonces[account] = nonces.stop
+
+    def ring(self, ring):
+        holder = ring[0]
+        while self.going():
+            payee = random.choice([it for it in ring if it != holder] * 3 + [NOBODY])
+            order = transfer(holder, self.nonces[holder], payee, COIN)
+            self.nonces[holder] += 1
+            if self.see_through([order], affordable=True) == ["credited"]:
+                holder = payee
+
+    def opener(self):
+        while self.going(0.7):
+            self.open(self.newcomer)
+            self.accounts.append(self.newcomer)
+            self.newcomer += 1
+
+    def reader(self):
+        while self.going(0.02):
+            self.read_something()
+
+    def haunter(self):
+        """Asks nodes that have fallen silent, so as to get their very first answers."""
+        while self.going():
+            with suppress(OSError, ValueError):  # It may be half written.
+                self.api.reload()
+            node, end = random.choice([*self.api.silent, None]), time.monotonic() + 2
+            while time.monotonic() < end and self.going(0.01):
+                self.read_something(node=node, timeout=0.5)
+
+    def read_something(self, **options):
+        ask = partial(self.api.call, **options)
+        account = random.choice(WALLETS + CUSTODY + RINGS[0])
+        nonce = max(0, self.nonces[account] - random.choice([0, 1, 1, 2, 20, 300]))
+        order, path = {"payer": account, "nonce": nonce}, f"/payments/{account}/{nonce}"
+        roll = random.random()
+        if roll < 0.45:
+            ask("account", f"/accounts/{account}", account=account)
+        elif roll < 0.65:
+            ask("payment", path, **order)
+        elif roll < 0.75:
+            ask("record", path + "/record", **order)
+        elif roll < 0.77:
+            ask("evidence", path + "/evidence", **order)
+        elif roll < 0.78:
+            ask("balance evidence", f"/accounts/{account}/evidence", account=account)
+        elif roll < 0.9:
+            height = random.choice([None, random.randint(0, self.height)])
+            accounts = random.sample([*self.accounts, TREASURY, NOBODY], random.choice([2, 12]))
+            body = {"accounts": accounts, "anchored_height": height}
+            if (entry := ask("balances", "/balances", body, **body))["outcome"] == "answered":
+                self.height = max(self.height, entry["reply"]["anchored_height"])
+        else:
+            self.turn_page("statement", account, ask)
+
+    def turn_page(self, call, subject, ask):
+        """The next page of a statement or a feed, or now and then an early one again."""
+        cursors = vars(self.api.local).setdefault((call, subject), ["0.0"])
+        cursor = random.choice([cursors[-1]] * 6 + [random.choice(cursors)])
+        entry = page(ask, call, subject, cursor, random.choice([3, 100, 100]))
+        if entry["outcome"] == "answered" and cursor == cursors[-1]:
+            cursors.append(entry["reply"]["next"])
+
+    def follower(self):
+        """One stream for each of the first shards, taken up again at any node."""
+
+        def follow(shard):
+            cursor = "0.0"
+            while self.going(0.05):
+                self.turn_page("feed", shard, self.api.call)
+                for cursor in self.api.events(shard, cursor):
+                    if not self.going():
+                        return
+
+        with ThreadPoolExecutor(self.shards) as threads:
+            list(threads.map(follow, range(self.shards)))
+
+    def spend_everything(self):
+        """Every account spends all that it is said to have, and then cannot spend one more."""
+        api, everyone = self.api, [TREASURY, *self.accounts]
+        ledger = api.read("ledger", "/ledger")
+
+        def standings():
+            body = {"accounts": everyone, "anchored_height": None}
+            return api.read("balances", "/balances", body, **body)["standings"]
+
+        def present(account):
+            return api.read("account", f"/accounts/{account}", account=account)
+
+        def is_at_rest():
+            final = standings()
+            is_whole = sum(int(it["balance"]) for it in final) == int(ledger["supply"])
+            return is_whole and [it["nonce"] for it in final] == [
+                present(it)["nonce"] for it in everyone
+            ]
+
+        def spend(account):
+            while amount := int((now := present(account))["balance"]):
+                order = transfer(account, now["nonce"], TREASURY, amount)
+                self.see_through([order], affordable=True)
+            self.see_through([transfer(account, now["nonce"], TREASURY, 1)])
+
+        until(is_at_rest, "all money to arrive and be final")
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(spend, self.accounts))
+        until(is_at_rest, "the last payments to be final")
+        api.read("evidence", f"/payments/{BANK}/0/evidence", payer=BANK, nonce=0)
+        api.read("statement", f"/accounts/{BANK}/statement", account=BANK, cursor="0.0")
+
+    def copy_feed(self, shard):
+        """The whole feed as each member tells it. The first is kept, and the others' digests."""
+        for seat in range(5):
+            node = f"shard-{shard}-{seat}"
+            records = until(partial(self.final_feed, shard, node), f"{node}'s feed")[0]
+            digest = hashlib.sha256(json.dumps(records).encode()).hexdigest()
+            kept = {"records": records} if seat == 0 else {}
+            self.api.record.write("copy", shard=shard, node=node, digest=digest, **kept)
+
+    def final_feed(self, shard, node):
+        records, reply = [], {"next": "0.0", "more": True}
+        while reply["more"]:
+            path = f"/shards/{shard}/feed?from={reply['next']}&limit=4096"
+            reply = self.api.read(None, path, node=node)
+            records += reply["records"]
+        return all(it.get("anchored_height") for it in records) and [records]
+
+
+def page(ask, call, subject, cursor, limit):
+    collection, name = ("shards", "shard") if call == "feed" else ("accounts", "account")
+    path = f"/{collection}/{subject}/{call}?from={cursor}&limit={limit}"
+    return ask(call, path, cursor=cursor, **{name: subject})

@@ -1,0 +1,189 @@
+"""Shows that the checker can fail: a sound record is falsified in one way at a time.
+
+Each way needs only what every run has, however few calls a busy machine managed.
+"""
+
+import json
+
+from .books import order_of
+from .checker import Checker
+from .clients import BANK, FUNDS
+
+CASES = []
+
+
+def breaks(rule):
+    return lambda falsify: CASES.append((rule, falsify))
+
+
+def answers(entries, call):
+    return [it for it in entries if it["call"] == call and it.get("outcome") == "answered"]
+
+
+def first(entries, kind):
+    """The first record of a kind in the final feeds, and its feed."""
+    feeds = [it["records"] for it in entries if it["call"] == "copy" and "records" in it]
+    return next((it, feed) for feed in feeds for it in feed if it["kind"] == kind)
+
+
+def funding(entries):
+    """The bank's first batch, as it was last answered."""
+    calls = [it for it in answers(entries, "pay") if it["orders"][0]["payer"] == BANK]
+    return [it for it in calls if len(it["orders"]) == len(FUNDS)][-1]
+
+
+def last_read(entries):
+    return [it for it in answers(entries, "account") if it["account"] == BANK][-1]
+
+
+@breaks("P1")
+def an_acknowledgement_with_no_majority(entries):
+    shard = funding(entries)["reply"]["payments"][0]["record"]["shard"]
+    ended = funding(entries)["ended"] + 1
+    entries.append({"call": "outage", "committee": shard, "began": 0, "ended": ended})
+
+
+@breaks("P2")
+def finality_with_no_main_shard(entries):
+    ended = answers(entries, "evidence")[-1]["ended"] + 1
+    entries.append({"call": "outage", "committee": "main", "began": 0, "ended": ended})
+
+
+@breaks("P2")
+def finality_at_another_height(entries):
+    answers(entries, "evidence")[-1]["reply"]["record"]["anchored_height"] += 1
+
+
+@breaks("P3")
+def an_acknowledgement_is_moved(entries):
+    funding(entries)["reply"]["payments"][0]["record"]["place"] = "999999.0"
+
+
+@breaks("P4")
+def money_from_nowhere(entries):
+    first(entries, "paid")[0]["transfer"]["amount"] = str(10**15)
+
+
+@breaks("P5")
+def a_credit_comes_twice(entries):
+    record, feed = first(entries, "received")
+    feed.append(record | {"place": "999999.0", "anchored_height": 999999})
+
+
+@breaks("P5")
+def a_credit_comes_before_its_debit_is_final(entries):
+    first(entries, "received")[0]["anchored_height"] = 1
+
+
+@breaks("P6")
+def a_nonce_is_skipped(entries):
+    first(entries, "declined")[0]["transfer"]["nonce"] += 1
+
+
+@breaks("P6")
+def a_paid_order_is_called_a_conflict(entries):
+    funding(entries)["reply"]["payments"][0]["state"] = "conflict"
+
+
+@breaks("P7")
+def a_stale_account(entries):
+    last_read(entries)["reply"] |= {"balance": str(sum(FUNDS.values())), "nonce": 0}
+
+
+@breaks("P7")
+def a_used_nonce_is_called_unused(entries):
+    fields = {"call": "payment", "payer": BANK, "nonce": 0, "reply": {"state": "unused"}}
+    entries.append(last_read(entries) | fields)
+
+
+@breaks("P8")
+def a_cut_is_off_by_one(entries):
+    standing = answers(entries, "balances")[-1]["reply"]["standings"][0]
+    standing["balance"] = str(int(standing["balance"]) - 1)
+
+
+@breaks("P10")
+def a_credit_is_lost(entries):
+    record, feed = first(entries, "received")
+    feed.remove(record)
+
+
+@breaks("P11")
+def one_member_tells_another_history(entries):
+    next(it for it in entries if it["call"] == "copy")["digest"] = ""
+
+
+@breaks("refusal")
+def a_refused_order_takes_effect(entries):
+    order = funding(entries)["orders"][0]
+    for it in entries:
+        if order in it.get("orders", []):
+            it |= {"outcome": "refused", "reply": None}
+
+
+@breaks("spendable")
+def credited_money_cannot_be_spent(entries):
+    for it in answers(entries, "pay"):
+        it["affordable"] = True
+
+
+@breaks("decline")
+def a_false_decline(entries):
+    record = first(entries, "paid")[0]
+    record |= {"kind": "declined", "reason": "insufficient_funds"}
+
+
+@breaks("statement")
+def a_statement_misses_a_line(entries):
+    del answers(entries, "statement")[-1]["reply"]["lines"][1]
+
+
+@breaks("feed")
+def a_stream_repeats_a_record(entries):
+    records = next(it for it in answers(entries, "events") if it["reply"]["records"])["reply"][
+        "records"
+    ]
+    records.append(records[0])
+
+
+@breaks("evidence")
+def evidence_does_not_verify(entries):
+    for it in answers(entries, "evidence"):
+        it["reply"]["evidence"] = "00"
+
+
+@breaks("token")
+def a_revoked_token_works(entries):
+    last_read(entries)["token_id"] = 0
+    entries.append({"call": "revoked", "id": 0, "ended": 0, "unconfirmed": []})
+
+
+@breaks("clients")
+def a_client_calls_a_payment_refused(entries):
+    order = order_of(funding(entries)["reply"]["payments"][0]["record"])
+    entries.append(
+        {"call": "claim", "payer": BANK, "reference": order["reference"], "reply": "refused"}
+    )
+
+
+def abridged(lines):
+    """As if most answers had been lost on the way, which is as sound and quicker to judge."""
+    for number, line in enumerate(lines):
+        entry = json.loads(line)
+        is_banks = BANK in (entry.get("account"), entry.get("orders", [{}])[0].get("payer"))
+        if entry["call"] in ("pay", "account") and not is_banks and number % 10:
+            entry |= {"outcome": "unknown", "reply": None}
+        yield json.dumps(entry)
+
+
+def all_are_caught(lines, verify):
+    lines, missed = list(abridged(lines)), []
+    if Checker([json.loads(it) for it in lines], verify).run().violations:
+        raise AssertionError("the abridged record must be sound to begin with")
+    for rule, falsify in CASES:
+        entries = [json.loads(it) for it in lines]
+        falsify(entries)
+        if not any(it[0] == rule for it in Checker(entries, verify).run().violations):
+            missed.append(falsify.__name__)
+    print(f"doctored: {len(CASES) - len(missed)} of {len(CASES)} were caught", *missed)
+    return not missed

@@ -1,0 +1,245 @@
+"""The faults, all within those that docs/guarantees.md assumes.
+
+In each round every committee gets one at the same time, while an operator moves buckets and revokes
+tokens. A round ends when all are healthy, so no committee ever has a third damaged seat.
+"""
+
+import json
+import random
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from . import clients, impostor
+from .api import until
+from .books import BUCKETS
+from .ledger import NetworkedLedger, committee_of, is_running, shell
+
+
+def a_while():
+    time.sleep(random.uniform(1, 4))
+
+
+class Faults:
+    def __init__(self, ledger, api):
+        self.ledger, self.api, self.record = ledger, api, api.record
+        self.revoked, self.cards = {}, []
+        self.deck = [self.kill, self.pause, self.crash_all, self.rolling_restart, self.slow_provers]
+        self.deck += [self.empty_disks, self.old_disks, self.flipped_bits, self.liars]
+        if isinstance(ledger, NetworkedLedger):
+            self.deck += [self.cut_off, self.cut_one_way, self.flapping, self.forgetful_majority]
+
+    def note(self, kind, *about):
+        print(" ".join(map(str, [time.strftime("%T"), kind, *about, "\n"])), end="", flush=True)
+        self.record.write("fault", kind=kind, about=about)
+
+    def expect(self, holds, rule, what, got=None):
+        self.record.write("expect", holds=bool(holds), rule=rule, what=what, got=got)
+
+    def round(self):
+        status, over = self.ledger.status(), threading.Event()
+        self.cards = self.cards + random.sample(self.deck, len(self.deck)) * (len(self.cards) < 6)
+        with ThreadPoolExecutor(len(status) + 2) as threads:
+            operator = threads.submit(self.operate, len(status) - 1, over)
+            jobs = [threads.submit(self.strike, self.cards.pop(0), *it) for it in status.items()]
+            jobs += [
+                threads.submit(self.empty_disks, [it]) for it in self.ledger.members("verifier")
+            ]
+            try:
+                for it in jobs:
+                    it.result()
+            finally:
+                over.set()
+            operator.result()
+        self.heal()
+
+    def strike(self, fault, committee, status):
+        """The fault gets the members in a random order, in which the leader is mostly first."""
+        members = random.sample(self.ledger.members(committee), 5)
+        if random.random() < 0.75:
+            members.sort(key=lambda it: it != status["leader"])
+        self.note(fault.__name__.replace("_", " "), *members[:2])
+        fault(members)
+
+    def heal(self):
+        for node, pid in self.ledger.pids.items():
+            if not is_running(pid):
+                raise RuntimeError(f"{node} ended by itself")
+        self.ledger.wait()
+
+    def start(self, *nodes):
+        """A node must turn a revoked token away from its first answer on."""
+        for it in nodes:
+            self.ledger.start(it)
+        end = time.monotonic() + 1
+        while self.revoked and time.monotonic() < end:
+            number, token = random.choice(list(self.revoked.items())[-2:])
+            self.api.call("account", "/accounts/0", account=0, node=random.choice(nodes),
+                          token=token, token_id=number, timeout=1)  # fmt: skip
+            time.sleep(0.005)
+
+    def operate(self, shards, over):
+        while not over.wait(random.uniform(0.1, 1)):
+            if (roll := random.random()) < 0.6:
+                self.move(shards)
+            elif roll < 0.8:
+                self.revoke()
+            elif output := self.ledger.cli("audit", "--json", "--timeout", 3).stdout:
+                self.record.write("audit", reply=json.loads(output))
+
+    def move(self, shards):
+        account = random.choice([*clients.ACCOUNTS, *clients.CUSTODY, clients.NOBODY, 0])
+        if (entry := self.api.call(None, "/ledger"))["outcome"] == "answered":
+            home = entry["reply"]["bucket_shards"][account % BUCKETS]
+            self.note("move", account)
+            to = (home + random.randrange(1, shards)) % shards
+            self.ledger.cli("move", account, "--to", to, "--timeout", 2)
+
+    def revoke(self):
+        number = random.randrange(1, 2**31)
+        token = self.ledger.insist("token", "read", "--id", number).strip()
+        self.note("revoke", number)
+        if output := self.ledger.cli("revoke", number, "--json", "--timeout", 3).stdout:
+            self.record.write("revoked", id=number, unconfirmed=json.loads(output)["unconfirmed"])
+            self.revoked[number] = token
+
+    def outage(self, committee):
+        """Three members stop, and nothing else does. The other shards must go on."""
+        self.note("outage", committee)
+        victims = random.sample(self.ledger.members(committee), 3)
+        self.ledger.stop(*victims)
+        began, before = time.monotonic(), self.ledger.status()
+        time.sleep(3)
+
+        def others_go_on():
+            now = self.ledger.status()
+            others = set(now) - {"main", committee}
+            return all((now[it]["anchored"] or 0) > (before[it]["sealed"] or 0) for it in others)
+
+        if committee != "main":
+            until(others_go_on, f"the other shards to go on without shard {committee} (P12)")
+        self.record.write("outage", committee=committee, began=began)
+        self.start(*victims)
+        self.heal()
+
+    def blackout(self):
+        self.note("blackout")
+        self.kill(list(self.ledger.argv), len(self.ledger.argv))
+        self.heal()
+
+    # Each of the rest is one committee's fault in a round.
+
+    def kill(self, members, count=2):
+        self.ledger.stop(*members[:count])
+        a_while()
+        self.start(*members[:count])
+
+    def crash_all(self, members):
+        """All five at once, and two come back with nothing."""
+        self.ledger.stop(*members)
+        for it in members[:2]:
+            shutil.rmtree(self.ledger.data(it))
+        self.start(*members)
+
+    def pause(self, members):
+        for victims in (members[:1], members[1:3]):
+            for number in (signal.SIGSTOP, signal.SIGCONT):
+                for it in victims:
+                    self.ledger.send(it, number)
+                time.sleep(random.uniform(1, 3) if number == signal.SIGSTOP else 0.2)
+
+    def empty_disks(self, members):
+        self.ledger.stop(*members[:2])
+        for it in members[:2]:
+            shutil.rmtree(self.ledger.data(it), ignore_errors=True)
+        a_while()
+        self.start(*members[:2])
+
+    def old_disks(self, members, meanwhile=a_while):
+        """The copies are taken in mid-write."""
+        disks = [self.ledger.data(it) for it in members[:2]]
+        for node, disk in zip(members, disks):
+            self.ledger.send(node, signal.SIGSTOP)
+            time.sleep(0.1)
+            try:
+                shell("cp", "-a", "--sparse=always", disk, disk.with_suffix(".old"))
+            finally:
+                self.ledger.send(node, signal.SIGCONT)
+        meanwhile()
+        self.ledger.stop(*members[:2])
+        for disk in disks:
+            shutil.rmtree(disk)
+            disk.with_suffix(".old").rename(disk)
+        self.start(*members[:2])
+
+    def forgetful_majority(self, members):
+        """Three acknowledge alone. Two of them forget it, and meet the two who never heard."""
+        third, unaware = members[2:3], members[3:]
+
+        def meanwhile():
+            self.partition(unaware, members[:3])
+            a_while()
+            self.partition(third, members[:2] + unaware)
+            self.mend(members[:2] + unaware)
+
+        self.old_disks(members, meanwhile)
+        a_while()
+        self.mend(members)
+
+    def flipped_bits(self, members):
+        self.ledger.stop(*members[:2])
+        for node in members[:2]:
+            files = [it for it in self.ledger.data(node).rglob("*") if it.is_file()]
+            for path in random.sample(files, len(files) // 3):
+                with path.open("r+b") as file:
+                    if used := file.read(1 << 20).rstrip(b"\0"):
+                        offset = file.seek(random.randrange(len(used)))
+                        file.write(bytes([used[offset] ^ 1 << random.randrange(8)]))
+        self.start(*members[:2])
+
+    def rolling_restart(self, members):
+        for it in members:
+            self.ledger.stop(it, number=signal.SIGTERM)
+            self.start(it)
+            self.ledger.wait(it)
+
+    def slow_provers(self, members):
+        shard = committee_of(members[0])
+        self.ledger.cli("proof-cost", 2500, *(["--shard", shard] if shard != "main" else []))
+        a_while()
+        self.kill(members[1:], 1)
+        self.ledger.cli("proof-cost", 30, "--timeout", 2)
+
+    def liars(self, members):
+        with impostor.tapped(self.ledger, self.api, members) as forged:
+            time.sleep(6)
+        self.record.write("forged", counts=forged)
+
+    def partition(self, side, other):
+        self.ledger.cut(side, other)
+        self.ledger.cut(other, side)
+
+    def mend(self, members):
+        for it in members:
+            self.ledger.mend(it)
+
+    def cut_off(self, members):
+        """Clients still reach the minority, and so do other committees."""
+        count = random.choice([1, 2])
+        self.partition(members[:count], members[count:])
+        a_while()
+        self.mend(members)
+
+    def cut_one_way(self, members):
+        self.ledger.cut(members[:2], set(self.ledger.hosts) - set(members[:2]))
+        a_while()
+        self.mend(members)
+
+    def flapping(self, members):
+        for _ in range(5):
+            self.partition(members[:2], members[2:])
+            time.sleep(random.uniform(0.2, 1.2))
+            self.mend(members)
+            random.shuffle(members)

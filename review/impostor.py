@@ -1,0 +1,121 @@
+"""Attacks on the links between nodes, by somebody who has stolen every node's certificate.
+
+A tap stands at a member's address and passes on all that comes. Ahead of a true message it sends
+forgeries, made of that message so that they have the right boot, term and height. It has no signing
+key, and never lies about replication in a colleague's name, since no promise covers that.
+"""
+
+import random
+import socket
+import ssl
+import struct
+import threading
+from collections import Counter
+from contextlib import ExitStack, contextmanager, suppress
+
+from .ledger import committee_of
+
+HELLO_BYTES = 2 + 32 + 8 + 1
+#: A frame is its length, a version, and the index of one of these.
+KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip"]
+REPLICATION = KINDS[:2]
+
+
+def context(folder, node, protocol=ssl.PROTOCOL_TLS_CLIENT):
+    tls, own = ssl.SSLContext(protocol), folder / "nodes" / node
+    tls.load_cert_chain(own / "certificate.pem", own / "tls.key")
+    tls.load_verify_locations(own / "authority.pem")
+    tls.verify_mode = ssl.CERT_REQUIRED
+    return tls
+
+
+def receive(stream, count):
+    data = b""
+    while len(data) < count:
+        if not (more := stream.recv(count - len(data))):
+            raise ConnectionResetError
+        data += more
+    return data
+
+
+def flip(data, start=0):
+    """One bit from `start` on."""
+    index = random.randrange(min(start, len(data) - 1), len(data))
+    return data[:index] + bytes([data[index] ^ 1 << random.randrange(8)]) + data[index + 1 :]
+
+
+def peer_address(api, node):
+    host, port = api.cluster["nodes"][node].rsplit(":", 1)
+    return host, int(port) - 1
+
+
+class Tap:
+    def __init__(self, ledger, node, listener, behind, forged):
+        self.ledger, self.node, self.behind, self.forged = ledger, node, behind, forged
+        self.listener = listener
+        self.server = context(ledger.folder, node, ssl.PROTOCOL_TLS_SERVER)
+        self.server.num_tickets = 0
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        with suppress(OSError):
+            while True:
+                stream, _ = self.listener.accept()
+                threading.Thread(target=self.serve, args=[stream], daemon=True).start()
+
+    def dial(self, name, hello):
+        stream = socket.create_connection(self.behind, timeout=2)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stream = context(self.ledger.folder, name).wrap_socket(stream, server_hostname=self.node)
+        stream.sendall(hello)
+        return stream, receive(stream, HELLO_BYTES)
+
+    def serve(self, raw):
+        with suppress(OSError), self.server.wrap_socket(raw, server_side=True) as caller:
+            sender = caller.getpeercert()["subjectAltName"][0][1]
+            hello, forgers = receive(caller, HELLO_BYTES), {}
+            onward, answer = self.dial(sender, hello)
+            caller.sendall(answer)
+            # The same seat of another committee, or any other node at all.
+            others = [it for it in self.ledger.argv if it not in (sender, self.node)]
+            outsiders = [it for it in others if committee_of(it) != committee_of(self.node)]
+            double = random.choice([it for it in outsiders if it[-1] == sender[-1]] or outsiders)
+            anybody = random.choice(others)
+            while True:
+                length = receive(caller, 4)
+                frame = length + receive(caller, *struct.unpack("<I", length))
+                kind = KINDS[frame[5]]
+                if kind not in REPLICATION:
+                    self.forge(forgers, hello, sender, flip(frame, 7), f"{kind}, altered")
+                    self.forge(forgers, hello, anybody, frame, f"{kind}, in another's name")
+                elif random.random() < 0.1:
+                    self.forge(forgers, hello, double, flip(frame, 7), f"{kind}, from outside")
+                onward.sendall(frame)
+
+    def forge(self, forgers, hello, name, frame, kind):
+        try:
+            if name not in forgers:
+                forgers[name], _ = self.dial(name, hello)
+            forgers[name].sendall(frame)
+            self.forged[kind] += 1
+        except OSError:
+            forgers.pop(name, None)
+
+
+@contextmanager
+def tapped(ledger, api, members):
+    """Restarts a committee behind taps, and then without them. It gives the forgeries' counts."""
+    forged = Counter()
+    ledger.stop(*members)
+    with ExitStack() as taps:
+        for node in members:
+            listener, behind = ledger.displace(*peer_address(api, node))
+            taps.enter_context(listener)
+            taps.callback(listener.shutdown, socket.SHUT_RDWR)
+            ledger.start(node, "--set", 'listen.peers="{}:{}"'.format(*behind))
+            Tap(ledger, node, listener, behind, forged)
+        ledger.wait(*members)
+        yield forged
+        ledger.stop(*members)
+    for node in members:
+        ledger.start(node)

@@ -1,0 +1,225 @@
+"""Ledgers of real processes on this machine, and the means to hurt them."""
+
+import ctypes
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from .api import PATIENCE_S, until
+
+#: Small limits, so that a light load reaches checkpoints and full channels.
+SETTINGS = {
+    "proof": {"cpu_ms": 30},
+    "block": {"interval_ms": 250},
+    "disk": {"checkpoint_log_bytes": 65536},
+    "limits": {"channel_receipts": 400},
+}
+
+
+def shell(*command):
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"{command} failed: {done.stderr}")
+
+
+def committee_of(node):
+    """A shard's number, `main`, or `verifier`."""
+    kind, number, *_ = node.split("-")
+    return int(number) if kind == "shard" else kind
+
+
+def is_running(pid):
+    """A process that has ended may linger unreaped, with one thread, but holds no locks."""
+    with suppress(OSError):
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+    return False
+
+
+class Ledger:
+    def __init__(self, kedge, folder):
+        self.kedge, self.folder = kedge, folder
+        self.cluster_file, self.genesis = folder / "cluster.toml", folder / "operator/genesis.bin"
+        #: How to start each node, and the process of each that should be running.
+        self.argv, self.pids = {}, {}
+        self.children = []
+
+    def command(self, *words):
+        return [self.kedge, *map(str, words)]
+
+    def cli(self, *words):
+        environment = os.environ | {"KEDGE_CLUSTER": str(self.cluster_file)}
+        return subprocess.run(self.command(*words), env=environment, capture_output=True, text=True)
+
+    def insist(self, *words):
+        return until(lambda: (done := self.cli(*words)).returncode == 0 and done, words).stdout
+
+    def status(self):
+        found = json.loads(self.insist("status", "--json"))
+        return {"main": found["main"], **{it["shard"]: it for it in found["shards"]}}
+
+    def members(self, committee):
+        return [it for it in self.argv if committee_of(it) == committee]
+
+    def wait(self, *nodes):
+        done = self.cli("wait", "--timeout", PATIENCE_S, *nodes)
+        if done.returncode:
+            raise TimeoutError(f"the ledger did not heal: {done.stderr}")
+
+    def data(self, node):
+        return self.folder / "data" / node
+
+    def spawn(self, argv, log):
+        (self.folder / "logs").mkdir(parents=True, exist_ok=True)
+        with (self.folder / "logs" / f"{log}.log").open("a") as file:
+            child = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+        self.children.append(child)
+        return child.pid
+
+    def start(self, node, *flags):
+        self.pids[node] = self.spawn([*self.argv[node], *flags], node)
+
+    def send(self, node, number):
+        os.kill(self.pids[node], number)
+
+    def stop(self, *nodes, number=signal.SIGKILL):
+        for it in nodes:
+            self.send(it, number)
+        for pid in [self.pids.pop(it) for it in nodes]:
+            until(lambda: not is_running(pid), "a node to stop")
+
+    def close(self):
+        for pid in filter(is_running, self.pids.values()):
+            os.kill(pid, signal.SIGKILL)
+        for child in self.children:
+            child.terminate()
+            child.wait()
+        time.sleep(0.2)
+        shutil.rmtree(self.folder / "data", ignore_errors=True)
+
+
+class DevLedger(Ledger):
+    """What `kedge dev` runs. It needs no privileges, and its network cannot be cut."""
+
+    def open(self, shards):
+        flags = [f"--set={table}.{name}={value}" for table, settings in SETTINGS.items()
+                 for name, value in settings.items()]  # fmt: skip
+        command = self.command("dev", "--dir", self.folder, "--shards", shards, "--accounts", 0)
+        log = self.folder.with_suffix(".log")
+        with log.open("w") as file:
+            self.children.append(subprocess.Popen(command + flags, stdout=file, stderr=file))
+        until(lambda: "\nready" in "\n" + log.read_text(), f"`ready` in {log}")
+        self.meet()
+
+    def meet(self):
+        for it in json.loads((self.folder / "nodes.json").read_text()):
+            if it["name"] not in self.argv:
+                self.argv[it["name"]], self.pids[it["name"]] = it["argv"], it["pid"]
+
+    def grow(self, shards):
+        self.insist("dev-grow", "--dir", self.folder, "--shards", shards)
+        self.meet()
+
+    def displace(self, host, port):
+        """Listens at a stopped node's address, and gives the node another."""
+        return socket.create_server((host, port)), ("127.0.0.2", port)
+
+
+class NetworkedLedger(Ledger):
+    """Each node in a network namespace of its own, on one bridge. Run it in a namespace too."""
+
+    def __init__(self, kedge, folder, subnet):
+        super().__init__(kedge, folder)
+        self.subnet, self.bridge = f"10.99.{subnet}", f"bridge{subnet}"
+        #: The process that holds each address's namespace, and each node's address.
+        self.machines, self.hosts = {}, {}
+        shell("ip", "link", "set", "lo", "up")
+        shell("ip", "link", "add", "name", self.bridge, "up", "type", "bridge")
+        shell("ip", "address", "add", f"{self.subnet}.254/24", "dev", self.bridge)
+
+    def new_machine(self):
+        host = f"{self.subnet}.{len(self.machines) + 1}"
+        self.children.append(subprocess.Popen(["unshare", "--net", "sleep", "infinity"]))
+        pid = self.machines[host] = self.children[-1].pid
+        until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "a namespace")
+        shell("ip", "link", "add", "name", f"v{host}", "master", self.bridge, "up",
+              "type", "veth", "peer", "name", "eth0", "netns", pid)  # fmt: skip
+        shell(*self.on(host), "ip", "address", "add", f"{host}/24", "dev", "eth0")
+        for device in ("lo", "eth0"):
+            shell(*self.on(host), "ip", "link", "set", device, "up")
+        return host
+
+    def on(self, host):
+        return ["nsenter", f"--net=/proc/{self.machines[host]}/ns/net"]
+
+    def place(self, node, host):
+        self.hosts[node] = host
+        config = self.folder / "nodes" / node / "node.toml"
+        self.argv[node] = self.on(host) + self.command(
+            "node", "--config", config, "--data", self.data(node)
+        )
+        self.start(node)
+
+    def open(self, shards, make=("init",)):
+        committees = [[self.new_machine() for _ in range(5)] for _ in range(shards + 1)]
+        path = self.folder.with_suffix(".toml")
+        path.write_text(topology(committees))
+        shell(self.kedge, *make, path, "--dir", self.folder)
+        names = ["main", *(f"shard-{it}" for it in range(shards))]
+        for name, hosts in zip(names, committees):
+            for seat, host in enumerate(hosts):
+                self.place(f"{name}-{seat}", host)
+        self.wait()
+
+    def grow(self, shards):
+        """One more shard and one verifier. The buckets are left for a rebalance."""
+        hosts, verifier = [self.new_machine() for _ in range(5)], self.new_machine()
+        self.insist("prepare", "--dir", self.folder, "--committee", ",".join(hosts),
+                    "--verifier", verifier)  # fmt: skip
+        for seat, host in enumerate(hosts):
+            self.place(f"shard-{shards - 1}-{seat}", host)
+        self.place(next((self.folder / "nodes").glob("verifier-*")).name, verifier)
+        self.insist("admit", "--dir", self.folder)
+
+    def relocate(self, node):
+        self.stop(node)
+        host = self.new_machine()
+        self.insist("relocate", "--dir", self.folder, "--node", node, "--address", host)
+        self.place(node, host)
+
+    def displace(self, host, port):
+        """A socket belongs to the namespace of the thread that made it."""
+
+        def listen():
+            with open(f"/proc/{self.machines[host]}/ns/net") as namespace:
+                if ctypes.CDLL(None).setns(namespace.fileno(), 0):
+                    raise OSError(f"cannot enter the namespace of {host}")
+            return socket.create_server((host, port))
+
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(listen).result(), (host, port + 2)
+
+    def cut(self, senders, receivers):
+        """What the senders send to the receivers goes to a card that does not exist."""
+        for sender in senders:
+            lines = [f"neigh replace {self.hosts[it]} lladdr 02:00:00:00:00:01 dev eth0\n"
+                     for it in receivers]  # fmt: skip
+            command = [*self.on(self.hosts[sender]), "ip", "-batch", "-"]
+            subprocess.run(command, input="".join(lines), text=True, check=True)
+
+    def mend(self, node):
+        shell(*self.on(self.hosts[node]), "ip", "neigh", "flush", "dev", "eth0", "nud", "permanent")
+
+
+def topology(committees):
+    lines = [f"main = {json.dumps(committees[0])}", f"shards = {json.dumps(committees[1:])}"]
+    for table, settings in SETTINGS.items():
+        lines += [f"[settings.{table}]", *(f"{name} = {it}" for name, it in settings.items())]
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,89 @@
+"""Kedge's own clients and its backups: what they say under faults is held against the books."""
+
+import random
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from .api import Api, Record, key_of, sign, transfer
+from .clients import LIBRARY, MERCHANT, NOBODY, PAYROLL, WALLETS
+from .ledger import NetworkedLedger
+
+
+def key_file(ledger, account):
+    path = ledger.folder / f"{account}.key"
+    path.write_text(key_of(account).private_bytes_raw().hex() + "\n")
+    path.chmod(0o600)
+    return path
+
+
+def python_client(ledger, record, over):
+    sys.path.insert(0, str(Path(__file__).parent.parent / "clients/python/src"))
+    import kedge
+
+    with kedge.Client(ledger.cluster_file) as client:
+        wallet = kedge.Wallet(client, LIBRARY, kedge.Key.load(key_file(ledger, LIBRARY)))
+        while not over.wait(0.05):
+            reference, payee = random.randbytes(16), random.choice([*WALLETS, NOBODY])
+            try:
+                timeout = random.choice([0.02, 0.3, 2, 5])
+                told = wallet.pay(payee=payee, amount=1, reference=reference, timeout=timeout).state
+            except (kedge.Refused, kedge.Unknown, kedge.Pending) as error:
+                told = type(error).__name__.lower()
+            except kedge.ReadFailed:
+                told = "refused"
+            record.write("claim", payer=LIBRARY, reference=reference.hex(), reply=str(told))
+
+
+def payout_files(ledger, record, over):
+    """Each file is run twice at once, killed, and run again until it says that all is paid."""
+    path, key = ledger.folder / "payouts.csv", key_file(ledger, PAYROLL)
+    words = ["pay", "--file", path, "--key", key, "--cluster", ledger.cluster_file]
+    while not over.is_set():
+        references = [random.randbytes(16).hex() for _ in range(40)]
+        lines = [f"{PAYROLL},{random.choice([*WALLETS, MERCHANT])},1,{it}\n" for it in references]
+        path.write_text("payer,payee,amount,reference\n" + "".join(lines))
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        for run in [subprocess.Popen(ledger.command(*words), **quiet) for _ in range(2)]:
+            with suppress(subprocess.TimeoutExpired):
+                run.wait(random.uniform(0.05, 1))
+            run.kill()
+            run.wait()
+        ledger.insist(*words)
+        for it in references:
+            record.write("claim", payer=PAYROLL, reference=it, reply="credited")
+
+
+def restore(faults, backup, height):
+    """A backup that was taken under load becomes a ledger of one shard, whose money is spent."""
+    old, new = faults.ledger, NetworkedLedger(faults.ledger.kedge, backup.with_name("restored"), 2)
+    try:
+        new.open(1, make=["restore", "--genesis", old.genesis, backup])
+        rows = [map(int, it.split(",")) for it in new.insist("export").split()[1:]]
+        faults.record.write("restored", height=height, reply=[list(it) for it in rows])
+        api = Api(new.cluster_file, Record(new.folder / "calls.jsonl"))
+        now = api.read(None, f"/accounts/{PAYROLL}")
+        orders = [transfer(PAYROLL, now["nonce"], 0, now["balance"])]
+        for what, reason, body, token in [
+            (
+                "signature",
+                "bad_signature",
+                sign(faults.api.ledger_id, key_of(PAYROLL), "orders", orders),
+                None,
+            ),
+            (
+                "token",
+                "token_not_issued",
+                sign(api.ledger_id, key_of(PAYROLL), "orders", orders),
+                faults.api.cluster["token"],
+            ),
+        ]:
+            reply = api.call(None, "/payments", body, token=token, timeout=60)["reply"]
+            faults.expect(
+                reply.get("reason") == reason, "restore", f"an old {what} must fail", reply
+            )
+        found = api.settle(key_of(PAYROLL), orders)
+        faults.expect(found == ["credited"], "restore", "restored money must be spendable", found)
+    finally:
+        new.close()
