@@ -24,6 +24,7 @@ RINGS = [[500, 501, 503], [510, 511, 512, 514]]
 COIN = 777
 #: Accounts from here on are opened while they are being paid, and those from NOBODY on never are.
 NEWCOMERS, NOBODY = 5000, 1_000_000
+PAYEES = [*WALLETS, *CUSTODY, LIBRARY, PAYROLL]
 RICH = [ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
 FUNDS = {
     **dict.fromkeys(RICH, 10**7),
@@ -97,7 +98,7 @@ class Clients:
             stranger = random.choice([self.newcomer, NOBODY]) + random.randrange(-1, 4)
             return transfer(payer, nonce, stranger, 1)
         return transfer(
-            payer, nonce, random.choice(WALLETS + CUSTODY), random.choice([1, 20, 300, 1500])
+            payer, nonce, random.choice(PAYEES), random.choice([1, 20, 300, 1500])
         )
 
     def payer(self, accounts):

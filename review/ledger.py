@@ -59,7 +59,15 @@ class Ledger:
         return subprocess.run(self.command(*words), env=environment, capture_output=True, text=True)
 
     def insist(self, *words):
-        return until(lambda: (done := self.cli(*words)).returncode == 0 and done, words).stdout
+        """What a command prints, once it succeeds. Each failure goes to a log."""
+
+        def attempt():
+            if (done := self.cli(*words)).returncode:
+                with self.folder.with_name("commands.log").open("a") as log:
+                    log.write(f"{words} ended with {done.returncode}: {done.stderr}")
+            return done.returncode == 0 and done
+
+        return until(attempt, words).stdout
 
     def status(self):
         found = json.loads(self.insist("status", "--json"))
