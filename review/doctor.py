@@ -4,12 +4,17 @@ Each way needs only what every run has, however few calls a busy machine managed
 """
 
 import json
+from contextlib import suppress
 
 from .books import order_of
 from .checker import Checker
 from .clients import BANK, FUNDS
 
 CASES = []
+
+
+class Caught(Exception):
+    """Ends a check at the first breach of the rule that was meant to catch it."""
 
 
 def breaks(rule):
@@ -176,6 +181,20 @@ def abridged(lines):
         yield json.dumps(entry)
 
 
+def is_caught(rule, entries, verify):
+    class Impatient(Checker):
+        def require(self, holds, broken, *_):
+            if not holds and broken == rule:
+                raise Caught
+            self.counts[broken] += 1
+            return holds
+
+    with suppress(Caught):
+        Impatient(entries, verify).run()
+        return False
+    return True
+
+
 def all_are_caught(lines, verify):
     lines, missed = list(abridged(lines)), []
     if Checker([json.loads(it) for it in lines], verify).run().violations:
@@ -183,7 +202,7 @@ def all_are_caught(lines, verify):
     for rule, falsify in CASES:
         entries = [json.loads(it) for it in lines]
         falsify(entries)
-        if not any(it[0] == rule for it in Checker(entries, verify).run().violations):
+        if not is_caught(rule, entries, verify):
             missed.append(falsify.__name__)
     print(f"doctored: {len(CASES) - len(missed)} of {len(CASES)} were caught", *missed)
     return not missed
