@@ -17,7 +17,7 @@ from .ledger import committee_of
 
 HELLO_BYTES = 2 + 32 + 8 + 1
 #: A frame is its length, a version, and the index of one of these.
-KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip"]
+KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip", "reach"]
 REPLICATION = KINDS[:2]
 
 
@@ -84,7 +84,7 @@ class Tap:
             while True:
                 length = receive(caller, 4)
                 frame = length + receive(caller, *struct.unpack("<I", length))
-                kind = KINDS[frame[5]]
+                kind = KINDS[frame[5]] if frame[5] < len(KINDS) else "other"
                 if kind not in REPLICATION:
                     self.forge(forgers, hello, sender, flip(frame, 7), f"{kind}, altered")
                     self.forge(forgers, hello, anybody, frame, f"{kind}, in another's name")
