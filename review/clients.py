@@ -24,7 +24,6 @@ RINGS = [[500, 501, 503], [510, 511, 512, 514]]
 COIN = 777
 #: Accounts from here on are opened while they are being paid, and those from NOBODY on never are.
 NEWCOMERS, NOBODY = 5000, 1_000_000
-PAYEES = [*WALLETS, *CUSTODY, LIBRARY, PAYROLL]
 RICH = [ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
 FUNDS = {
     **dict.fromkeys(RICH, 10**7),
@@ -94,12 +93,11 @@ class Clients:
     def draft(self, payer, nonce):
         if random.random() < 0.04:
             return cancellation(payer, nonce)
-        if random.random() < 0.12:
+        if random.random() < 0.15:
             stranger = random.choice([self.newcomer, NOBODY]) + random.randrange(-1, 4)
-            return transfer(payer, nonce, stranger, 1)
-        return transfer(
-            payer, nonce, random.choice(PAYEES), random.choice([1, 20, 300, 1500])
-        )
+            return transfer(payer, nonce, random.choice([stranger] * 4 + [LIBRARY, PAYROLL]), 1)
+        amount = random.choice([1, 20, 300, 1500])
+        return transfer(payer, nonce, random.choice(WALLETS + CUSTODY), amount)
 
     def payer(self, accounts):
         key, old = owner_of(accounts[0]), []

@@ -1,0 +1,95 @@
+# An independent check
+
+The simulator and the fault runner were written beside the ledger, share its client, and may share its
+misunderstandings. Neither had put the HTTP API through faults. So a reviewer who had written none of the code
+listed what the documents promise, and wrote [a client and a checker](../review/README.md) from them, the
+schemas and `--help`. Of the code, only the messages between nodes and their framing were read first, to forge them.
+
+## What is promised, and how each is tried
+
+The first column is the name that a violation is reported under. "The books" are the final feeds, replayed.
+
+| | Promise | Check |
+|---|---|---|
+| P1 | An acknowledged payment is on three disks, at a fixed place. | None is acknowledged while three members are dead. All outlast two of the three disks that held them. |
+| P2 | Final means anchored. | Nothing becomes final while the main shard is down. Each height that was named is the books', and can be read from then on. |
+| P3 | Nothing is taken back. | Every record in every answer is in the books, at that place and time. |
+| P4 | Balances and receipts add up to the supply. | No overdraft, and each hand-over has its bucket's total. Each audit equals the books at its height. In the end the treasury has it all. |
+| P5 | A credit comes once, after its debit is final. A payment to nobody comes back once. | Each channel's numbers have no gap or repeat. A receipt arrives unchanged, at a later height, and is credited, returned or forwarded as the books require. |
+| P6 | Nonces are used in order, once. A resend gets the first outcome, a rival a conflict. A cancellation is definite. | Clients race rivals, cancellations, early nonces and old orders. Every state must be the books'. |
+| P7 | A read sees all that was acknowledged to anybody, at any member. | An account, payment or last page shows all that any client had been told before the call. |
+| P8 | Reads at a height agree across shards. | Each equals the books at that height, new or old. |
+| P9 | No bad block is anchored, and no lie about proofs, receipts or anchors works. | A tap alters proofs, verdicts, candidates, anchors, receipts and parcels, and repeats them in other nodes' names. The books must stay whole. |
+| P10 | With no majority, writes are refused and credits are late, never lost. | As P1, and every receipt arrives. |
+| P11 | An old or empty disk catches up first. | One client asks silent nodes for their first answers, under P7. All five members end with one feed. |
+| heals | A stopped shard stops no other (P12). A fault costs only time. | The others anchor new blocks while one is dead. After each round all are healthy. None ends by itself, or panics. |
+| spendable | Credited money can be spent. | A coin is spent the moment that it arrives. In the end each account spends all, and cannot spend one more. |
+| refusal | A refusal has no effect, ever, and says whether to retry. | Refused orders are abandoned, and none may be in the books. No honest call is turned away for good. |
+| decline | A decline is true. | The funds were short, the payee absent, or the destination another shard. |
+| feed, statement | Nothing is missed or repeated, across failovers and moves. A cursor stays valid. | Each page and event is exactly the books between its cursors, with the balances. |
+| evidence | It checks offline, against the genesis alone. | `kedge verify` accepts it, and shows what the books do. |
+| token | A revoked token stops working, for good, and its streams end. | It is tried on nodes as they come back, also with empty disks. |
+| restore | A backup keeps balances and nonces, and settles receipts. Old signatures and tokens fail. | Each account equals the books at that height, and money is spent. |
+| clients | The Python client tells refused from unknown. `pay --file` pays a reference once, even twice at once or killed. | What each says of a reference is held against the books. |
+| attack | Only a token of the right scope is heard, only an owner moves money, and requests are bounded. | Below. |
+
+All of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address.
+
+**The attacks.** Every call with no token, a short one, another ledger's and a revoked one; each write with too
+small a scope; a token altered in each byte. Fourteen forged or replayed signatures, and false openings. Evidence
+with a bit flipped in each byte, cut, extended, or of another ledger. The peers' port with no certificate, another
+ledger's or the node's own, a false hello, and huge or senseless frames. Raft's messages from the same seat of
+another committee. Bodies and headers that are huge, endless or stalled.
+
+## Why books, and not a search
+
+A general checker searches for an order that explains the answers. That is exponential, and says little about
+heights, tickets or cursors. Kedge publishes its order, so this checker takes the feeds as a claim, holds them to
+the rules and to what was signed, and then holds every answer to them. It was not built both ways.
+
+**It can fail.** `--doctor` falsifies a sound record in 22 ways, and each must be caught by the rule that it is
+meant for. Once, by a temporary edit, all five members of a shard were given disks that were 0.15 s old, which no
+promise covers. It reported 50 records taken back, and four other rules broken.
+
+## What was run
+
+All on one shared machine whose 20 cores had several times as much work as they could do, so no time means
+anything. Two shards grow to three. A record is one of a feed's. Faults include moves and revocations.
+
+| `python -m review` | commit | calls | records | faults | violations |
+|---|---|--:|--:|--:|--:|
+| `--seconds 100` | c797282 | 68,001 | 133,724 | 113 | 0 |
+| `--seconds 360` | c797282 | 100,448 | 272,964 | 272 | 0 |
+| `--dev --seconds 120` | c797282 | 56,374 | 146,965 | 93 | 0 |
+| `--seconds 480` | 24318cd | 105,813 | 308,012 | 320 | 0 |
+| `--dev --seconds 300` | 24318cd | 75,258 | 223,375 | 173 | 0 |
+
+In the last two, the tap did not know a new kind of message, and dropped links where it should have forged.
+
+## What was found
+
+**No wrong answer from the ledger, and no attack that worked.**
+
+**One bug in `kedge pay --file`,** at c797282. Once its payer had been paid from its own shard, it took the other
+payer's nonce for its own. Here it then refused every file, saying that the ledger had been restored; it could also
+pay a line twice. It had been mended minutes before, in ca3bbe8. The first runs *missed* it, because nobody paid
+that account, and it showed only on three shards, where the bank is its neighbour. Now the wallets pay it.
+
+**Where the documents fell short:**
+
+- The bytes of evidence and of the genesis are not described. So nobody can check evidence without Kedge's own
+  code, and this check could not either. `api.md` now says so.
+- Nor is the way from `accounts.seed` to the treasury's key, so the first payment is made with `kedge pay`.
+- `Pay` can say `is_final` of a record with no `anchored_height`, and `/record` answers an unused nonce with an
+  error. The checker first reported both as violations. Neither breaks a promise, and `api.md` now has them.
+
+## What was not checked
+
+- Power loss, full disks, wrong clocks, lossy networks and separate machines. Killing a process keeps what it had
+  not synced, so these runs say nothing of `fsync`.
+- gRPC, the Rust client except through the command line, the console and metrics.
+- Retention, certificates' expiry, `replace` and `vouch`.
+- Liars who sign. The tap has certificates and no signing keys, so it never makes a *signed* false verdict, and
+  P9 is judged only by its effect on the books. `kedge-lab tamper` and the simulator have such liars.
+- That `destination_busy` is said only when the channel is full, and any other limit, rate or wait.
+- Size. The load is some hundreds of orders a second, on some hundreds of accounts.
