@@ -75,6 +75,11 @@ impl Executor {
         if self.awaits(&parcel.hand_over) { self.staging.add(parcel) } else { Ok(()) }
     }
 
+    /// Lets go of all that is staged, but for the buckets that the open block has adopted.
+    pub fn unstage(&mut self) {
+        self.staging.retain(|bucket| self.open.books.holds(bucket));
+    }
+
     /// Whether `hand_over` could still be adopted here.
     pub fn awaits(&self, hand_over: &HandOver) -> bool {
         let (books, bucket) = (self.open.books(), hand_over.bucket);
@@ -94,6 +99,16 @@ impl Executor {
     /// The accounts of a bucket as they were before the open block, or as it adopted them.
     pub fn residents(&self, id: BucketId) -> Residents {
         self.before().residents(id).cloned().unwrap_or_default()
+    }
+
+    /// How many those are.
+    pub fn population(&self, id: BucketId) -> u32 {
+        self.before().residents(id).map_or(0, Residents::count)
+    }
+
+    /// Their root and total, once the block before is [finished](Self::finish).
+    pub fn summary(&self, id: BucketId) -> BucketSummary {
+        self.before().bucket(id)
     }
 
     /// Closes the open block, unless it is empty, and opens the next.

@@ -2,11 +2,15 @@
 //!
 //! They are no input of any block: a verifier needs only the root and the total in the hand-over.
 //! The adopting shard gathers them beforehand, parcel by parcel, and hashes them as they come.
+//!
+//! A large bucket is copied while it is still in use. The parcels of its hand-over are then laid over
+//! that copy, and need hold only what has changed: no account is ever deleted, and the root tells
+//! whether the result is right.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Paged, Tree};
+use kedge_merkle::{Hash, Paged, Tree};
 
 use crate::{
     Account, AccountId, Amount, BUCKETS, BucketId, BucketSummary, Format, HandOver, at_most,
@@ -50,6 +54,24 @@ impl Residents {
     pub fn parcel(&self, hand_over: HandOver, first: u32, most: usize) -> Parcel {
         let mut rest = self.from(first);
         let accounts = rest.by_ref().take(most.min(Parcel::MAX)).collect();
+        Parcel { hand_over, first, accounts, is_last: rest.next().is_none() }
+    }
+
+    /// The same, of those that differ from an `earlier` copy. So that a few changes in a large
+    /// bucket cost no long search, a parcel ends early once it has looked at many that do not.
+    pub fn changes(&self, earlier: &Self, hand_over: HandOver, first: u32, most: usize) -> Parcel {
+        let written = self.slots.written_since(&earlier.slots, first);
+        let mut rest = written.filter_map(|(slot, account)| Some((slot, account?)));
+        let (most, mut accounts) = (most.min(Parcel::MAX), Vec::new());
+        for (left, (slot, account)) in (0..Parcel::MAX_COMPARED).rev().zip(rest.by_ref()) {
+            // The last one is sent in any case, to mark where the next parcel begins.
+            if left == 0 || earlier.get(slot) != Some(account) {
+                accounts.push((slot, account));
+            }
+            if accounts.len() >= most {
+                break;
+            }
+        }
         Parcel { hand_over, first, accounts, is_last: rest.next().is_none() }
     }
 
@@ -125,6 +147,19 @@ pub struct Parcel {
 impl Parcel {
     /// The most accounts in one. Hashing so many takes about a millisecond.
     pub const MAX: usize = 4096;
+    /// The most that are compared with an earlier copy to fill one, which takes about as long.
+    pub const MAX_COMPARED: usize = 16 * Self::MAX;
+}
+
+/// The next parcel that a shard needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    /// Whose accounts.
+    pub hand_over: HandOver,
+    /// The slot that it must start from.
+    pub first: u32,
+    /// The root of an earlier copy of the bucket, if it will be laid over one.
+    pub base: Option<Hash>,
 }
 
 /// The accounts were not the ones that were handed over. All that had come is dropped.
@@ -144,6 +179,8 @@ pub(crate) struct Staged {
     pub(crate) tree: Tree,
     total: u128,
     next: u32,
+    /// The root of the copy that the slots from `next` on are still as in.
+    base: Option<Hash>,
     /// The root vouches for every account and every empty slot, so nothing else need be checked.
     is_whole: bool,
 }
@@ -151,7 +188,21 @@ pub(crate) struct Staged {
 impl Staged {
     fn new(hand_over: HandOver) -> Self {
         let (residents, tree) = Default::default();
-        Self { hand_over, residents, tree, total: 0, next: 0, is_whole: false }
+        Self { hand_over, residents, tree, total: 0, next: 0, base: None, is_whole: false }
+    }
+
+    /// What is left of it once the parcels of `hand_over` begin to come.
+    fn beneath(self, hand_over: HandOver) -> Self {
+        match self.base_for(&hand_over) {
+            _ if self.hand_over == hand_over => self,
+            None => Self::new(hand_over),
+            base => Self { hand_over, next: 0, base, is_whole: false, ..self },
+        }
+    }
+
+    fn base_for(&self, hand_over: &HandOver) -> Option<Hash> {
+        (self.is_whole && self.hand_over.epoch == hand_over.epoch)
+            .then_some(self.hand_over.summary.root)
     }
 
     /// Gives whether the slots were in order.
@@ -160,6 +211,7 @@ impl Staged {
             if !(self.next..BucketId::SLOTS).contains(&slot) {
                 return false;
             }
+            self.total -= self.residents.get(slot).map_or(0, |it| u128::from(it.balance));
             self.residents.set(slot, Some(account));
             self.total += u128::from(account.balance);
             self.next = slot + 1;
@@ -172,22 +224,30 @@ impl Staged {
 }
 
 impl Staging {
-    /// The slot that the next parcel of `hand_over` must start from, unless its accounts are whole.
-    pub fn wanted(&self, hand_over: &HandOver) -> Option<u32> {
-        match self.get(hand_over.bucket).filter(|staged| staged.hand_over == *hand_over) {
-            Some(staged) => (!staged.is_whole).then_some(staged.next),
-            None => Some(0),
-        }
+    /// The next parcel of `hand_over`, unless its accounts are whole.
+    pub fn wanted(&self, &hand_over: &HandOver) -> Option<Wanted> {
+        let (first, base) = match self.get(hand_over.bucket) {
+            Some(it) if it.hand_over == hand_over => {
+                (!it.is_whole).then_some((it.next, it.base))?
+            }
+            other => (0, other.and_then(|it| it.base_for(&hand_over))),
+        };
+        Some(Wanted { hand_over, first, base })
+    }
+
+    /// Whether it has no bucket.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Takes the parcel if it is the one that is wanted. Any other has no effect.
     pub(crate) fn add(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
         let Parcel { hand_over, first, ref accounts, is_last } = *parcel;
-        if self.wanted(&hand_over) != Some(first) {
+        if self.wanted(&hand_over).is_none_or(|wanted| wanted.first != first) {
             return Ok(());
         }
-        let earlier = self.0.remove(&hand_over.bucket).filter(|it| it.hand_over == hand_over);
-        let mut staged = earlier.map_or_else(|| Staged::new(hand_over), Arc::unwrap_or_clone);
+        let earlier = self.0.remove(&hand_over.bucket).map(Arc::unwrap_or_clone);
+        let mut staged = earlier.map_or_else(|| Staged::new(hand_over), |it| it.beneath(hand_over));
         if !staged.add(accounts) || (is_last && !staged.is_whole) {
             return Err(Spoiled(hand_over.bucket));
         }
@@ -202,27 +262,73 @@ impl Staging {
     pub(crate) fn take(&mut self, bucket: BucketId) -> Option<Arc<Staged>> {
         self.0.remove(&bucket)
     }
+
+    pub(crate) fn retain(&mut self, is_kept: impl Fn(BucketId) -> bool) {
+        self.0.retain(|&bucket, _| is_kept(bucket));
+    }
 }
 
-/// No hash is written, so what is read back counts as whole only if it is.
+/// Every hash is computed afresh, so what is read back counts as whole only if it is.
 impl BorshSerialize for Staging {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let all: Vec<_> = self.0.values().map(|it| (it.hand_over, &it.residents)).collect();
-        all.serialize(writer)
+        let all = self.0.values().map(|it| (it.hand_over, &it.residents, it.next, it.base));
+        Vec::from_iter(all).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Staging {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let all = at_most::<BUCKETS, (HandOver, Residents)>(reader)?;
+        let all = at_most::<BUCKETS, (HandOver, Residents, u32, Option<Hash>)>(reader)?;
         if !all.is_sorted_by(|left, right| left.0.bucket < right.0.bucket) {
             return Err(io::Error::other("the staged buckets are not in order"));
         }
-        let stage = |(hand_over, residents): (HandOver, Residents)| {
+        let stage = |(hand_over, residents, next, base): (HandOver, Residents, _, _)| {
             let mut staged = Staged::new(hand_over);
             staged.add(&Vec::from_iter(residents.from(0)));
-            (hand_over.bucket, Arc::new(staged))
+            (hand_over.bucket, Arc::new(Staged { next, base, ..staged }))
         };
         Ok(Self(all.into_iter().map(stage).collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, Nonce, PublicKey};
+
+    fn hand_over(accounts: &Residents) -> HandOver {
+        let summary =
+            BucketSummary { root: accounts.tree().root(), total: accounts.total().unwrap() };
+        HandOver { bucket: AccountId::TREASURY.bucket(), epoch: Epoch(1), summary }
+    }
+
+    #[test]
+    fn changes_are_bounded_and_go_on_from_a_checkpoint_and_from_a_member_with_no_copy() {
+        const COUNT: u32 = 150_000;
+        let account = Account::new(PublicKey([1; 32]), Amount(5));
+        let copy = Residents::from_iter((0..COUNT).map(|slot| (slot, account)));
+        let mut last = copy.clone();
+        for slot in (0..COUNT + 1000).step_by(100) {
+            last.set(slot, Some(Account { nonce: Nonce(1), balance: Amount(2), ..account }));
+        }
+        let (mut staging, rehearsal, real) =
+            (Staging::default(), hand_over(&copy), hand_over(&last));
+        while let Some(Wanted { first, .. }) = staging.wanted(&rehearsal) {
+            staging.add(&copy.parcel(rehearsal, first, Parcel::MAX)).unwrap();
+        }
+
+        let mut sizes = Vec::new();
+        while let Some(Wanted { first, base, .. }) = staging.wanted(&real) {
+            assert_eq!(base, Some(rehearsal.summary.root));
+            let parcel = match sizes.len() {
+                1 => last.parcel(real, first, Parcel::MAX),
+                _ => last.changes(&copy, real, first, Parcel::MAX),
+            };
+            sizes.push(parcel.accounts.len());
+            staging.add(&parcel).unwrap();
+            staging = borsh::from_slice(&borsh::to_vec(&staging).unwrap()).unwrap();
+        }
+        assert_eq!(sizes, [656 + 1, 4096, 655 + 1, 158]);
+        assert_eq!(staging.get(real.bucket).unwrap().residents, last);
     }
 }

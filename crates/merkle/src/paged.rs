@@ -42,8 +42,30 @@ impl<T: Copy + Default> Paged<T> {
 
     /// Every position from `first` on that was ever written, and some default neighbours, in order.
     pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, T)> {
+        self.iter_where(first, |_, _| true)
+    }
+
+    /// The same, without the pages that it still shares with `earlier`, of which it was a clone.
+    pub fn written_since(
+        &self,
+        earlier: &Self,
+        first: Position,
+    ) -> impl Iterator<Item = (Position, T)> {
+        self.iter_where(first, |number, page| {
+            !earlier
+                .find(number * PAGE_LENGTH)
+                .is_ok_and(|at| Arc::ptr_eq(&earlier.pages[at].1, page))
+        })
+    }
+
+    fn iter_where(
+        &self,
+        first: Position,
+        is_wanted: impl Fn(Position, &Arc<[T]>) -> bool,
+    ) -> impl Iterator<Item = (Position, T)> {
         let (Ok(index) | Err(index)) = self.find(first);
-        let pages = self.pages[index..].iter().flat_map(|(number, page)| {
+        let pages = self.pages[index..].iter().filter(move |it| is_wanted(it.0, &it.1));
+        let pages = pages.flat_map(|(number, page)| {
             (0..).zip(page.iter()).map(move |(at, value)| (number * PAGE_LENGTH + at, *value))
         });
         pages.skip_while(move |&(position, _)| position < first)

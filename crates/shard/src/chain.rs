@@ -182,7 +182,7 @@ impl Chain {
                 }
                 Entry::Seal => false,
                 Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
-                Entry::Settled(_) | Entry::Parcels(_) => true,
+                Entry::Settled(_) | Entry::Parcels(_) | Entry::Unstage => true,
             }
     }
 
@@ -204,6 +204,7 @@ impl Chain {
                 self.departed.settle(&self.outbox);
             }
             Some(Entry::Parcels(parcels)) => self.stage(context, &parcels),
+            Some(Entry::Unstage) => self.executor.unstage(),
         }
         self.applied = position;
         // The next seal may be long in coming, and the state may have settled meanwhile.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{BucketId, Epoch, HandOver, Parcel, Residents, Ticket};
+use kedge_ledger::{BucketId, Epoch, HandOver, Residents, Ticket};
 
 use crate::outbox::Outbox;
 
@@ -39,17 +39,13 @@ impl Departed {
         self.0.values().map(|&(hand_over, ticket, _)| (hand_over, ticket))
     }
 
-    /// The next accounts of each bucket that is `wanted`, as far as one parcel's worth goes.
-    pub(crate) fn parcels(&self, wanted: &[(HandOver, u32)]) -> Vec<Parcel> {
-        let (mut parcels, mut room) = (Vec::new(), Parcel::MAX);
-        for &(hand_over, first) in wanted {
-            let kept = self.0.get(&(hand_over.bucket, hand_over.epoch));
-            if let Some((_, _, accounts)) = kept.filter(|it| it.0 == hand_over && room > 0) {
-                let parcel = accounts.parcel(hand_over, first, room);
-                room -= parcel.accounts.len();
-                parcels.push(parcel);
-            }
-        }
-        parcels
+    /// Whether that bucket has left for that epoch, as whatever.
+    pub(crate) fn has(&self, hand_over: &HandOver) -> bool {
+        self.0.contains_key(&(hand_over.bucket, hand_over.epoch))
+    }
+
+    pub(crate) fn accounts(&self, hand_over: &HandOver) -> Option<&Residents> {
+        let kept = self.0.get(&(hand_over.bucket, hand_over.epoch))?;
+        (kept.0 == *hand_over).then_some(&kept.2)
     }
 }

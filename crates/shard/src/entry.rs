@@ -21,6 +21,8 @@ pub enum Entry<I = Input> {
     Settled(Box<Evidence<Channel>>),
     /// Accounts of buckets that are on their way here.
     Parcels(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
+    /// The buckets whose accounts have come are no longer expected.
+    Unstage,
 }
 
 formats!(Entry = "shard-entry");
@@ -61,6 +63,7 @@ impl Entry<Checked> {
                     evidence.check(genesis).is_ok().then_some(Self::Settled(evidence))
                 }
                 Ok(Entry::Parcels(parcels)) => Some(Self::Parcels(parcels)),
+                Ok(Entry::Unstage) => Some(Self::Unstage),
                 Err(_) => None,
             };
             entries.push(entry);

@@ -17,7 +17,7 @@ use crate::{
     chain::{Diverged, Lookup},
     context::Context,
     endorsements::Endorsements,
-    leader::{Homes, Leader, Log},
+    leader::{Copies, Homes, Leader, Log},
     prover::Prover,
     pulls::Pulls,
     settings::millis,
@@ -361,14 +361,17 @@ impl Member {
     fn handle_moving(&mut self, from: (ShardId, Seat), message: Moving) {
         let Self { context, chain, leader, .. } = self;
         match (message, leader) {
-            (Moving::WantAccounts(wanted), _) => {
-                context.tell_member(from, Moving::Accounts(chain.departed().parcels(&wanted)));
+            (Moving::WantAccounts(wanted), leader) => {
+                let none = Copies::default();
+                let copies = leader.as_ref().map_or(&none, |it| &it.departures.copies);
+                context.tell_member(from, Moving::Accounts(copies.parcels(chain, &wanted)));
             }
             (Moving::WantHomes(map), _) => {
                 context.tell_member(from, Moving::Homes(chain.news_for(&map)));
             }
             (_, None) => {}
-            (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, from, &all),
+            (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, chain, from, all),
+            (Moving::Staged(all), Some(it)) => it.departures.copies.handle_staged(from.0, &all),
             (Moving::Accounts(parcels), Some(it)) => it.arrivals.handle_parcels(from, parcels),
             (Moving::Epochs(sum), Some(_)) => Homes::handle_sum(context, chain, from, sum),
             (Moving::Homes(pages), Some(it)) => it.homes.handle_pages(context, chain, pages),

@@ -64,6 +64,8 @@ pub struct LimitSettings {
     pub awaited_deliveries: u64,
     /// Bytes of committed entries that wait to be applied. Past this, a member takes no more.
     pub backlog_bytes: u64,
+    /// The most accounts that a move takes without copying them to its destination first.
+    pub uncopied_accounts: u64,
 }
 
 impl Default for LimitSettings {
@@ -82,6 +84,7 @@ impl Default for LimitSettings {
             window_receipts: 16_384,
             awaited_deliveries: 1 << 19,
             backlog_bytes: 128 << 20,
+            uncopied_accounts: 65_536,
         }
     }
 }

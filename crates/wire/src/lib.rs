@@ -15,7 +15,7 @@ use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
     Anchor, BUCKETS, BucketId, BucketMap, Bundle, Candidate, Channel, Edition, Epoch, Evidence,
     HandOver, Hash, Height, MainHeight, MapPage, NodeId, Parcel, RosterEvidence, Seat, Sequence,
-    Signature, Verdict, at_most, formats,
+    Signature, Verdict, Wanted, at_most, formats,
 };
 
 /// The most items in any list of a message.
@@ -122,10 +122,10 @@ pub enum ToShard {
 /// can cost only time or a decline.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Moving {
-    /// These hand-overs are committed, and not yet anchored. Their accounts can be fetched.
+    /// These hand-overs are not yet anchored, or are only rehearsed. Their accounts can be fetched.
     Offer(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<HandOver>),
-    /// Asks any member for the accounts of these, each from a slot on.
-    WantAccounts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<(HandOver, u32)>),
+    /// Asks any member for these parcels.
+    WantAccounts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Wanted>),
     /// Some of those, with no more accounts together than one parcel can hold.
     Accounts(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
     /// The sum of the epochs of the buckets that the sender held at its last anchor.
@@ -136,6 +136,8 @@ pub enum Moving {
     Homes(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Evidence<MapPage>>),
     /// The sender can only forward into a backlog what it gets for these buckets, at these epochs.
     Stranded(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<(BucketId, Epoch)>),
+    /// The sender has all the accounts of these, which it was offered.
+    Staged(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<HandOver>),
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.

@@ -99,7 +99,8 @@ impl Liars {
                 "forged_settlement"
             }
             Message::Shard(ToShard::Moving(
-                it @ (Moving::Offer(_) | Moving::Accounts(_) | Moving::Homes(_)),
+                it
+                @ (Moving::Offer(_) | Moving::Staged(_) | Moving::Accounts(_) | Moving::Homes(_)),
             )) if lies(Lie::Bundle) => self.moving(it),
             Message::Shard(ToShard::Anchors(anchors)) if lies(Lie::Anchor) => {
                 self.anchors(from, anchors)
@@ -207,7 +208,7 @@ impl Liars {
     /// Accounts that are altered, repeated or lost, an offer of other ones, or a home of its own.
     fn moving(&mut self, message: &mut Moving) -> &'static str {
         match message {
-            Moving::Offer(all) => {
+            Moving::Offer(all) | Moving::Staged(all) => {
                 all.iter_mut().for_each(|it| self.flip_bit(&mut it.summary.root.0))
             }
             Moving::Accounts(parcels) => {

@@ -118,9 +118,14 @@ impl Plan {
             merchant_percent: dice.pick(&[0, 20, 90]),
         };
         let share = dice.pick(&[8, 15, 30, 70]);
+        let (mut settings, moves) = (settings(dice), &mut Dice::new(seed.rotate_right(3)));
+        let move_gap = move_gap(moves);
+        if moves.percent(40) {
+            settings.limits.uncopied_accounts = moves.within(0..2);
+        }
         Self {
             setup,
-            settings: settings(dice),
+            settings,
             keepers: SEATS,
             latency: Duration::from_micros(dice.pick(&[200, 1000, 1000, 10_000])),
             disk_time: Duration::from_micros(dice.pick(&[200, 2000, 2000, 15_000])),
@@ -133,7 +138,7 @@ impl Plan {
             divergence: dice.percent(8),
             attrition: dice.percent(15),
             growth: growth(dice),
-            move_gap: move_gap(&mut Dice::new(seed.rotate_right(3))),
+            move_gap,
         }
     }
 }
@@ -202,5 +207,6 @@ fn limits(dice: &mut Dice) -> LimitSettings {
         window_receipts: either(1..6, roomy.window_receipts.into()) as u32,
         awaited_deliveries: either(1..8, roomy.awaited_deliveries),
         backlog_bytes: either(200..3000, roomy.backlog_bytes),
+        uncopied_accounts: roomy.uncopied_accounts,
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, Block, BucketId, Bundle, Epoch, Evidence, Flaw, Format,
-    Header, Home, Input, LeftOut, MoveOrder, Parcel, Receipt, Spoiled, State, Void, check_inputs,
+    HandOver, Header, Home, Input, LeftOut, MoveOrder, Parcel, Receipt, Residents, Spoiled, State,
+    Void, check_inputs,
     testing::{Fixture, account, shard, stage, transfer},
 };
 use kedge_merkle::Tree;
@@ -14,6 +15,8 @@ use crate::{Case, ledger};
 
 /// It holds accounts 0, 4096 and 8192.
 const BUCKET: BucketId = AccountId::TREASURY.bucket();
+
+type Slots = Vec<(u32, Account)>;
 
 /// Shard 0 has handed the bucket over to shard 1, which has yet to hear of it.
 struct Moving {
@@ -85,7 +88,6 @@ fn a_witness_must_show_the_accounts_that_were_handed_over() {
 
 #[test]
 fn accounts_that_are_altered_repeated_lost_or_added_are_never_adopted() {
-    type Slots = Vec<(u32, Account)>;
     let spoilers: [fn(&mut Slots); 6] = [
         |all| all[1].1.nonce.0 += 1,
         |all| (all[0].1.balance, all[1].1.balance) = (Amount(99), Amount(101)),
@@ -99,6 +101,54 @@ fn accounts_that_are_altered_repeated_lost_or_added_are_never_adopted() {
         let mut parcel = moving.parcel();
         spoil(&mut parcel.accounts);
         assert_eq!(moving.destination.stage(&parcel), Err(Spoiled(BUCKET)));
+        assert_eq!(moving.execute(moving.bundle.clone().into()), Err(LeftOut::NotStaged(BUCKET)));
+        assert_eq!(moving.adopted().verify(), Ok(()));
+    }
+}
+
+/// The destination has a whole copy from before `change`, and gets what differs from it.
+fn laid_over(change: fn(&mut Slots)) -> (Moving, Parcel) {
+    let mut moving = Moving::new();
+    let (Parcel { hand_over, mut accounts, .. }, last) =
+        (moving.parcel(), &moving.block.departed[0]);
+    change(&mut accounts);
+    let copy = Residents::from_iter(accounts);
+    let state = State::origin(shard(0), moving.ledger.genesis.map(), copy.of(BUCKET)).unwrap();
+    let rehearsal = HandOver { summary: state.split().0.summary(BUCKET), ..hand_over };
+    let changes = last.changes(&copy, hand_over, 0, Parcel::MAX);
+    assert_eq!(moving.destination.stage(&copy.parcel(rehearsal, 0, Parcel::MAX)), Ok(()));
+    assert_eq!(moving.execute(moving.bundle.clone().into()), Err(LeftOut::NotStaged(BUCKET)));
+    (moving, changes)
+}
+
+fn before_a_payment_and_an_opening(all: &mut Slots) {
+    all[1].1.balance.0 += 7;
+    all.pop();
+}
+
+#[test]
+fn a_bucket_that_was_copied_ahead_needs_only_what_has_changed() {
+    let (mut moving, changes) = laid_over(before_a_payment_and_an_opening);
+    assert_eq!(Vec::from_iter(changes.accounts.iter().map(|it| it.0)), [1, 2]);
+    assert_eq!(moving.destination.stage(&changes), Ok(()));
+    assert_eq!(moving.execute(moving.bundle.clone().into()), Ok(vec![]));
+    assert_eq!(moving.destination.account(account(4096)), moving.block.departed[0].get(1));
+}
+
+#[test]
+fn nothing_of_a_copy_is_adopted_that_the_hand_over_does_not_name() {
+    let with_a_stranger =
+        |all: &mut Slots| all.push((9, Account { balance: Amount::ZERO, ..all[0].1 }));
+    let cases: [[fn(&mut Slots); 2]; 4] = [
+        [before_a_payment_and_an_opening, |changes| _ = changes.remove(0)],
+        [before_a_payment_and_an_opening, |changes| _ = changes.remove(1)],
+        [before_a_payment_and_an_opening, |changes| changes[0].1.nonce.0 += 1],
+        [with_a_stranger, |_| {}],
+    ];
+    for [copy, spoil] in cases {
+        let (mut moving, mut changes) = laid_over(copy);
+        spoil(&mut changes.accounts);
+        assert_eq!(moving.destination.stage(&changes), Err(Spoiled(BUCKET)));
         assert_eq!(moving.execute(moving.bundle.clone().into()), Err(LeftOut::NotStaged(BUCKET)));
         assert_eq!(moving.adopted().verify(), Ok(()));
     }

@@ -1,6 +1,8 @@
 //! What the replicated state has to do with buckets that come and go.
 
-use kedge_ledger::{BucketId, BucketMap, Evidence, HandOver, MapPage, Parcel, Residents};
+use kedge_ledger::{
+    BucketId, BucketMap, BucketSummary, Evidence, HandOver, MapPage, Parcel, Residents, Wanted,
+};
 
 use super::Chain;
 use crate::{context::Context, departed::Departed};
@@ -15,9 +17,18 @@ impl Chain {
         &self.departed
     }
 
-    /// How many accounts a bucket had when the open block began.
+    /// How many accounts a bucket had when the open block began, or adopted it.
     pub(crate) fn population(&self, bucket: BucketId) -> u32 {
-        self.executor.closed().population(bucket)
+        self.executor.population(bucket)
+    }
+
+    /// Those accounts, with their root and total, unless they are still being hashed.
+    pub(crate) fn bucket(&self, id: BucketId) -> Option<(BucketSummary, Residents)> {
+        (!self.is_hashing()).then(|| (self.executor.summary(id), self.executor.residents(id)))
+    }
+
+    pub(crate) fn has_staged(&self) -> bool {
+        !self.executor.staging().is_empty()
     }
 
     /// Whether `hand_over` could still be adopted here.
@@ -25,8 +36,8 @@ impl Chain {
         self.executor.awaits(hand_over)
     }
 
-    /// The first slot of `hand_over` whose account has not come, unless all have.
-    pub(crate) fn wanted(&self, hand_over: &HandOver) -> Option<u32> {
+    /// The next parcel of `hand_over`, unless all its accounts have come.
+    pub(crate) fn wanted(&self, hand_over: &HandOver) -> Option<Wanted> {
         self.executor.staging().wanted(hand_over)
     }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{BucketId, Checked, HandOver, Input, Parcel, Seat, ShardId};
+use kedge_ledger::{BucketId, Checked, HandOver, Input, Parcel, Seat, ShardId, Wanted};
 use kedge_wire::{MAX_ITEMS, Moving};
 
 use super::Log;
@@ -18,11 +18,15 @@ const PATIENCE: Duration = millis(400);
 const RETRY: Duration = millis(20);
 /// An offer is only somebody's word. It is forgotten after this, unless it is repeated.
 const OFFER_LIFE: Duration = millis(5000);
+/// Accounts that were copied for a move that never came are dropped after this.
+const ABANDONED: Duration = millis(30_000);
 
-#[derive(Default)]
 pub(crate) struct Arrivals {
     expected: BTreeMap<BucketId, Expected>,
     fetches: BTreeMap<ShardId, Fetch>,
+    /// When to drop what is staged, if nothing is expected until then, and the last entry that did.
+    unstage_at: Moment,
+    last_unstage: LogIndex,
 }
 
 struct Expected {
@@ -38,7 +42,7 @@ struct Fetch {
     seat: Seat,
     stage: Stage,
     /// The first thing that was last asked for, which tells whether the answer helped.
-    asked: Option<(HandOver, u32)>,
+    asked: Option<Wanted>,
 }
 
 enum Stage {
@@ -49,16 +53,30 @@ enum Stage {
 }
 
 impl Arrivals {
+    pub(crate) fn new(context: &Context) -> Self {
+        let (expected, fetches, last_unstage) = Default::default();
+        Self { expected, fetches, unstage_at: context.now + ABANDONED, last_unstage }
+    }
+
     pub(crate) fn handle_offer(
         &mut self,
-        context: &Context,
+        context: &mut Context,
+        chain: &Chain,
         (source, seat): (ShardId, Seat),
-        hand_overs: &[HandOver],
+        mut hand_overs: Vec<HandOver>,
     ) {
-        for hand_over in hand_overs {
+        for hand_over in &hand_overs {
             if self.expected.get(&hand_over.bucket).is_none_or(|it| it.until.is_some()) {
                 self.expect((source, seat), *hand_over, Some(context.now + OFFER_LIFE));
             }
+        }
+        // Only the member that offers has any copy. If it is no help, it is given up on as usual.
+        if let Some(fetch) = self.fetches.get_mut(&source).filter(|it| it.asked.is_none()) {
+            fetch.seat = seat;
+        }
+        hand_overs.retain(|it| chain.wanted(it).is_none());
+        if !hand_overs.is_empty() {
+            context.tell_member((source, seat), Moving::Staged(hand_overs));
         }
     }
 
@@ -88,7 +106,7 @@ impl Arrivals {
         {
             return true;
         }
-        let mut is_ready = true;
+        let mut is_ready = self.last_unstage <= chain.applied().index;
         for hand_over in &bundle.hand_overs {
             let last_parcel = self.expect(from, *hand_over, None).last_parcel;
             is_ready &= chain.wanted(hand_over).is_none() && last_parcel <= chain.applied().index;
@@ -97,7 +115,8 @@ impl Arrivals {
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
-        let Self { expected, fetches } = self;
+        self.unstage(context, chain, log);
+        let Self { expected, fetches, .. } = self;
         expected.retain(|_, it| {
             chain.awaits(&it.hand_over) && it.until.is_none_or(|until| context.now < until)
         });
@@ -112,18 +131,19 @@ impl Arrivals {
                 _ => {}
             }
             if matches!(fetch.stage, Stage::Proposed(index) if index <= chain.applied().index) {
-                match fetch
-                    .asked
-                    .filter(|(it, first)| chain.wanted(it).is_some_and(|at| at <= *first))
-                {
+                let is_unmet = |asked: &Wanted| {
+                    chain.wanted(&asked.hand_over).is_some_and(|it| it.first <= asked.first)
+                };
+                match fetch.asked.filter(is_unmet) {
                     Some(_) => fetch.give_up(context),
                     None => fetch.stage = Stage::Resting(context.now),
                 }
             }
             if matches!(fetch.stage, Stage::Resting(until) if until <= context.now) {
-                let own = expected.values().filter(|it| it.source == source);
-                let wanted =
-                    own.filter_map(|it| Some((it.hand_over, chain.wanted(&it.hand_over)?)));
+                // Those that are anchored hold up their channel, so they come before any copy.
+                let mut own = Vec::from_iter(expected.values().filter(|it| it.source == source));
+                own.sort_by_key(|it| it.until.is_some());
+                let wanted = own.iter().filter_map(|it| chain.wanted(&it.hand_over));
                 fetch.ask(context, source, wanted.take(MAX_ITEMS).collect());
             }
         }
@@ -134,6 +154,18 @@ impl Arrivals {
             Stage::Resting(until) | Stage::Asking(until) => Some(until),
             Stage::Fetched(_) | Stage::Proposed(_) => None,
         })
+    }
+
+    fn unstage(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
+        let is_idle = self.expected.is_empty() && chain.has_staged();
+        if is_idle && context.now < self.unstage_at {
+            return;
+        }
+        self.unstage_at = context.now + ABANDONED;
+        if is_idle && let Some(index) = log.propose(Entry::Unstage) {
+            context.counters.count("copies_abandoned");
+            self.last_unstage = index;
+        }
     }
 
     fn expect(
@@ -152,7 +184,7 @@ impl Arrivals {
 }
 
 impl Fetch {
-    fn ask(&mut self, context: &mut Context, source: ShardId, wanted: Vec<(HandOver, u32)>) {
+    fn ask(&mut self, context: &mut Context, source: ShardId, wanted: Vec<Wanted>) {
         self.asked = wanted.first().copied();
         if self.asked.is_some() {
             self.stage = Stage::Asking(context.now + PATIENCE);

@@ -7,11 +7,11 @@ use std::{
 };
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{Checked, Move, MoveOrder, ShardId};
+use kedge_ledger::{BucketId, Checked, Epoch, Move, MoveOrder, ShardId};
 use kedge_service::{Failure, Overload, Refusal, Reply, RequestId};
 use kedge_wire::Moving;
 
-use super::{Log, room::Room};
+use super::{Log, copies::Copies, room::Room};
 use crate::{Chain, context::Context, settings::millis};
 
 /// The most accounts that one block hands over. The archive keeps them in that block's record.
@@ -25,6 +25,7 @@ const OFFER_INTERVAL: Duration = millis(200);
 pub(crate) struct Departures {
     waiting: VecDeque<(RequestId, Arc<MoveOrder>, Checked)>,
     proposed: Option<(RequestId, Arc<MoveOrder>, LogIndex)>,
+    pub(crate) copies: Copies,
     offer_at: Moment,
 }
 
@@ -33,12 +34,15 @@ impl Departures {
     pub(crate) fn submit(
         &mut self,
         context: &mut Context,
+        chain: &Chain,
         id: RequestId,
         order: Arc<MoveOrder>,
         input: Checked,
     ) {
         if !input.as_ref().size().fits(super::room::share(context)) {
             context.fail(id, Refusal::TooLarge);
+        } else if self.is_copying(context, chain, &order.signed.body) {
+            context.fail(id, Refusal::Moving);
         } else if self.waiting.len() >= MAX_WAITING {
             let retry_after = millis(context.settings.block.interval_ms);
             context.fail(id, Refusal::Overloaded { cause: Overload::Queue, retry_after });
@@ -60,10 +64,10 @@ impl Departures {
             && let Some((id, order, input)) = self.waiting.pop_front()
         {
             let size = input.as_ref().size();
-            match is_due(chain, &order.signed.body) {
+            match due(chain, &order.signed.body) {
                 Err(refusal) => context.fail(id, refusal),
-                Ok(false) => context.reply(id, Reply::Done),
-                Ok(true) => match log.propose_piece(Vec::new(), vec![input]) {
+                Ok(buckets) if buckets.is_empty() => context.reply(id, Reply::Done),
+                Ok(_) => match log.propose_piece(Vec::new(), vec![input]) {
                     Ok(index) => {
                         room.add_credits(size);
                         self.proposed = Some((id, order, index));
@@ -77,14 +81,17 @@ impl Departures {
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
         if let Some((id, order, _)) = self.proposed.take_if(|it| it.2 <= chain.applied().index) {
             self.offer_at = context.now;
-            match is_due(chain, &order.signed.body) {
-                Ok(false) => context.reply(id, Reply::Done),
+            match due(chain, &order.signed.body) {
+                Ok(buckets) if buckets.is_empty() => context.reply(id, Reply::Done),
                 _ => context.fail(id, Failure::Unknown),
             }
         }
         if context.now >= self.offer_at {
             self.offer_at = context.now + OFFER_INTERVAL;
-            offer(context, chain);
+            if self.waiting.is_empty() && self.proposed.is_none() {
+                self.copies.expire(context, chain);
+            }
+            self.offer(context, chain);
         }
     }
 
@@ -92,12 +99,36 @@ impl Departures {
         self.proposed.into_iter().for_each(|(id, ..)| context.fail(id, Failure::Unknown));
         self.waiting.into_iter().for_each(|(id, ..)| context.fail(id, refusal));
     }
+
+    /// Whether the order has more accounts than can be fetched during a proof, and they have yet to
+    /// be copied ahead. The copying goes on for as long as the order is repeated.
+    fn is_copying(&mut self, context: &Context, chain: &Chain, order: &Move) -> bool {
+        let buckets = due(chain, order).unwrap_or_default();
+        let lacks = |it: &&_| !self.copies.has_sent(context, chain, **it, order.destination);
+        accounts(chain, &buckets) > context.settings.limits.uncopied_accounts
+            && buckets.iter().filter(lacks).count() > 0
+    }
+
+    /// Proving a hand-over takes a second, in which its destination can fetch the accounts.
+    fn offer(&self, context: &mut Context, chain: &Chain) {
+        let unanchored = chain.departed().hand_overs().filter_map(|(hand_over, ticket)| {
+            let destination = ticket.destination;
+            (ticket.sequence >= chain.outbox().end(destination)).then_some((destination, hand_over))
+        });
+        let mut offers = BTreeMap::<ShardId, Vec<_>>::new();
+        for (destination, hand_over) in unanchored.chain(self.copies.offers(chain)) {
+            offers.entry(destination).or_default().push(hand_over);
+        }
+        for (destination, hand_overs) in offers {
+            context.tell_shard(destination, &Moving::Offer(hand_overs));
+        }
+    }
 }
 
-/// Whether any of the buckets has yet to go.
-fn is_due(chain: &Chain, Move { destination, buckets }: &Move) -> Result<bool, Refusal> {
-    let (own, mut accounts, mut is_due) = (chain.books().shard, 0, false);
-    for &(bucket, epoch) in buckets {
+/// Those of the order's buckets that have yet to go.
+fn due(chain: &Chain, order: &Move) -> Result<Vec<(BucketId, Epoch)>, Refusal> {
+    let (own, mut due) = (chain.books().shard, Vec::new());
+    for &(bucket, epoch) in &order.buckets {
         let home = chain.map().home(bucket);
         if home.epoch < epoch {
             return Err(Refusal::Moving);
@@ -105,22 +136,13 @@ fn is_due(chain: &Chain, Move { destination, buckets }: &Move) -> Result<bool, R
         if home.epoch == epoch && home.shard != own {
             return Err(Refusal::Elsewhere(home));
         }
-        if home.epoch == epoch && *destination != own {
-            (accounts, is_due) = (accounts + u64::from(chain.population(bucket)), true);
+        if home.epoch == epoch && order.destination != own {
+            due.push((bucket, epoch));
         }
     }
-    if accounts > MAX_ACCOUNTS { Err(Refusal::TooLarge) } else { Ok(is_due) }
+    if accounts(chain, &due) > MAX_ACCOUNTS { Err(Refusal::TooLarge) } else { Ok(due) }
 }
 
-/// Proving a hand-over takes a second, in which its destination can fetch the accounts.
-fn offer(context: &mut Context, chain: &Chain) {
-    let mut offers = BTreeMap::<ShardId, Vec<_>>::new();
-    for (hand_over, ticket) in chain.departed().hand_overs() {
-        if ticket.sequence >= chain.outbox().end(ticket.destination) {
-            offers.entry(ticket.destination).or_default().push(hand_over);
-        }
-    }
-    for (destination, hand_overs) in offers {
-        context.tell_shard(destination, &Moving::Offer(hand_overs));
-    }
+fn accounts(chain: &Chain, buckets: &[(BucketId, Epoch)]) -> u64 {
+    buckets.iter().map(|&(bucket, _)| u64::from(chain.population(bucket))).sum()
 }

@@ -4,6 +4,7 @@ mod admission;
 mod anchoring;
 mod arrivals;
 mod channels;
+mod copies;
 mod deliveries;
 mod departures;
 mod early;
@@ -22,12 +23,12 @@ use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
 use kedge_service::{Gauges, Refusal, RequestId};
 use kedge_wire::Pulse;
 
-pub(crate) use self::homes::Homes;
 use self::{
     admission::Admission, anchoring::Anchoring, arrivals::Arrivals, channels::Channels,
     deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, rounds::Rounds,
     stagger::Stagger, turns::Turns,
 };
+pub(crate) use self::{copies::Copies, homes::Homes};
 use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
 
 /// The leader's way into the log.
@@ -69,7 +70,7 @@ pub(crate) struct Leader {
     pub(crate) inbox: Inbox,
     pub(crate) channels: Channels,
     pub(crate) deliveries: Deliveries,
-    departures: Departures,
+    pub(crate) departures: Departures,
     pub(crate) arrivals: Arrivals,
     pub(crate) homes: Homes,
     /// The earliest time for the next seal, and where the last one was proposed.
@@ -98,7 +99,7 @@ impl Leader {
             channels: Channels::new(context),
             deliveries: Deliveries::default(),
             departures: Departures::default(),
-            arrivals: Arrivals::default(),
+            arrivals: Arrivals::new(context),
             homes: Homes::default(),
             next_seal: chain.unanchored().last().map_or(context.now, |it| it.sealed_at + interval),
             last_seal: LogIndex::default(),
@@ -119,7 +120,7 @@ impl Leader {
             return context.fail(id, Refusal::NoMajority);
         }
         match it.sound() {
-            Ok(Input::Move(order)) => self.departures.submit(context, id, order.clone(), it),
+            Ok(Input::Move(order)) => self.departures.submit(context, chain, id, order.clone(), it),
             _ => self.admission.submit(context, chain, &self.room, id, it),
         }
     }

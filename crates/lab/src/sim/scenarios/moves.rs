@@ -205,3 +205,59 @@ fn a_move_freezes_its_accounts_for_one_block_and_proof_and_delays_no_other_credi
     assert!(credit_wait < millis(1600) && run.world.now - frozen_at < millis(1600));
     run.finish()
 }
+
+/// The bucket has three parcels of accounts, and is copied ahead.
+fn with_a_large_bucket() -> Check<Run> {
+    let mut plan = Plan::quiet(2);
+    plan.setup.balances.extend((1..9000).map(|slot| (account(slot * 4096), Amount(slot % 3))));
+    plan.settings.limits.uncopied_accounts = 4096;
+    Run::started(plan)
+}
+
+#[test]
+fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetched() -> Check {
+    let mut run = with_a_large_bucket()?;
+    run.cut_power(&committee(1).members())?;
+    run.begin_move(1);
+    run.run_for(seconds(2))?;
+    assert!(matches!(run.pay(0, 4096)?.record, Record::Paid(_)));
+    run.run_for(seconds(1))?;
+
+    committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    let leader = run.leader(committee(1))?;
+    let counters = run.world.status(leader).expect("it is up").counters;
+    assert_eq!(counters.get("accounts_fetched"), 9000 + 2);
+    run.finish()
+}
+
+#[test]
+fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed_over() -> Check {
+    for (side, wait_ms) in
+        [0, 1].into_iter().flat_map(|it| [4, 12, 300, 500, 700].map(|ms| (it, ms)))
+    {
+        let mut run = with_a_large_bucket()?;
+        let victim = run.leader(committee(side))?;
+        run.begin_move(1);
+        run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+        run.clients.apply_load(run.world.now, run.world.now + seconds(1));
+        run.run_for(millis(wait_ms))?;
+        run.cut_power(&[victim])?;
+        assert_eq!(run.await_epoch(1, 1)?, 1);
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_whose_move_never_comes_is_dropped_and_made_again_when_it_does() -> Check {
+    let mut run = with_a_large_bucket()?;
+    run.begin_move(1);
+    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    let [source, destination] = [0, 1].map(|it| committee(it).members());
+    run.world.network.separate(&source, &destination, run.world.now + seconds(40));
+    run.run_for(seconds(39))?;
+    assert_eq!((run.count("copies_abandoned"), run.home_by(0)?.epoch), (1, Epoch(0)));
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.finish()
+}
