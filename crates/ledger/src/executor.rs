@@ -1,11 +1,11 @@
 //! The half of a shard's state that executing needs: the accounts, with no hashes.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
     Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
-    Snapshot, Spoiled, Staging, Void, hand_overs, residents::Staged, trees::Update,
+    Snapshot, Spoiled, Staging, Touched, Trees, Void, hand_overs, residents::Staged, trees::Update,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
@@ -57,7 +57,7 @@ impl Executor {
     }
 
     /// Executes `piece` in the open block. If it [has a move](Piece::has_move), the block before
-    /// must be [finished](Self::finish).
+    /// must be [finished](Self::finish), or the move's buckets [foreseen](Self::foresee).
     pub fn execute(
         &mut self,
         genesis: &Genesis,
@@ -135,6 +135,24 @@ impl Executor {
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
         Some(Closed { block, prior, adopted, departed })
+    }
+
+    /// Hashes some buckets of the block that was last closed ahead of the rest, so that they can be
+    /// handed over before it is finished. Gives those that it did: all that the block did not adopt.
+    pub fn foresee(
+        &mut self,
+        (trees, closed): (&Trees, &Closed),
+        buckets: impl IntoIterator<Item = BucketId>,
+    ) -> BTreeSet<BucketId> {
+        let mut buckets = BTreeSet::from_iter(buckets);
+        closed.adopted.iter().for_each(|it| _ = buckets.remove(&it.hand_over.bucket));
+        let changed = closed.block.overlay.touched.iter().filter(|it| it.before != it.after);
+        let mut changed = Vec::from_iter(changed.filter(|it| buckets.contains(&it.id.bucket())));
+        changed.sort_unstable_by_key(|it| it.id.tree_order());
+        for group in Touched::by_bucket(&changed) {
+            self.closed.bucket_mut(group[0].id.bucket()).summary = trees.foresee(group);
+        }
+        buckets
     }
 
     /// Joins the block that was last closed with its hashes.

@@ -118,6 +118,15 @@ impl<I: AsRef<Input>> Piece<I> {
         self.inputs.iter().any(|input| matches!(input.as_ref(), Input::Move(_)))
     }
 
+    /// The buckets that its moves name.
+    pub fn moved_buckets(&self) -> impl Iterator<Item = BucketId> {
+        let orders = self.inputs.iter().filter_map(|input| match input.as_ref() {
+            Input::Move(order) => Some(order),
+            _ => None,
+        });
+        orders.flat_map(|order| order.signed.body.buckets.iter().map(|it| it.0))
+    }
+
     /// How much of a block it takes up. Even an empty piece counts as an operation.
     pub fn size(&self) -> Size {
         let inputs: Size = self.inputs.iter().map(|input| input.as_ref().size()).sum();

@@ -77,6 +77,12 @@ impl Trees {
         Commitment { header: Header { state: self.summary, ..lists }, state }
     }
 
+    /// The summary that [`commit`](Self::commit) will give a bucket that was here before the block,
+    /// given all that the block changed in it.
+    pub(crate) fn foresee(&self, group: &[&Touched]) -> Option<BucketSummary> {
+        update_bucket(self.held[group[0].id.bucket().index()].clone(), group).map(|held| held.1)
+    }
+
     fn update(&mut self, threads: &dyn Threads, closed: &Closed) -> Update {
         let Closed { block, prior, adopted, .. } = closed;
         let touched = block.touched();

@@ -2,13 +2,16 @@
 
 mod moving;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
-    Account, AccountId, Accounts, Anchor, Block, Books, Channel, Checked, Closed, Evidence,
-    Executor, Genesis, Height, LeftOut, OrderId, Piece, Place, Record, Sealed, ShardId, Size,
-    Snapshot, Staging, Stamp, State, Ticket, Trees, Witness,
+    Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
+    Evidence, Executor, Genesis, Height, LeftOut, Move, OrderId, Piece, Place, Record, Sealed,
+    ShardId, Size, Snapshot, Staging, Stamp, State, Ticket, Trees, Witness,
 };
 use kedge_service::{Finality, Recorded, Refusal};
 use rustc_hash::FxHashMap;
@@ -44,6 +47,8 @@ enum Hashing {
         closed: Arc<Closed>,
         directory: Directory,
         closed_at: Moment,
+        /// The buckets whose hashes are known already.
+        foreseen: BTreeSet<BucketId>,
     },
 }
 
@@ -175,27 +180,31 @@ impl Chain {
 
     /// Whether `entry` can be applied now, or must wait for the block that is being hashed.
     pub(crate) fn is_ready_for(&self, genesis: &Genesis, entry: &Entry<Checked>) -> bool {
-        !self.is_hashing()
-            || match entry {
-                Entry::Piece(piece) => {
-                    !piece.has_move() && !self.executor.overflows(genesis, piece)
-                }
-                Entry::Seal => false,
-                Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
-                Entry::Settled(_) | Entry::Parcels(_) | Entry::Unstage => true,
+        let Hashing::Busy { foreseen, .. } = &self.hashing else { return true };
+        match entry {
+            Entry::Piece(piece) => {
+                piece.moved_buckets().all(|it| foreseen.contains(&it))
+                    && !self.executor.overflows(genesis, piece)
             }
+            Entry::Seal => false,
+            Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
+            Entry::Settled(_) | Entry::Parcels(_) | Entry::Unstage => true,
+        }
     }
 
+    /// A leader names the move that it has proposed. Were that to wait for the hashes of a whole
+    /// block, so would the acknowledgement of every order behind it.
     pub(crate) fn apply(
         &mut self,
         context: &mut Context,
         position: Position,
         entry: Option<Entry<Checked>>,
+        coming: Option<&Move>,
     ) -> Result<(), Diverged> {
         match entry {
             None => {}
             Some(Entry::Piece(piece)) => self.execute(context, piece),
-            Some(Entry::Seal) => self.close(context, position),
+            Some(Entry::Seal) => self.close(context, position, coming),
             Some(Entry::Anchors(anchors)) => {
                 anchors.into_iter().try_for_each(|anchor| self.anchor(context, anchor))?;
             }
@@ -223,7 +232,7 @@ impl Chain {
         }
         drop(closed);
         let busy = std::mem::replace(&mut self.hashing, Hashing::Idle(Box::new(trees)));
-        let Hashing::Busy { closed, directory, closed_at } = busy else { return };
+        let Hashing::Busy { closed, directory, closed_at, .. } = busy else { return };
         let closed = Arc::into_inner(closed).expect("the job has let go of it");
         let (bytes, books) = (closed.block().size().bytes, closed.block().books().clone());
         let Sealed { block, witness } = self.executor.finish(closed, commitment);
@@ -334,7 +343,7 @@ impl Chain {
         if self.executor.overflows(&context.genesis, &piece) {
             context.counters.count("blocks_overflowed");
             // The seal falls between the last entry and this one.
-            self.close(context, self.applied);
+            self.close(context, self.applied, None);
         }
         let known = self.executor.open().records().len();
         match self.executor.execute(&context.genesis, piece) {
@@ -354,7 +363,7 @@ impl Chain {
         }
     }
 
-    fn close(&mut self, context: &mut Context, position: Position) {
+    fn close(&mut self, context: &mut Context, position: Position, coming: Option<&Move>) {
         let Some(closed) = self.executor.close().map(Arc::new) else { return };
         if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
             self.checkpoint = CheckpointStage::AwaitingAnchor(position, self.at_seal());
@@ -362,7 +371,13 @@ impl Chain {
         let mut next = Directory::default();
         next.orders.reserve(self.open_directory.orders.len());
         let directory = std::mem::replace(&mut self.open_directory, next);
-        let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at: context.now };
+        let mut foreseen = BTreeSet::new();
+        if let (Some(order), Hashing::Idle(trees)) = (coming, &self.hashing) {
+            foreseen = self.executor.foresee((trees, &closed), order.buckets.iter().map(|it| it.0));
+            context.counters.add("buckets_foreseen", foreseen.len() as u64);
+        }
+        let closed_at = context.now;
+        let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at, foreseen };
         let Hashing::Idle(trees) = std::mem::replace(&mut self.hashing, busy) else {
             unreachable!("no block is closed while another is being hashed");
         };

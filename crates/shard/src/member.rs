@@ -409,7 +409,8 @@ impl Member {
             && let Some((position, entry)) =
                 backlog.pop(|entry| chain.is_ready_for(&context.genesis, entry))
         {
-            chain.apply(context, position, entry)?;
+            let coming = leader.as_ref().and_then(|it| it.departures.proposed());
+            chain.apply(context, position, entry, coming)?;
             if let Some(leader) = leader {
                 leader.handle_applied(context, chain);
             }

@@ -65,6 +65,25 @@ impl Moving {
 }
 
 #[test]
+fn a_bucket_that_is_hashed_ahead_of_its_block_is_handed_over_with_the_same_root() {
+    let ledger = ledger();
+    let (genesis, buckets) = (&ledger.genesis, [BUCKET, account(2).bucket(), account(1).bucket()]);
+    let payments =
+        ledger.piece([transfer(8192, 0, 0, 3), transfer(0, 0, 1, 9)].map(|it| ledger.pay(it)));
+    let order = ledger.piece([ledger.move_to(shard(1), &genesis.map(), buckets)]);
+    let mut state = ledger.origin(shard(0));
+    state.execute(genesis, payments).unwrap();
+
+    let (mut hasty, trees) = state.clone().split();
+    let closed = hasty.close().unwrap();
+    assert_eq!(hasty.foresee((&trees, &closed), buckets), buckets.into());
+    hasty.execute(genesis, order.clone()).unwrap();
+    state.seal(genesis);
+    state.execute(genesis, order).unwrap();
+    assert_eq!((hasty.open().records(), state.open().records().len()), (state.open().records(), 2));
+}
+
+#[test]
 fn an_adopted_account_can_pay_in_the_block_that_adopts_it() {
     assert_eq!(Moving::new().adopted().verify(), Ok(()));
 }

@@ -78,6 +78,11 @@ impl Departures {
         }
     }
 
+    /// The move that is in the log, and not yet applied.
+    pub(crate) fn proposed(&self) -> Option<&Move> {
+        self.proposed.as_ref().map(|(_, order, _)| &order.signed.body)
+    }
+
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
         if let Some((id, order, _)) = self.proposed.take_if(|it| it.2 <= chain.applied().index) {
             self.offer_at = context.now;
