@@ -21,7 +21,7 @@ A hand-over names its bucket's root. A member hashes on another thread, after th
 | **at the start** | The root is the prior state's, which the verifier's witness has too. |
 
 So a move is void unless only hand-overs have happened in its block, and the leader proposes it straight
-after a seal. It waits for that seal's hashes, once in a wave. The price is that accounts are frozen for a whole
+after a seal. It needs that seal's hashes of those buckets, once in a wave. The price is that accounts are frozen for a whole
 block's interval before their proof begins. It also makes a bucket in flight easy to read: it is the state
 one block earlier, which the audit, the export and reads at a height all use.
 
@@ -115,9 +115,69 @@ for 1.5 s after a stranded bucket had arrived: a warning now counts only while t
 With no bucket moving, a block costs 64 more small hashes for each summary, and an order a few more reads of
 the map. That has not been timed.
 
+## Large buckets
+
+Past what can be fetched during one proof, a hand-over held up its channel. With two million accounts in one bucket and
+300 payments a second, credits behind it took up to 11.1 s, and the bucket was frozen meanwhile.
+
+| | |
+|---|---|
+| let receipts pass the hand-over | A channel is two integers because nothing passes, and forwarded receipts must not. |
+| freeze, copy, and only then hand over | The channel is free, but the accounts wait as long, and credits to them have nowhere to go. |
+| hand a bucket over in slices | Every map, epoch and proof would have to know slices. |
+| **copy while in use, and then fetch what changed** | No rule changes, and the verifier knows nothing of it. |
+
+The copy is the parcels of a hand-over that is in no block. The real one's parcels are laid over it, and only the final
+root is believed, as before. So whatever goes wrong with a copy costs one whole fetch, and the source need not
+replicate it: its leader keeps a clone that shares its pages with the bucket, and compares those that it no longer shares.
+
+In the same test, run at the same time, no credit on that channel took over 2.3 s from the order on, and they took up to 2.6 s
+before it: the load average was 115. The move took 15.1 s in place of 12.4. None of the bucket's accounts changed in that run. In the simulator,
+one payment during the copying of 9,000 accounts makes 9,002 fetched.
+
+There is one round of copying, as at most 2,097,152 accounts take seconds. A copy that nobody comes for would stay in
+checkpoints for good, so the destination's leader drops it after 30 s, by an entry in the log.
+
+## What a move costs the others
+
+Their acknowledgement p99 rose by 11%. **We guessed that serving parcels held up the source's core thread.** Timed by its
+CPU clock, the longest parcel took 0.3 ms, a check of map pages 0.5 ms, and no step over 0.7 ms, which calm steps reach too.
+Staging takes up to 1.1 ms, but on a shard with no account that stays.
+
+What we did find was a wait. A move needs the hashes of the block before, and every order behind it in the log waited with it. Now a
+leader that has proposed a move hashes just those buckets as it closes the block. Followers still wait for the whole
+block, which no client notices, and their endorsements check the leader's short cut. For 128 of 2,048 buckets, best of 15:
+
+| payments in the block | the wait was | and is |
+|--:|--:|--:|
+| 625 | 2.1 ms | 0.2 ms |
+| 14,000 | 21.1 ms | 1.8 ms |
+
+Two milliseconds once in a wave may not be all of the 11%: the new shards' logs were on the same disk. We could not repeat
+the quiet run. `scenario grow --accounts 200000 --rate 1000 --proof-ms 50 --seconds 25`, three times at load averages of 64 to 137,
+gave 51, 30 and 30 ms against a calm 44, 39 and 34. That is the machine's noise, and shows nothing either way.
+
+## Growing under overload
+
+Growing had only been tried under a load that the old shards could carry. Before trying more, we found by reading:
+
+- **The client lost a place in its window** each time that a submission waited for a bucket. After 16,384 it sent that shard nothing more.
+- **The gateway shed the operator's order** along with the payments that it was meant to relieve.
+- **A backlog was redirected one payment at a time,** behind later nonces that had gone straight to the new home.
+
+Two shards with blocks of 2,000 operations take 6,000 payments a second. Offered 7,600 and doubled in waves of 64, they took 21.8 s to
+move before these were mended and 16.9 s after, and the slowest acknowledgement fell from 8.4 s to 4.2. That is one run each, beside other work.
+
+A parted batch visited its shards in turn, so a dead one held up payers who live elsewhere, against P12. To send it to all at once
+would make every such batch's refusal an "unknown", since any shard may execute its part. So the client divides it only when a shard
+has been silent for a second, or waits for a bucket.
+
+With all this, `kedge-lab sim --seeds 0..2600` adopted 15,558 buckets, hashed 13,304 ahead and dropped copies in 35 runs. Two fifths of
+the seeds copy any move of two accounts ahead. None failed, and none of 100,000 tampered proofs was accepted.
+
 ## Not done
 
-A bucket of *any* size does not move freely. Past what can be fetched during one proof, its channel waits, and
-past 2,097,152 accounts it is refused. The remedy is to copy the bucket while it is still in use and send only
-what has changed since. Staging is ready for that, as it trusts nothing but the final root. We left it,
-because the target has 10,000 accounts in a bucket.
+A bucket of *any* size still does not move. Past 2,097,152 accounts it is refused, because the source archives it in one record
+with its block. Records in parts would need their own scrubbing, mending and checks, and the target has 10,000 accounts in a bucket.
+So writing that record, off the core thread, takes time in proportion to the bucket, and a few steps on the core thread copy one
+pointer for each 128 accounts.
