@@ -7,8 +7,9 @@ items, long functions, and names, paths, links and commits in the docs that do n
 
 Another then read all that the first had not, at 8978022: `merkle`, `proof`, `committee`, `shard`, `anchor`,
 `store`, `host` and `node`, without their tests. In `lab` it read the simulator's plan, phases, audit and oracle,
-and the fault runner with its checker. It read [retention](030-retention.md) as that came in, and found no wrong
-answer. Neither review read the rest of `lab`: its scenarios, recorder, tampering and crowd, and most of the simulated world.
+and the fault runner with its checker. It also read what changed in those crates up to 5da2c21, which
+includes [retention](030-retention.md) and copying large buckets. It found no wrong answer. Neither review read the
+rest of `lab`: its scenarios, recorder, tampering and crowd, and most of the simulated world.
 
 ## One wrong answer
 
@@ -52,7 +53,7 @@ when a round is due begins one. This was found by reading, and is shown by a uni
 | One of the five counts of refusals did not start at zero for Prometheus. | It does. |
 | `Recorded` was put together three times. | `Recorded::at` |
 | The identity file and the notes each had their own way to replace a file. | `disk::replace` |
-| The simulator's table of lies had 76 lines. | It has 66. |
+| The simulator's table of lies had 76 lines. | Two of them are functions of their own, and it is under 70. |
 | Nothing in CI applied the planted bugs. | `cargo xtask ci planted` checks that each applies, though not that it builds or is caught. |
 | The list of a leader's parts lacked four. | It has them. |
 | The architecture named a file that had moved, sent readers of the seal to a file that members do not seal with, and said that `store` does no I/O. | Corrected. |
@@ -62,7 +63,7 @@ no comment that tells the story of a change.
 
 ## Left
 
-- **Some words have two meanings:** hand-over, round, stranded and `Standing`. The [glossary](../docs/glossary.md)
+- **Some words have two meanings:** hand-over, round, stranded, `Lookout` and `Standing`. The [glossary](../docs/glossary.md)
   lists them. `MainBlock::registry` is the root of the whole roster.
 - **Cursors are parsed three times,** and most strictly over HTTP.
 - **`shard/chain.rs` holds two ideas:** applying entries, and finding the records that are still in memory. It is

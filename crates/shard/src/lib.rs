@@ -29,6 +29,7 @@
 //! | `deliveries` | clients that wait for one of those receipts |
 //! | `channels` | which destinations are busy |
 //! | `departures` | the operator's moves |
+//! | `copies` | sending a large bucket ahead of its move |
 //! | `arrivals` | fetching the accounts of buckets that are coming |
 //! | `homes` | telling and hearing where buckets live |
 
