@@ -18,7 +18,7 @@ const JOB_BYTES: usize = 512 << 10;
 /// signature costs half as much in a batch of a hundred as in a batch of six, and less again in five
 /// hundred. None waits for ever, because any piece may seal a block by overflowing it.
 const PILES: [(u64, Duration); 3] =
-    [(0, millis(500)), (16 << 10, millis(25)), (128 << 10, millis(0))];
+    [(0, millis(500)), (64 << 10, millis(25)), (128 << 10, millis(0))];
 
 /// Checks a run of committed entries.
 #[derive(Debug)]
