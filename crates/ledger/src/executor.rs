@@ -147,7 +147,8 @@ impl Executor {
         let mut buckets = BTreeSet::from_iter(buckets);
         closed.adopted.iter().for_each(|it| _ = buckets.remove(&it.hand_over.bucket));
         let changed = closed.block.overlay.touched.iter().filter(|it| it.before != it.after);
-        let mut changed = Vec::from_iter(changed.filter(|it| buckets.contains(&it.id.bucket())));
+        let mut changed =
+            Vec::from_iter(changed.filter(|it| buckets.contains(&it.id.bucket())).copied());
         changed.sort_unstable_by_key(|it| it.id.tree_order());
         for group in Touched::by_bucket(&changed) {
             self.closed.bucket_mut(group[0].id.bucket()).summary = trees.foresee(group);

@@ -19,12 +19,12 @@ pub struct Touched {
 
 impl Touched {
     /// Those of each bucket in turn, given all in tree order.
-    pub fn by_bucket<'a>(all: &'a [&'a Self]) -> impl Iterator<Item = &'a [&'a Self]> {
+    pub fn by_bucket(all: &[Self]) -> impl Iterator<Item = &[Self]> {
         all.chunk_by(|left, right| left.id.bucket() == right.id.bucket())
     }
 
     /// A bucket's total once the accounts in `group` have changed, unless that is out of range.
-    pub fn total_after(total: Amount, group: &[&Self]) -> Option<Amount> {
+    pub fn total_after(total: Amount, group: &[Self]) -> Option<Amount> {
         let mut before = group.iter().filter_map(|account| account.before);
         let mut after = group.iter().filter_map(|account| account.after);
         let others = before.try_fold(total, |sum, account| sum.checked_sub(account.balance))?;
@@ -66,10 +66,10 @@ impl Overlay {
         &mut self.touched[index as usize].after
     }
 
-    pub(crate) fn in_tree_order(&self) -> Vec<&Touched> {
+    pub(crate) fn in_tree_order(&self) -> Vec<Touched> {
         let mut order: Vec<_> = self.touched.iter().map(|it| (it.id.tree_order(), it)).collect();
         order.sort_unstable_by_key(|&(key, _)| key);
-        order.into_iter().map(|(_, touched)| touched).collect()
+        order.into_iter().map(|(_, touched)| *touched).collect()
     }
 
     fn find(&self, id: AccountId) -> Option<u32> {

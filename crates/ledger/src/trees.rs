@@ -79,7 +79,7 @@ impl Trees {
 
     /// The summary that [`commit`](Self::commit) will give a bucket that was here before the block,
     /// given all that the block changed in it.
-    pub(crate) fn foresee(&self, group: &[&Touched]) -> Option<BucketSummary> {
+    pub(crate) fn foresee(&self, group: &[Touched]) -> Option<BucketSummary> {
         update_bucket(self.held[group[0].id.bucket().index()].clone(), group).map(|held| held.1)
     }
 
@@ -99,7 +99,7 @@ impl Trees {
             || self.update_buckets(threads, touched.len(), groups),
             || {
                 let accounts = touched.iter().map(|it| (it.id, it.before)).collect();
-                (accounts, touched.iter().copied().filter_map(change).collect())
+                (accounts, touched.iter().filter_map(change).collect())
             },
         );
         for (hand_over, _) in hand_overs(block.records()) {
@@ -119,9 +119,9 @@ impl Trees {
         &mut self,
         threads: &dyn Threads,
         hashes: usize,
-        groups: Vec<&[&Touched]>,
+        groups: Vec<&[Touched]>,
     ) -> Vec<BucketWitness> {
-        let take = |group: &&[&Touched]| self.held[group[0].id.bucket().index()].take();
+        let take = |group: &&[Touched]| self.held[group[0].id.bucket().index()].take();
         let taken: Vec<_> = groups.iter().map(take).collect();
         let done =
             threads.map(hashes, taken.into_iter().zip(groups).collect(), &|(held, group)| {
@@ -139,7 +139,7 @@ impl Trees {
     }
 }
 
-fn witness_bucket(held: &Held, group: &[&Touched]) -> BucketWitness {
+fn witness_bucket(held: &Held, group: &[Touched]) -> BucketWitness {
     let slots = group.iter().map(|account| account.id.slot());
     match held {
         Some((tree, it)) => BucketWitness { total: it.total, proof: tree.multiproof(slots) },
@@ -148,7 +148,7 @@ fn witness_bucket(held: &Held, group: &[&Touched]) -> BucketWitness {
 }
 
 /// Hashes the changed accounts of one bucket.
-fn update_bucket(held: Held, group: &[&Touched]) -> Held {
+fn update_bucket(held: Held, group: &[Touched]) -> Held {
     let changed = || group.iter().filter(|account| account.before != account.after);
     if changed().next().is_none() {
         return held;

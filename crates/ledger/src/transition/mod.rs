@@ -173,7 +173,7 @@ impl OpenBlock {
     }
 
     /// Every account that was looked at, in tree order.
-    pub fn touched(&self) -> Vec<&Touched> {
+    pub fn touched(&self) -> Vec<Touched> {
         self.overlay.in_tree_order()
     }
 }
