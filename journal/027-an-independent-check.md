@@ -63,8 +63,9 @@ anything. Two shards grow to three. A record is one of a feed's. Faults include 
 | `--dev --seconds 120` | c797282 | 56,374 | 146,965 | 93 | 0 |
 | `--seconds 480` | 24318cd | 105,813 | 308,012 | 320 | 0 |
 | `--dev --seconds 300` | 24318cd | 75,258 | 223,375 | 173 | 0 |
+| `--seconds 180` | 6146a51 | 93,143 | 206,659 | 188 | 0 |
 
-In the last two, the tap did not know a new kind of message, and dropped links where it should have forged.
+In the two at 24318cd, the tap did not know a new kind of message, and dropped links where it should have forged.
 
 ## What was found
 
@@ -74,6 +75,10 @@ In the last two, the tap did not know a new kind of message, and dropped links w
 payer's nonce for its own. Here it then refused every file, saying that the ledger had been restored; it could also
 pay a line twice. It had been mended minutes before, in ca3bbe8. The first runs *missed* it, because nobody paid
 that account, and it showed only on three shards, where the bank is its neighbour. Now the wallets pay it.
+
+**One waste of time, not mended.** When all five members of a committee got SIGTERM at once, under load, they passed
+the lead round and round: about 1,400 terms, until their five seconds were up. It seems that a member that is stopping
+still takes the lead. This was seen by accident, at 6146a51, and the check stops members only one at a time.
 
 **Where the documents fell short:**
 
