@@ -10,8 +10,14 @@ from pathlib import Path
 from processes import disk_bytes, output, server
 
 FINAL_P99_MS = 2000
-# The default would write the whole state to disk every second.
-SETTINGS = ["disk.checkpoint_log_bytes=134217728"]
+SETTINGS = [
+    # The default would write the whole state to disk every second.
+    "disk.checkpoint_log_bytes=134217728",
+    # Ten nodes share the cores, and five of them hash each block at the same moment.
+    "runtime.signature_threads=3",
+    # A proof goes to its two verifiers side by side.
+    "runtime.workers=2",
+]
 # Asks for huge pages, which Linux may give only to those who ask.
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 

@@ -18,7 +18,7 @@ def add_arguments(add):
     add("--tigerbeetle-transfers", type=int, default=12_000_000, help="it stops at a count")
     add("--tigerbeetle-clients", type=int, default=4, help="each has one batch under way")
     add("--tigerbeetle-cache", default="4GiB", help="each replica's cache of its grid")
-    add("--spare-gb", type=int, default=15, help="of disk; its run is cut short to leave these")
+    add("--spare-gb", type=int, default=10, help="of disk; its run is cut short to leave these")
 
 
 def run(options, folder):
