@@ -24,11 +24,19 @@ const UNEVENNESS: u32 = 4;
 /// The most patience that queues earn, since an outage looks like a very long one.
 const MAX_QUEUEING: Duration = Hearing::SHELF_LIFE.saturating_mul(2);
 
+/// A verdict lags if it takes half as long again as another on the same proof, and this much more.
+const LAG: Duration = millis(10);
+/// For how long others are then preferred. It doubles each time that happens again, up to a limit.
+const PASSED_OVER: Duration = millis(20_000);
+const MAX_LAGS: u32 = 4;
+
 /// What one member has lately seen of the verifiers.
 #[derive(Debug, Default)]
 pub struct Experience {
     /// Those that were slow or unreachable, and until when that is held against them.
     suspects: BTreeMap<VerifierId, Moment>,
+    /// Those whose last verdicts lagged: until when they are passed over, and how many in a row did.
+    laggards: BTreeMap<VerifierId, (Moment, u32)>,
     /// The longest that a proof's first verdict has taken, fading with each proof. If even that is
     /// long, all verifiers have queues, and asking more of them would only make those longer.
     first_verdict: Duration,
@@ -40,8 +48,19 @@ impl Experience {
         self.suspects.insert(verifier, now + SUSPICION);
     }
 
-    fn until(&self, now: Moment, verifier: VerifierId) -> Option<Moment> {
-        self.suspects.get(&verifier).copied().filter(|&until| until > now)
+    /// Takes note of how long a verdict `took`, where the quickest on its proof took `best`.
+    fn compare(&mut self, now: Moment, verifier: VerifierId, took: Duration, best: Duration) {
+        let lags = self.laggards.remove(&verifier).map_or(0, |(_, lags)| lags);
+        if took > best * 3 / 2 + LAG {
+            let until = now + PASSED_OVER * (1 << lags);
+            self.laggards.insert(verifier, (until, (lags + 1).min(MAX_LAGS)));
+        }
+    }
+
+    /// The lower, the sooner it is asked. Among equals, that is the one that failed longest ago.
+    fn rank(&self, now: Moment, verifier: VerifierId) -> [Option<Moment>; 2] {
+        let laggard = self.laggards.get(&verifier).map(|&(until, _)| until);
+        [self.suspects.get(&verifier).copied(), laggard].map(|it| it.filter(|&until| until > now))
     }
 }
 
@@ -57,6 +76,8 @@ pub struct Hearing {
     accepted: BTreeMap<VerifierId, Verdict>,
     /// When each was first asked. A verdict that comes after its time has run out still counts.
     first_asked: BTreeMap<VerifierId, Moment>,
+    /// The first to accept it, and how long that took.
+    quickest: Option<(VerifierId, Duration)>,
     /// How many times a verifier has been asked.
     requests: usize,
 }
@@ -68,8 +89,18 @@ impl Hearing {
 
     /// Nobody has been asked yet.
     pub fn new(header: Header, endorsements: Quorum, proof: Bytes, prover: Seat) -> Self {
-        let (asked, accepted, first_asked) = Default::default();
-        Self { header, endorsements, proof, prover, asked, accepted, first_asked, requests: 0 }
+        let (asked, accepted, first_asked, quickest) = Default::default();
+        Self {
+            header,
+            endorsements,
+            proof,
+            prover,
+            asked,
+            accepted,
+            first_asked,
+            quickest,
+            requests: 0,
+        }
     }
 
     /// Takes a genuine verdict, and gives the candidate if that was the last one needed.
@@ -87,6 +118,7 @@ impl Hearing {
         {
             experience.first_verdict = now.since(asked_at).max(experience.first_verdict * 3 / 4);
         }
+        self.compare(now, verdict.verifier, experience);
         self.asked.remove(&verdict.verifier);
         self.accepted.insert(verdict.verifier, verdict);
         (self.accepted.len() == ACCEPTANCES).then(|| Candidate {
@@ -119,11 +151,10 @@ impl Hearing {
         if self.asked.len() + self.accepted.len() >= ACCEPTANCES {
             return None;
         }
-        // Those under no suspicion come first, and then the one that failed longest ago.
         let free =
             |it: &VerifierId| !self.asked.contains_key(it) && !self.accepted.contains_key(it);
         let verifier =
-            self.rota(verifiers).filter(free).min_by_key(|&it| experience.until(now, it))?;
+            self.rota(verifiers).filter(free).min_by_key(|&it| experience.rank(now, it))?;
 
         let patience = PATIENCE + PATIENCE_PER_KILOBYTE * (self.proof.len() / 1000) as u32;
         let doublings = ((self.requests / (2 * ACCEPTANCES)) as u32).min(MAX_DOUBLINGS);
@@ -132,6 +163,22 @@ impl Hearing {
         self.first_asked.entry(verifier).or_insert(now);
         self.requests += 1;
         Some((verifier, ToVerifier { height: self.header.height(), proof: self.proof.clone() }))
+    }
+
+    /// Machines differ, and every payment in a block waits for the slower of its two verifiers.
+    fn compare(&mut self, now: Moment, verifier: VerifierId, experience: &mut Experience) {
+        let Some(&asked_at) = self.first_asked.get(&verifier) else { return };
+        let took = now.since(asked_at);
+        let (first, best) = *self.quickest.get_or_insert((verifier, took));
+        if first != verifier {
+            experience.compare(now, first, best, best);
+            experience.compare(now, verifier, took, best);
+            // Whoever was given up on has lagged most of all.
+            let is_silent = |it: &&VerifierId| **it != verifier && **it != first;
+            for &silent in self.first_asked.keys().filter(is_silent) {
+                experience.compare(now, silent, now.since(self.first_asked[&silent]), best);
+            }
+        }
     }
 
     /// Every verifier, in an order that spreads shards and blocks evenly over them, and that differs
