@@ -54,7 +54,7 @@ busy that only the provers' waiting says anything:
 | all else on 12 cores, provers at nice 0 | 0.4-0.6 | 741-922 |
 
 Dividing it frees the provers and moves the queue to the acknowledgements. None of it was kept. It deserves another try on a
-quiet host, with less work in the rest.
+quiet host, with less work in the rest: see [031](031-sharing-one-machine.md).
 
 ## Broken links
 
