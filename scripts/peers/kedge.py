@@ -42,13 +42,15 @@ def run(options, folder, workload, rate, flags):
     shape = ["--shards", 1, "--accounts", options.accounts, "--balance", 10**9, *flags]
     settings = [f"--set={setting}" for setting in SETTINGS + options.kedge_set]
     command = [options.kedge, "dev", "--dir", folder, *shape, *settings]
-    how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "env": os.environ | HUGE_PAGES}
+    environment = HUGE_PAGES | os.environ
+    how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "env": environment}
     with server(command, signal.SIGTERM, **how) as dev:
         if not any(line.startswith("ready") for line in dev.stdout):
             raise RuntimeError("the ledger did not start")
         load = ["--workload", workload, "--rate", rate, "--seconds", options.seconds]
         cluster = ["--cluster", folder / "cluster.toml"]
-        report = json.loads(output(options.kedge, "bench", *cluster, *load, "--check", "--json"))
+        bench = [options.kedge, "bench", *cluster, *load, "--check", "--json"]
+        report = json.loads(output(*bench, env=environment))
         peak_bytes = max(map(most_memory, folder.glob("pids/shard-*")))
     p99_ms = report["final_ms"]["p99"]
     is_complete = report["credited"] == report["offered"] and report["check"]["ok"]
