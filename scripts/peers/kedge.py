@@ -12,19 +12,23 @@ from processes import disk_bytes, output, server
 FINAL_P99_MS = 2000
 SETTINGS = [
     # The default would write the whole state to disk every second.
-    "disk.checkpoint_log_bytes=134217728",
+    "disk.checkpoint_log_bytes=268435456",
     # Ten nodes share the cores, and five of them hash each block at the same moment.
     "runtime.signature_threads=3",
     # A proof goes to its two verifiers side by side.
     "runtime.workers=2",
+    # Each proof has a processor to itself.
+    "runtime.prover_processors=3",
 ]
-# Asks for huge pages, which Linux may give only to those who ask.
-HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+# Asks for huge pages, which Linux may give only to those who ask, and keeps memory that is freed.
+MALLOC = ["hugetlb=1", "mmap_threshold=33554432", "trim_threshold=1073741824", "top_pad=67108864"]
+MEMORY = {"GLIBC_TUNABLES": ":".join(f"glibc.malloc.{setting}" for setting in MALLOC)}
 
 
 def add_arguments(add):
     add("--kedge", default="target/release/kedge", help="its binary")
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
+    add("--warm-seconds", type=int, default=10, help="of the same load first, which are not timed")
     add("--signed-rate", type=int, default=42_000, help="transfers a second, signed one by one")
     add("--bulk-rate", type=int, default=330_000, help="transfers a second, signed in batches")
 
@@ -42,15 +46,16 @@ def run(options, folder, workload, rate, flags):
     shape = ["--shards", 1, "--accounts", options.accounts, "--balance", 10**9, *flags]
     settings = [f"--set={setting}" for setting in SETTINGS + options.kedge_set]
     command = [options.kedge, "dev", "--dir", folder, *shape, *settings]
-    environment = HUGE_PAGES | os.environ
+    environment = MEMORY | os.environ
     how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "env": environment}
     with server(command, signal.SIGTERM, **how) as dev:
         if not any(line.startswith("ready") for line in dev.stdout):
             raise RuntimeError("the ledger did not start")
-        load = ["--workload", workload, "--rate", rate, "--seconds", options.seconds]
         cluster = ["--cluster", folder / "cluster.toml"]
-        bench = [options.kedge, "bench", *cluster, *load, "--check", "--json"]
-        report = json.loads(output(*bench, env=environment))
+        bench = [options.kedge, "bench", *cluster, "--workload", workload, "--rate", rate, "--json"]
+        if options.warm_seconds:
+            output(*bench, "--seconds", options.warm_seconds, env=environment)
+        report = json.loads(output(*bench, "--seconds", options.seconds, "--check", env=environment))
         peak_bytes = max(map(most_memory, folder.glob("pids/shard-*")))
     p99_ms = report["final_ms"]["p99"]
     is_complete = report["credited"] == report["offered"] and report["check"]["ok"]
@@ -60,6 +65,8 @@ def run(options, folder, workload, rate, flags):
         "seconds": options.seconds,
         "counts": is_complete and p99_ms <= FINAL_P99_MS,
         "settings": SETTINGS + options.kedge_set,
+        "tunables": environment["GLIBC_TUNABLES"],
+        "warm_seconds": options.warm_seconds,
         "memory_bytes": peak_bytes,
         "disk_bytes": disk_bytes(folder / "data/shard-0-0"),
         "raw": report,
