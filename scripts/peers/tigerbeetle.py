@@ -8,9 +8,9 @@ import subprocess
 
 from processes import COPIES, disk_bytes, free_ports, output, server
 
-# What a replica's file holds before any transfer, and what each adds in a short run.
+# What a replica's file holds before any transfer, and what each adds in a run of a minute.
 EMPTY_BYTES = 1_200_000_000
-TRANSFER_BYTES = 1750
+TRANSFER_BYTES = 2200
 
 
 def add_arguments(add):
