@@ -81,9 +81,49 @@ a block, or 393,000 a second. The rest is kept for credits, which a ledger's onl
 - **Sharing a proof's hashes gained less than we expected.** Verifying, with the sending, took 211 ms at
   300,000 a second before, and 231 ms at 430,000 after. Sending, decoding and executing are still done in turn.
 
+## A second attempt
+
+That left `bulk` at 1.8 times TigerBeetle, with a final p99 of 2.04 s. At 430,000 a second, hashing and
+endorsing took 140 ms, proving 1,046, verifying 231, and the slowest acknowledgements 250. We profiled each thread at
+420,000 to 450,000, on a machine whose other cores were building, so these figures are rough.
+
+| bottleneck | how we knew | change | result |
+|---|---|---|---|
+| The generator's loop | 72% of a core, in maps of nonces and Zipf's law | Payments are drawn on another thread, and a payer's nonces are a queue. | 38%. Singly signed, 12% at 46,000 a second. |
+| The archive | 25% of a core in each member, mostly compressing | A block held each transfer twice, as an order and as a record. A record that repeats the next order is now a byte (`block_bytes.rs`). | 17%, and 27 bytes a transfer instead of 46 |
+| Finding an account | The largest symbol: four steps through memory, each a miss | Buckets and their first pages lie in one array. A block starts with the room that the last one needed. | A follower's core thread: 32% before, 24% after |
+| Hashing a block | One thread, between the seal and the proof | Short leaves are filled out to 64 bytes, so that sixteen are hashed side by side. Buckets and lists are shared among threads (`threads.rs`). | 90 to 110 ms, from 140 |
+| A custodian's window | Throughput stopped at 400,000 with no thread full | 45,056 orders may be unanswered, and the core takes them some 4,000 at a time. | It keeps up at 430,000. |
+| A stall after one full block | 15 s with almost nothing acknowledged | The batches behind a refused one met its gap and sat out, so later ones met theirs, and the gateway slowed the stream for all those faults. They now keep their places. | It catches up. |
+| Fresh memory | The first ten seconds were the worst, most of all with huge pages | This virtual machine gives free pages back to its host. glibc is told to keep them, and ten seconds go untimed. | p99 1,976 ms where it had been 2,224 |
+
+The same bench as above, with huge pages, in ms on one thread:
+
+| | execute | close | hash | verify |
+|---|---|---|---|---|
+| before (c797282) | 42 to 45 | 9 to 10 | 73 to 78 | 146 to 161 |
+| after (5b05fea) | 30 to 31 | 7 to 8 | 63 | 127 to 129 |
+
+On the quiet machine, at 400,000 a second and with the same settings but for the provers' own processors, the old
+code's final p99 was 2,402 ms in one run, and the new code's 1,967 and 2,124 in two.
+
+### What failed, and wrong guesses
+
+- **Checkpoints do not hold acknowledgements up,** as we had suspected. With none, their p99 was 154 ms, and with all
+  data in memory 151, beside 170 to 197 as usual.
+- **Fetching 32 orders' accounts ahead** only moved the time from one symbol to another. It is not used.
+- **Sorting references to a block's accounts, to save copying them,** lost 5 ms, because they are then read several times.
+- **Hashing leaves side by side** gained a seventh of the hashing, where we had counted on a third. Most of it is waiting for memory.
+- **Eight threads for hashing** are worse than three when five members share twelve cores, and a lower priority for them gained nothing.
+- **One arena for `malloc`** took a third off the core thread, probably through huge pages, and lost more in the threads that then queued for it.
+- **The first cure for the stall** kept a batch's place only while the client was pausing. Gaps that came later still cost 2 s.
+
 ## What is left
 
-[Beside the peers](../docs/peers.md), the target is missed. At 430,000 a second every transfer completes, on 9.2 cores,
-but final p99 is 2.14 s: hashing and endorsing take 140 ms, proving 1,046, verifying 231, and the slowest
-acknowledgements 250. We would next hash a block's records as they are made, and find what holds
-acknowledgements up for a quarter of a second every so often. We suspect checkpoints, and have not shown it.
+[Beside the peers](../docs/peers.md), the target is missed narrowly: 1.96 times, and at 400,000 to 412,000 a second the p99
+falls on either side of 2 s. The wait is 500 ms for the seal, 100 for hashing, 1,050 for the proof and 200 for sending and
+verifying it, which leaves 150 for the acknowledgement. That takes 30 ms as a rule, but up to 200 about once a second.
+It is neither the disk nor checkpoints. We think that it is the bursts of each block, when all five members close and hash it at once and
+the client reports 200,000 transfers final, on cores that are three quarters busy anyway. We have not shown it.
+
+We would next sign a digest of a batch, since SHA-512 runs over each transfer ten times, and encode a proof while its cost is burnt.

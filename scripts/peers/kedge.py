@@ -30,7 +30,7 @@ def add_arguments(add):
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
     add("--warm-seconds", type=int, default=10, help="of the same load first, which are not timed")
     add("--signed-rate", type=int, default=42_000, help="transfers a second, signed one by one")
-    add("--bulk-rate", type=int, default=330_000, help="transfers a second, signed in batches")
+    add("--bulk-rate", type=int, default=400_000, help="transfers a second, signed in batches")
 
 
 def run_signed(options, folder):
