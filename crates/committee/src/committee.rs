@@ -37,6 +37,7 @@ pub struct Committee {
     rejoin: Rejoin,
     election: Election,
     is_behind: bool,
+    is_stopping: bool,
     /// Present exactly while Raft has this member as its leader.
     leadership: Option<Leadership>,
     reads: Reads,
@@ -64,6 +65,7 @@ impl Committee {
             rejoin: Rejoin::new(seat),
             election: Election::new(seat, boot, timing),
             is_behind: false,
+            is_stopping: false,
             leadership: None,
             reads: Reads::default(),
             outbox: Outbox::default(),
@@ -119,6 +121,12 @@ impl Committee {
     /// this member then lets the others campaign first.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+    }
+
+    /// This member is about to stop, so it declines the lead when offered it. Five that stop together
+    /// would otherwise pass it round and round.
+    pub fn wind_down(&mut self) {
+        self.is_stopping = true;
     }
 
     /// Takes word that this write, and every one before it, is synced.

@@ -172,6 +172,7 @@ impl Role for MainRole {
     /// Proofs that it is verifying need no care: their provers ask another verifier at once.
     fn wind_down(&mut self, now: Moment) -> bool {
         let committee = &mut self.replica.committee;
+        committee.wind_down();
         if !committee.is_handing_over() {
             committee.hand_over(now);
         }

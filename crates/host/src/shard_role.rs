@@ -254,6 +254,7 @@ impl Role for ShardRole {
     }
 
     fn wind_down(&mut self, now: Moment) -> bool {
+        self.replica.committee.wind_down();
         // A leader without a majority has nobody to pass anything on to.
         let committee = &self.replica.committee;
         let is_alone =

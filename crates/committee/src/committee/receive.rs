@@ -80,7 +80,7 @@ impl Committee {
     fn receive_raft(&mut self, from: Seat, term: Term, body: RaftBody) {
         use RaftBody::{Append, Appended, AskVote, Compacted, Heartbeat, HeartbeatReply, Mismatch};
 
-        if !self.rejoin.admits(&body) {
+        if !self.rejoin.admits(&body) || (self.is_stopping && body == RaftBody::TimeoutNow) {
             return;
         }
         if self.replica.contradicts(term, &body) {
