@@ -173,11 +173,6 @@ impl Hearing {
         if first != verifier {
             experience.compare(now, first, best, best);
             experience.compare(now, verifier, took, best);
-            // Whoever was given up on has lagged most of all.
-            let is_silent = |it: &&VerifierId| **it != verifier && **it != first;
-            for &silent in self.first_asked.keys().filter(is_silent) {
-                experience.compare(now, silent, now.since(self.first_asked[&silent]), best);
-            }
         }
     }
 
