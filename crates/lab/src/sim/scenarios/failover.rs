@@ -214,6 +214,44 @@ fn a_leader_that_is_asked_to_stop_does_so_though_nobody_takes_over() -> Check {
 }
 
 #[test]
+fn five_that_are_asked_to_stop_together_do_not_pass_the_lead_round() -> Check {
+    for stopping in [committee(0), Committee::Main] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let elections = run.count("elections");
+        stopping.members().into_iter().for_each(|node| run.world.tell(node, Event::Stop));
+        run.run_for(MAX_STOP / 2)?;
+        assert_eq!(run.count("halts_as_asked"), 5);
+        assert!(run.count("elections") <= elections + 1, "only the restart needs one");
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [laggard, ..]) = run.leader_and_followers(Committee::Main)?;
+    let share_percent = |run: &mut Run, length| {
+        let judged = |run: &Run| {
+            let own = run.world.status(laggard).map_or(0, |it| it.counters.get("proofs_judged"));
+            (own, run.count("proofs_judged"))
+        };
+        let before = judged(run);
+        run.run_loaded(length)?;
+        let after = judged(run);
+        Check::Ok(100 * (after.0 - before.0) / (after.1 - before.1))
+    };
+    run.world.machine(laggard).processor_slowness = 3;
+    assert!(share_percent(&mut run, seconds(40))? < 5);
+    assert_eq!(run.count("verifiers_slow"), 0, "it is not so slow as to be given up on");
+
+    run.world.machine(laggard).processor_slowness = 1;
+    run.run_for(seconds(60))?;
+    assert!(share_percent(&mut run, seconds(10))? > 15);
+    run.finish()
+}
+
+#[test]
 fn a_source_that_hears_of_one_final_credit_keeps_the_receipt_after_it() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
     let first = ticket(run.pay(0, 1)?);
