@@ -22,12 +22,12 @@ left they get it back, because payments come before proofs. That version was not
 | `block.group_commit_us` | acknowledgement p99, 4 shards | 64 shards | credit p99, 64 shards |
 |---|---|---|---|
 | 2,000 | 9.7; 10.7 | | |
-| 1,000, now the default | 8.0; 9.3 | 34.5 | 1,736 |
+| 1,000, then the default | 8.0; 9.3 | 34.5 | 1,736 |
 | 4,000 | | 26.2 | 1,666 |
 
 We chose 1 ms from the first column. At 64 shards, fewer rounds were *quicker*, because the leaders' machines were full and
 packets are what fills them. The two runs there also differ in verifiers and in fourteen members, so the gain is not all the
-setting's. A round that lengthens when the leader is short of CPU would suit both. It is not built.
+setting's. A round that lengthens when the leader is short of CPU would suit both, and [was built later](032-packets-and-laggards.md).
 
 ## What made no difference
 

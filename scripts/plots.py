@@ -8,9 +8,8 @@ import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
 CAPACITY_P99_MS = 2000
-# Means over the five minutes at the full target, from the members' logs. The last two are what is
-# left of the time to the anchor, and of the median credit wait.
-STAGES_MS = {"wait for the seal": 250, "seal": 12, "prove": 1069, "verify": 44, "anchor": 32, "the rest": 21}
+# Medians at the full target, from the members' logs. The last is what is left of the median credit wait.
+STAGES_MS = {"wait for the seal": 250, "seal": 10, "prove": 1057, "verify": 51, "anchor, pull, credit": 54}
 
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "kedge", "figure.figsize": (7, 3.6)})
 plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "legend.frameon": False})
@@ -91,9 +90,10 @@ def growth(run, window=3):
     save("growth", xlabel="seconds", ylabel=f"thousands a second, over {window} s")
 
 
-curve, full = read("scaling.jsonl"), read("full-target.jsonl")
+curve = read("scaling.jsonl")
+full = [run for run in read("full-target.jsonl") if run["ledger"] == "third"]
 scaling(curve)
-wait_against_load(curve + [run for run in full if run["ledger"] == "second"])
+wait_against_load(curve + [run for run in full if run["name"] in ("five minutes", "raised")])
 stages()
 power_loss(next(run for run in full if run["name"] == "power loss"))
 growth([run for run in read("growth.jsonl") if run["name"] == "growing"][-1])
