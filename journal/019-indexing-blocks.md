@@ -126,4 +126,4 @@ verifying it, which leaves 150 for the acknowledgement. That takes 30 ms as a ru
 It is neither the disk nor checkpoints. We think that it is the bursts of each block, when all five members close and hash it at once and
 the client reports 200,000 transfers final, on cores that are three quarters busy anyway. We have not shown it.
 
-We would next sign a digest of a batch, since SHA-512 runs over each transfer ten times, and encode a proof while its cost is burnt.
+We would next sign a digest of a batch, since SHA-512 runs over each transfer nine times, and encode a proof while its cost is burnt.
