@@ -53,8 +53,8 @@ promise covers. It reported 50 records taken back, and four other rules broken.
 
 ## What was run
 
-All on one shared machine whose 20 cores had several times as much work as they could do, so no time means
-anything. Two shards grow to three. A record is one of a feed's. Faults include moves and revocations.
+All but the last were on one shared machine whose 20 cores had more work than they could do, so no time means
+anything. Two shards grow to three, except in `--quick`. A record is one of a feed's. Faults include moves and revocations.
 
 | `python -m review` | commit | calls | records | faults | violations |
 |---|---|--:|--:|--:|--:|
@@ -64,8 +64,35 @@ anything. Two shards grow to three. A record is one of a feed's. Faults include 
 | `--seconds 480` | 24318cd | 105,813 | 308,012 | 320 | 0 |
 | `--dev --seconds 300` | 24318cd | 75,258 | 223,375 | 173 | 0 |
 | `--seconds 180` | 6146a51 | 93,143 | 206,659 | 188 | 0 |
+| `--seconds 300` | 5fb9e67 | 127,096 | 286,003 | 309 | 0 |
+| `--dev --seconds 180` | 5fb9e67 | 83,956 | 197,820 | 162 | 0 |
+| `--quick` | 5fb9e67 | 18,955 | 35,498 | 23 | 0 |
+| on 21 virtual machines | 5fb9e67 | 160,354 | 399,171 | 293 | 0 |
 
 In the two at 24318cd, the tap did not know a new kind of message, and dropped links where it should have forged.
+
+### After the last fixes
+
+A reviewer who had written none of 5fb9e67 repeated the whole check on its release build. Those are the last four
+rows. Each was run once, and `--quick` caught all 22 falsified records. The three on one machine had these faults:
+
+| | Times |
+|---|--:|
+| two members killed; paused; all five restarted in turn | 23; 24; 23 |
+| all five killed, and two lose their disks | 23 |
+| two disks empty; old; with flipped bits | 23; 23; 23 |
+| slow provers; liars | 23; 23 |
+| a minority cut off; cut one way; flapping; a forgetful majority | 13; 12; 13; 13 |
+| a majority dead; every node killed | 6; 2 |
+| a shard admitted; a leader's address changed; a backup restored | 2; 2; 1 |
+| moves; revocations | 161; 61 |
+
+The virtual machines had 73 faults from outside, among them 20 losses of power, beside 158 moves, 7 rebalances and 55
+revocations. [The docs](../docs/fault-testing.md#over-http-while-buckets-move) list them. The same reviewer ran the fault
+runner with three fresh seeds: [1,891,185 operations](../docs/fault-testing.md#the-latest-check), and no violation.
+
+The reviewer also read 353a048, 181fa9f, c1c8156 and 545068d. They change whom a prover asks first, and drop one
+message at a member that is stopping, so they can cost only time. None touches a test that was there, and the last adds two.
 
 ## What was found
 
@@ -76,9 +103,13 @@ payer's nonce for its own. Here it then refused every file, saying that the ledg
 pay a line twice. It had been mended minutes before, in ca3bbe8. The first runs *missed* it, because nobody paid
 that account, and it showed only on three shards, where the bank is its neighbour. Now the wallets pay it.
 
-**One waste of time, not mended.** When all five members of a committee got SIGTERM at once, under load, they passed
-the lead round and round: about 1,400 terms, until their five seconds were up. It seems that a member that is stopping
-still takes the lead. This was seen by accident, at 6146a51, and the check stops members only one at a time.
+**One waste of time.** When all five members of a committee got SIGTERM at once, under load, they passed
+the lead round and round: about 1,400 terms, until their five seconds were up. A member that was stopping still took
+the lead. This was seen by accident, at 6146a51, since the check stops members only one at a time, and 181fa9f mended it.
+At 5fb9e67 it was tried on the virtual machines. The main shard then had one new leader and shard 0 had two, counting
+the election after the restart, and the slowest member stopped in 2.4 s.
+
+**Nothing new at 5fb9e67.**
 
 **Where the documents fell short:**
 
@@ -90,8 +121,10 @@ still takes the lead. This was seen by accident, at 6146a51, and the check stops
 
 ## What was not checked
 
-- Power loss, full disks, wrong clocks, lossy networks and separate machines. Killing a process keeps what it had
-  not synced, so these runs say nothing of `fsync`.
+- Torn sectors, disks that lie about a sync, and clocks that differ within a committee. Power was cut at random, which
+  [says little about `fsync`](009-what-the-fault-runner-found.md#power-loss-alone-did-not-catch-an-early-acknowledgement).
+- On separate machines: admissions, changes of address, flipped bits, liars and restoring.
+- Moves of large buckets. Each of these held a few accounts.
 - gRPC, the Rust client except through the command line, the console and metrics.
 - Retention, certificates' expiry, `replace` and `vouch`.
 - Liars who sign. The tap has certificates and no signing keys, so it never makes a *signed* false verdict, and
