@@ -126,3 +126,24 @@ disk, since each job runs in one step; the limits on waiting reads and cuts, whi
 thousands; or anything in `node`, `gateway` and `client`. Liars leave alone the parts of an archived block
 that no header covers (its times and each account's balances before and after). For those, a member that
 refills its archive trusts its colleague.
+
+## Not mended: forged accounts in a checkpoint
+
+    kedge-lab sim --seeds 120079    # fails at 5fb9e67
+
+Of seeds 100,000 to 139,999 at 5fb9e67, this one failed ([the report](../docs/results/simulation-5fb9e67.json)). A lying member flipped one bit
+of the checkpoint that it sent a colleague, among the accounts that are staged for a bucket on its way in. Nothing anchored
+covers those, so the checkpoint was taken. We had reasoned that false accounts are harmless, since they cannot match a hand-over.
+But *whether* they match decides whether a piece executes. The colleague left out a piece that the other four executed.
+
+It found that out when the block's headers were compared, and stopped to rebuild, as it should. Its header had no other signature, so
+it could not be anchored. But between the piece and the comparison its state was wrong. It could have answered reads from it
+or, had it been elected, acknowledged payments. The seed shows neither, and nothing prevents them.
+
+It takes a liar: disks and links have checksums of their own. The flaw is as old as moving buckets.
+
+| remedy | |
+|---|---|
+| A checksum over the staged accounts | It would make the seed pass and mend nothing, since a liar can compute one. |
+| Stop at a piece whose accounts are not at hand | No wrong answer, but a leader that proposed such a piece would stop all five for good. |
+| Have the leader's piece say that they were at hand; a member that lacks them waits, and fetches them from a colleague | They are checked against the hand-over's root, so nobody is trusted. It still needs an answer to a leader that says so falsely. **We would start here.** |

@@ -1,9 +1,9 @@
 //! A shard's replicated state at an anchored seal.
 //!
 //! Cutting the log only at such a seal leaves every member able to rebuild, and so to prove, every
-//! block that is not yet anchored. It also means that a checkpoint need not be trusted: all of it
-//! is checked against the main shard's signatures whenever it is read, except for accounts that are
-//! staged, which count for nothing until they match a hand-over.
+//! block that is not yet anchored. It is checked against the main shard's signatures whenever it is
+//! read, except for accounts that are staged. False ones can never be adopted, but a member that is
+//! sent them leaves out the piece that should adopt them, and diverges (journal 008).
 
 use std::{io, sync::Arc};
 
