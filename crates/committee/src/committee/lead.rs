@@ -44,7 +44,7 @@ impl Committee {
 
     /// If it leads, how far the log is committed. Followers alone can take that past its own disk.
     pub fn committed_as_leader(&self) -> Option<LogIndex> {
-        self.leadership.as_ref().map(|_| self.replica.committed().index)
+        self.leadership.as_ref().map(|_| self.committed())
     }
 
     /// Whether a hand-over has begun, and has neither succeeded nor been given up.
