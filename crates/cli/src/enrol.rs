@@ -12,6 +12,7 @@ use kedge_service::Readiness;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    output,
     provision::{Address, Ledger},
     target::{operator_key, seconds},
     wait,
@@ -75,9 +76,9 @@ pub(crate) fn prepare(args: PrepareArgs) -> Result<()> {
     topology.assign_ports();
     for node in ledger.extend(topology)? {
         let address = ledger.topology.address(node)?.to_string();
-        println!("{address:<24} {}", ledger.node_folder(node).display());
+        output::print_line(format_args!("{address:<24} {}", ledger.node_folder(node).display()))?;
     }
-    eprintln!(
+    output::remark!(
         "\nCopy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
          Then run `kedge admit`."
     );
@@ -88,9 +89,9 @@ pub(crate) fn admit(office: Office) -> Result<()> {
     let mut ledger = Ledger::open(&office.dir)?;
     office.run(&mut ledger, async |session| {
         if session.admit_all().await? == 0 {
-            eprintln!("Every node that has been prepared is admitted already.");
+            output::remark!("Every node that has been prepared is admitted already.");
         } else {
-            eprintln!(
+            output::remark!(
                 "A new shard holds no accounts until `kedge rebalance` has moved some to it."
             );
         }
@@ -102,8 +103,10 @@ pub(crate) fn relocate(RelocateArgs { place, address }: RelocateArgs) -> Result<
     let mut ledger = Ledger::open(&place.office.dir)?;
     place.settle(&mut ledger, address)?;
     let (node, folder) = (place.node, ledger.node_folder(place.node));
-    println!("{} {}", ledger.topology.address(node)?, folder.display());
-    eprintln!("Give {node} the node.toml and peers.toml from that folder, and start it there.");
+    output::print_line(format_args!("{} {}", ledger.topology.address(node)?, folder.display()))?;
+    output::remark!(
+        "Give {node} the node.toml and peers.toml from that folder, and start it there."
+    );
     Ok(())
 }
 
@@ -114,7 +117,7 @@ impl Placement {
         if self.files_only {
             ledger.topology.relocate(node, address)?;
             ledger.write_addresses()?;
-            eprintln!(
+            output::remark!(
                 "Copy that node's peers.toml over every other node's, which needs no restart. Once \
                  the main shard is back, run `kedge relocate` without --files-only."
             );
@@ -193,7 +196,7 @@ impl Session<'_> {
         let made = self.client.amend(&signed).await;
         let evidence =
             made.with_context(|| format!("edition {edition} ({clause}) is not confirmed"))?;
-        eprintln!(
+        output::remark!(
             "Edition {edition}: {clause}, at anchored height {}.",
             evidence.main.block.height
         );

@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::provision::{Ledger, Topology};
+use crate::{
+    output,
+    provision::{Ledger, Topology},
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -25,9 +28,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
 /// Says which folder goes to which machine.
 pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
     for (node, address) in ledger.topology.nodes() {
-        println!("{:<24} {}", address.to_string(), ledger.node_folder(node).display());
+        output::print_line(format_args!(
+            "{:<24} {}",
+            address.to_string(),
+            ledger.node_folder(node).display()
+        ))?;
     }
-    eprintln!(
+    output::remark!(
         "\nMade ledger {}.\n\
          Copy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
          Clients use {}. Keep that and the operator folder secret, and back them up.",

@@ -2,6 +2,8 @@
 //!
 //! Results go to stdout, and progress and errors to stderr. Success, and only success, exits 0.
 
+#![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe")]
+
 mod accounts;
 mod audit;
 mod backup;

@@ -1,6 +1,6 @@
 //! `kedge vouch` and `kedge proof-cost`: what only the operator may do.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -51,8 +51,8 @@ pub(crate) fn vouch(args: VouchArgs) -> Result<()> {
         let status = member.status().await.with_context(|| format!("{node} must be running"))?;
         let readiness = status.readiness;
         ensure!(readiness == Readiness::Waiting, "{node} is {readiness}, and needs nobody's word");
-        status.waiting_for.iter().for_each(|what| eprintln!("{node} is waiting: {what}\n"));
-        eprintln!("{VOUCH_WARNING}\n");
+        status.waiting_for.iter().for_each(|what| output::remark!("{node} is waiting: {what}\n"));
+        output::remark!("{VOUCH_WARNING}\n");
         if !args.yes {
             confirm(node)?;
         }
@@ -94,7 +94,7 @@ pub(crate) fn proof_cost(args: ProofCostArgs) -> Result<()> {
 
 fn confirm(node: NodeId) -> Result<()> {
     ensure!(io::stdin().is_terminal(), "nothing was done; add --yes if you are sure");
-    eprint!("Type the member's name to vouch for it: ");
+    write!(io::stderr(), "Type the member's name to vouch for it: ")?;
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(answer.trim() == node.to_string(), "that is not {node}, so nothing was done");
     Ok(())

@@ -37,11 +37,20 @@ pub(crate) enum Unpaid {
 #[error("{1}")]
 pub(crate) struct Explained(pub(crate) Unpaid, pub(crate) &'static str);
 
+/// A line on stderr. Unlike `eprintln!`, it lets the work go on if nobody is reading any more.
+macro_rules! remark {
+    ($($text:tt)+) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($text)+);
+    }};
+}
+pub(crate) use remark;
+
 /// Reports `error`, and gives the code that goes with it.
 pub(crate) fn exit_with(error: &anyhow::Error) -> ExitCode {
     // A reader such as `head` has seen enough, and needs no message.
     if error.downcast_ref().is_none_or(|it: &io::Error| it.kind() != io::ErrorKind::BrokenPipe) {
-        eprintln!("error: {error:#}");
+        remark!("error: {error:#}");
     }
     let explained = error.downcast_ref().map(|Explained(unpaid, _)| unpaid);
     let unpaid = explained.or(error.downcast_ref());

@@ -30,7 +30,7 @@ pub(crate) fn run(Args { mut nodes, dir, days }: Args) -> Result<()> {
         ledger.write_certificate(node, days)?;
         output::print_line(format!("{address} {}", ledger.node_folder(node).display()))?;
     }
-    eprintln!(
+    output::remark!(
         "Copy {} and {} from each folder above to its machine. The node takes them up within a \
          second, with no restart, and `kedge status` shows that it has.",
         file::TLS_KEY,

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 
 use crate::{
     enrol::Placement,
+    output,
     provision::{Address, Ledger},
 };
 
@@ -47,8 +48,10 @@ pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<(
     ledger.write_node(node)?;
 
     let (new, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
-    println!("{new} {}", folder.display());
-    eprintln!("Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there.");
+    output::print_line(format_args!("{new} {}", folder.display()))?;
+    output::remark!(
+        "Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there."
+    );
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use kedge_ledger::ShardId;
 
-use crate::provision::Ledger;
+use crate::{output, provision::Ledger};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -18,6 +18,6 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    println!("{}", Ledger::open(&args.dir)?.seed(args.shard)?.display());
+    output::print_line(Ledger::open(&args.dir)?.seed(args.shard)?.display())?;
     Ok(())
 }

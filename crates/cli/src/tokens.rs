@@ -41,7 +41,7 @@ pub(crate) fn issue(args: IssueArgs) -> Result<()> {
     let grant = Grant { id, scope: args.scope };
     let token = Token::issue(cluster.genesis.id(), operator_key(&cluster)?, grant);
     let value = json!({ "token": token, "id": id, "scope": args.scope.to_string() });
-    eprintln!(
+    output::remark!(
         "Note who gets token {id}: nothing else records it, and `kedge revoke {id}` ends it."
     );
     output::print(args.target.json, &value, || &token)

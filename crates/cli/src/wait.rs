@@ -71,7 +71,7 @@ pub(crate) async fn until(
             bail!("{obstacle}; stop no other member of its committee, and look at its log");
         }
         if reported.elapsed() >= REPORT_INTERVAL {
-            eprintln!("Still waiting: {obstacle}");
+            output::remark!("Still waiting: {obstacle}");
             reported = Instant::now();
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -137,3 +137,17 @@ fn a_member_replaced_at_a_new_address_is_found_by_colleagues_that_were_not_resta
     dev.node("shard-0-2").kill();
     pay();
 }
+
+#[test]
+fn a_command_that_nobody_listens_to_goes_on_without_remarks_and_fails_without_results() {
+    let unread = || std::io::pipe().unwrap().1;
+    let dev = Dev::start(&["--shards", "1"]);
+    let code = |args: &[&str]| {
+        let mut command = kedge(args);
+        command.arg("--dir").arg(dev.path()).stdout(unread()).stderr(unread());
+        command.status().unwrap().code()
+    };
+    assert_eq!(code(&["dev-grow", "--shards", "2"]), Some(0));
+    assert_eq!(code(&["dev-grow", "--shards", "1"]), Some(1));
+    assert_eq!(code(&["seed", "--shard", "0"]), Some(1));
+}

@@ -58,7 +58,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         fs::rename(draft.path(), &path).with_context(|| format!("cannot create {shown}"))?;
         File::open(parent)?.sync_all()?;
         output::print(args.target.json, &found, || audit::summary(&found))?;
-        eprintln!(
+        output::remark!(
             "Wrote {shown}. It holds accounts and receipts, but no history and no secrets.\n\
              `kedge restore` will need the genesis file too."
         );

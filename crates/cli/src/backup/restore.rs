@@ -79,7 +79,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let ledger = Ledger::restore(&args.dir, topology, old.supply, contents.accounts, seed)?;
     write_file(&args.dir.join(SETTLED), settled, PUBLIC)?;
     let (old, new, height) = (old.id().to_string(), ledger.genesis.id().to_string(), found.height);
-    eprintln!(
+    output::remark!(
         "{}\n\n\
          This is a NEW ledger. It starts from ledger {old} at anchored height {height}.\n\
          Nothing that came after that height is in it, even if it was acknowledged or final.\n\

@@ -149,7 +149,9 @@ pub(crate) fn merge(args: MergeArgs) -> Result<()> {
              outcomes files"
         );
         ensure!(is_as_implied, "the ledger is not what the outcomes imply");
-        eprintln!("Both audits passed, and every balance and nonce is what the outcomes imply.");
+        output::remark!(
+            "Both audits passed, and every balance and nonce is what the outcomes imply."
+        );
     }
     Ok(())
 }
@@ -170,7 +172,7 @@ impl Args {
         };
         let bench = Bench::prepare(&to.client, to.trial()?, self.plan()?, options).await?;
         for shard in bench.shards_down() {
-            eprintln!(
+            output::remark!(
                 "warning: shard {shard} does not answer; its payments are held until it does"
             );
         }
@@ -225,16 +227,20 @@ fn show(results: &Results, json: bool) -> Result<()> {
         [summary::of(report)].into_iter().chain(checked).collect::<Vec<_>>().join("\n\n")
     })?;
     if report.generator.fell_behind {
-        eprintln!(
+        output::remark!(
             "warning: the generator fell behind, which is in the waits; split it with --part"
         );
     }
     if !report.settled {
-        eprintln!("warning: the drain ended before all that was acknowledged had been anchored");
+        output::remark!(
+            "warning: the drain ended before all that was acknowledged had been anchored"
+        );
     }
     let declined = report.counts.declined as f64 / report.counts.offered as f64;
     if report.run.recipe.is_some() && declined > USUAL_DECLINES {
-        eprintln!("warning: accounts ran out of money; make a ledger with a larger --balance");
+        output::remark!(
+            "warning: accounts ran out of money; make a ledger with a larger --balance"
+        );
     }
     ensure!(
         check.as_ref().is_none_or(|check| check.ok),

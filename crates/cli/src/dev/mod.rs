@@ -27,6 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{fleet::Fleet, ports::Claim};
 use crate::{
+    output,
     provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
     wait,
 };
@@ -118,7 +119,7 @@ fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     );
     Ledger::discard_incomplete(folder);
 
-    eprintln!("Making a ledger in {}", folder.display());
+    output::remark!("Making a ledger in {}", folder.display());
     let ledger = Ledger::create(folder, topology, true)?;
     let fleet = Fleet::new(folder, &ledger);
     Ok((ledger, ports, fleet))
@@ -134,7 +135,7 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     ledger.topology.check()?;
     take_folder(folder)?;
 
-    eprintln!("Resuming the ledger in {}", folder.display());
+    output::remark!("Resuming the ledger in {}", folder.display());
     let fleet = Fleet::new(folder, &ledger);
     let ports = ports::reclaim(&before).map_or_else(|| claim_all(&mut ledger.topology), Ok)?;
     if ledger.topology != before {
@@ -198,11 +199,11 @@ async fn supervise(
                     ports.extend(&ledger.topology);
                     fleet.start(&ledger)
                 });
-                started.unwrap_or_else(|error| eprintln!("cannot start the new nodes: {error:#}"));
+                started.unwrap_or_else(|error| output::remark!("cannot start the new nodes: {error:#}"));
             }
         }
         for (node, status) in fleet.reap() {
-            eprintln!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
+            output::remark!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
         }
     }
 }

@@ -30,7 +30,7 @@ pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_
         anyhow::Ok(())
     };
     if let Err(error) = greeting.await {
-        let _ = writeln!(io::stderr(), "warning: {error:#}");
+        crate::output::remark!("warning: {error:#}");
     }
 }
 

@@ -128,7 +128,7 @@ async fn follow(
     mut survey: Survey,
     most: u16,
 ) -> Result<u64> {
-    eprintln!("{}", describe(&survey.flows()));
+    output::remark!("{}", describe(&survey.flows()));
     let most = client.largest_batch().min(most.into());
     let bar = output::progress("buckets moved", plan(&survey.map, survey.shards).len() as u64);
     loop {
@@ -143,7 +143,11 @@ async fn follow(
             try_join_all(orders.into_iter().map(each)).await?;
             bar.inc(count);
             if bar.is_hidden() {
-                eprintln!("{} of {} buckets moved", bar.position(), bar.length().unwrap_or(0));
+                output::remark!(
+                    "{} of {} buckets moved",
+                    bar.position(),
+                    bar.length().unwrap_or(0)
+                );
             }
         }
         survey = Survey::take(client).await?;

@@ -247,7 +247,7 @@ fn sum_up(reports: &[Report], json: bool) -> Result<()> {
             &json!({ "paid": paid, "paid_earlier": earlier, "left": left, "lines": reports }),
         )?;
     }
-    eprintln!("{paid} paid now, {earlier} paid earlier, {left} left");
+    output::remark!("{paid} paid now, {earlier} paid earlier, {left} left");
     let advice = "some lines are left; run the same command again, which pays nobody twice";
     let worst = reports.iter().filter_map(|report| report.unpaid).max();
     worst.map_or(Ok(()), |unpaid| Err(Explained(unpaid, advice).into()))
