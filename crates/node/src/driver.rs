@@ -30,7 +30,7 @@ use crate::{
 /// The core sleeps no longer than this, whatever the host's deadline.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 /// The index's own folder, within the data folder.
-const INDEX_FOLDER: &str = "index";
+pub(crate) const INDEX_FOLDER: &str = "index";
 
 /// The gateway's way to the core.
 pub(crate) struct Door {

@@ -1,8 +1,12 @@
 //! What a node asks of the operating system about itself.
 
-use std::{fs, io, num::NonZeroUsize, os::unix::net::SocketAddr, panic, thread, time::Duration};
+use std::{
+    fs, io, num::NonZeroUsize, os::unix::net::SocketAddr, panic, path::PathBuf, thread,
+    time::Duration,
+};
 
 use kedge_host::Lane;
+use kedge_store::FjallIndex;
 #[cfg(target_os = "linux")]
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::{
@@ -10,12 +14,15 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-/// A panic means a broken invariant, and no other thread may carry on from that.
-pub(crate) fn abort_on_panic() {
+/// A panic means a broken invariant, and no other thread may carry on from that. The index
+/// in `index_folder` is the exception: its library panics over damage, and it can be built again.
+pub(crate) fn abort_on_panic(index_folder: PathBuf) {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !FjallIndex::handle_panic(&index_folder) {
+            std::process::abort();
+        }
     }));
 }
 

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     BadSetting, Config, PkiError,
     addresses::AddressBook,
-    driver::{Door, Driver, Opener},
+    driver::{Door, Driver, INDEX_FOLDER, Opener},
     file,
     follow::follow,
     inbox::{Arrivals, Inbox, inbox},
@@ -68,7 +68,7 @@ pub enum NodeError {
 ///
 /// After one signal it passes its duties on first. A second one stops it at once.
 pub fn run(config: Config) -> Result<(), NodeError> {
-    process::abort_on_panic();
+    process::abort_on_panic(config.data.join(INDEX_FOLDER));
     process::allow_many_files();
     if config.settings.runtime.prover_processors.is_some_and(|count| count > 0) {
         keep_off_provers().map_err(NodeError::System)?;

@@ -7,11 +7,16 @@
 //!
 //! `fjall` also believes its *manifests*, the lists of its tables, without looking at the checksums
 //! that it keeps of them. So a start looks first.
+//!
+//! And it asserts on some of what it reads. Such a panic is taken for damage: see
+//! [`FjallIndex::handle_panic`].
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use borsh::BorshDeserialize;
 use fjall::config::PartitioningPolicy;
@@ -25,6 +30,11 @@ use crate::error::About;
 use crate::{Result, Settings, StoreError};
 
 const NAME: &str = "the history index";
+const TREE_FOLDER: &str = "tree";
+/// An empty file in the tree's folder, which has the next start wipe it.
+const PANICKED: &str = "panicked";
+/// What `fjall` calls the thread that flushes and compacts.
+const WORKER_THREAD: &str = "fjall:worker";
 
 // The first byte of every key in the tree.
 const LATEST: u8 = 0;
@@ -38,6 +48,11 @@ const MAX_MEMTABLE_BATCHES: u64 = RING_BATCHES / 8;
 /// The least that `fjall` accepts. A start replays up to about this much.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_OPEN_FILES: usize = 64;
+
+thread_local! {
+    /// Whether this thread is inside [`guarded`].
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
 
 /// An index in a folder of its own. It runs one thread, for flushes and compaction.
 pub struct FjallIndex {
@@ -62,7 +77,7 @@ impl FjallIndex {
     pub fn open(path: impl AsRef<Path>, settings: &Settings) -> Result<Self> {
         settings.check()?;
         let _lock = lock_folder(path.as_ref())?;
-        let path = std::path::absolute(path).about(NAME)?.join("tree");
+        let path = std::path::absolute(path).about(NAME)?.join(TREE_FOLDER);
         let (tree, wiped) = match Tree::open(&path, settings) {
             Ok(tree) => (tree, None),
             Err(error @ (StoreError::Damaged { .. } | StoreError::Io { .. })) => {
@@ -77,6 +92,20 @@ impl FjallIndex {
     /// Why the index was wiped when it was opened, if it was.
     pub fn wiped(&self) -> Option<&str> {
         self.wiped.as_deref()
+    }
+
+    /// For a panic hook that would end the process: tells whether this panic is about to be caught,
+    /// and reported as damage to the index at `path`.
+    ///
+    /// A panic of `fjall` can still end the process, if it is on its own thread or is followed by
+    /// one in a destructor. So after any, the index is also marked for the next start to wipe.
+    pub fn handle_panic(path: &Path) -> bool {
+        let is_guarded = IS_GUARDED.get();
+        if is_guarded || thread::current().name() == Some(WORKER_THREAD) {
+            // If this fails, the next start meets the same panic and tries again.
+            _ = File::create(path.join(TREE_FOLDER).join(PANICKED));
+        }
+        is_guarded
     }
 
     /// Moves every row into a table, so that a test knows where to find them.
@@ -145,7 +174,11 @@ impl Index for FjallIndex {
 
     fn clear(&self) -> Result<()> {
         let mut tree = self.tree.write();
-        *tree = None;
+        // After one panic, closing it may cause another.
+        _ = guarded(|| {
+            *tree = None;
+            Ok(())
+        });
         wipe(&self.path).about(NAME)?;
         *tree = Some(Tree::open(&self.path, &self.settings)?);
         Ok(())
@@ -154,6 +187,9 @@ impl Index for FjallIndex {
 
 impl Tree {
     fn open(path: &Path, settings: &Settings) -> Result<Self> {
+        if path.join(PANICKED).exists() {
+            return Err(damaged("it has caused a panic"));
+        }
         if !guarded(|| Ok(manifests_are_sound(path)?))? {
             return Err(damaged("a list of its tables fails its check"));
         }
@@ -257,7 +293,10 @@ fn wipe(path: &Path) -> io::Result<()> {
 
 /// Calls into `fjall`, which asserts on some of the bytes that it reads.
 fn guarded<T>(action: impl FnOnce() -> fjall::Result<T>) -> Result<T> {
-    match catch_unwind(AssertUnwindSafe(action)) {
+    IS_GUARDED.set(true);
+    let result = catch_unwind(AssertUnwindSafe(action));
+    IS_GUARDED.set(false);
+    match result {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))))
             if error.raw_os_error().is_some() && !is_damage(&error) =>

@@ -209,3 +209,17 @@ fn removed_rows_stay_removed_after_a_restart() {
     drop(index);
     assert_eq!(whole_batches(&open()).unwrap(), 1);
 }
+
+#[test]
+fn a_panic_condemns_the_index_only_if_it_is_on_the_thread_that_compacts() {
+    for (thread, batches) in [("core", 1), ("fjall:worker", 0)] {
+        let folder = tempfile::tempdir().unwrap();
+        closed_index(folder.path(), 1);
+        let path = folder.path().to_owned();
+        let hook = move || FjallIndex::handle_panic(&path);
+        let hook = std::thread::Builder::new().name(thread.into()).spawn(hook).unwrap();
+        assert!(!hook.join().unwrap(), "nothing would catch it");
+        let index = FjallIndex::open(&folder, &settings()).unwrap();
+        assert_eq!(whole_batches(&index).unwrap(), batches);
+    }
+}
