@@ -1,16 +1,19 @@
-//! Files of comma-separated numbers and words, read a line at a time. Nothing is ever quoted.
+//! Files of comma-separated numbers and words, read a line at a time.
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, Chain, Read, Take},
     path::{Path, PathBuf},
     str::FromStr,
 };
 
+use csv::{ReaderBuilder, StringRecord, Terminator};
 use kedge_ledger::AccountId;
 
 /// Several times the longest line that makes sense. A longer one is an error.
-const MAX_LINE_BYTES: u64 = 1024;
+const MAX_LINE_BYTES: usize = 1024;
+/// How much of a file is read in search of a line's end. The library would go on for ever.
+const MAX_SEARCH_BYTES: u64 = 1 << 20;
 
 /// Why a trace, an outcomes file or an export cannot be read.
 #[derive(Debug, thiserror::Error)]
@@ -58,19 +61,21 @@ pub enum BadLine {
 pub(crate) struct Reader<const COLUMNS: usize> {
     path: PathBuf,
     header: &'static str,
-    file: BufReader<File>,
-    line: Vec<u8>,
-    number: u64,
+    /// The file and a newline, so that the last line is counted like any other.
+    lines: csv::Reader<Take<Chain<File, &'static [u8]>>>,
+    line: StringRecord,
 }
 
 impl<const COLUMNS: usize> Reader<COLUMNS> {
     pub(crate) fn open(path: &Path, header: &'static str) -> Result<Self, FileError> {
         let file = File::open(path).map_err(|error| FileError::Io(path.into(), error))?;
-        let file = BufReader::new(file);
-        let mut reader = Self { path: path.into(), header, file, line: Vec::new(), number: 0 };
-        let is_header =
-            |names: [&str; COLUMNS]| Ok(names.join(",").trim_start_matches('\u{feff}') == header);
-        match reader.next(is_header) {
+        let lines = ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .terminator(Terminator::Any(b'\n'))
+            .from_reader(file.chain(&b"\n"[..]).take(0));
+        let mut reader = Self { path: path.into(), header, lines, line: StringRecord::new() };
+        match reader.next(|names| Ok(names.join(",") == header)) {
             Some(Ok(true)) => Ok(reader),
             Some(Err(error @ FileError::Io(..))) => Err(error),
             _ => Err(FileError::Line(reader.path, 1, BadLine::Header(header))),
@@ -82,26 +87,25 @@ impl<const COLUMNS: usize> Reader<COLUMNS> {
         &mut self,
         parse: impl FnOnce([&str; COLUMNS]) -> Result<T, BadLine>,
     ) -> Option<Result<T, FileError>> {
-        loop {
-            self.line.clear();
-            self.number += 1;
-            match self.file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut self.line) {
-                Err(error) => return Some(Err(FileError::Io(self.path.clone(), error))),
-                Ok(0) => return None,
-                Ok(_) if self.line.trim_ascii().is_empty() => {}
-                Ok(_) => break,
+        self.lines.get_mut().set_limit(MAX_SEARCH_BYTES);
+        let is_endless = loop {
+            match self.lines.read_record(&mut self.line) {
+                Err(error) => return Some(Err(FileError::Io(self.path.clone(), error.into()))),
+                Ok(_) if self.lines.get_ref().limit() == 0 => break true,
+                Ok(false) => return None,
+                Ok(true) if self.line.len() == 1 && self.line[0].trim().is_empty() => {}
+                Ok(true) => break false,
             }
-        }
-        let text = String::from_utf8_lossy(&self.line);
-        let parsed = if self.line.len() as u64 == MAX_LINE_BYTES {
+        };
+        let parsed = if is_endless || self.line.as_slice().len() > MAX_LINE_BYTES {
             Err(BadLine::TooLong)
-        } else if text.split(',').count() != COLUMNS {
+        } else if self.line.len() != COLUMNS {
             Err(BadLine::Columns(self.header))
         } else {
-            let mut fields = text.split(',');
-            parse(std::array::from_fn(|_| fields.next().unwrap_or_default().trim()))
+            parse(std::array::from_fn(|column| self.line[column].trim()))
         };
-        Some(parsed.map_err(|flaw| FileError::Line(self.path.clone(), self.number, flaw)))
+        let number = self.lines.position().line() - u64::from(!is_endless);
+        Some(parsed.map_err(|flaw| FileError::Line(self.path.clone(), number, flaw)))
     }
 }
 

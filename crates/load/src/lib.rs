@@ -22,7 +22,6 @@ mod workload;
 
 pub use audit::*;
 pub use bench::*;
-pub use csv::{BadLine, FileError};
 pub use fingerprint::*;
 pub use outcomes::*;
 pub use part::*;
@@ -33,3 +32,5 @@ pub use settle::*;
 pub use standings::*;
 pub use trace::*;
 pub use workload::*;
+
+pub use self::csv::{BadLine, FileError};

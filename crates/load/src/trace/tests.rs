@@ -13,7 +13,8 @@ fn read(text: &str) -> Result<Vec<Payment>, (u64, BadLine)> {
 
 #[test]
 fn a_trace_may_name_the_treasury_a_missing_payee_and_the_payer_itself() {
-    let text = "\u{feff}at_us,from,to,amount\r\n0,0,99,5\r\n\r\n0, 10, 10, 18446744073709551615";
+    let text =
+        "\u{feff}at_us,from,to,amount\r\n0,0,\"99\",5\r\n\r\n0, 10, 10, 18446744073709551615";
     let payment = |payer, payee, amount| Payment {
         due_us: 0,
         payer: account(payer),
@@ -36,9 +37,11 @@ fn a_bad_line_is_named() {
         ("5,1,2,-1", field("amount", "-1")),
         ("5,1,1099511627776,1", field("to", "1099511627776")),
         (&"5".repeat(2000), BadLine::TooLong),
+        (&"5".repeat(2 << 20), BadLine::TooLong),
     ] {
         assert_eq!(read(&format!("{HEADER}\n5,1,2,1\n{line}\n")), Err((3, flaw)));
     }
+    assert_eq!(read(&format!("{HEADER}\r\n\r\n\n5,1,2,0")), Err((4, BadLine::ZeroAmount)));
     for text in ["", "5,1,2,1\n", "at_us,to,from,amount\n"] {
         assert_eq!(read(text), Err((1, BadLine::Header(HEADER))));
     }
