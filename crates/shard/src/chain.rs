@@ -1,5 +1,7 @@
 //! The replicated state of a shard: what its log's entries build, the same in every member.
 
+mod checkpointing;
+mod lookup;
 mod moving;
 
 use std::{
@@ -10,14 +12,15 @@ use std::{
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
-    Evidence, Executor, Genesis, Height, LeftOut, Move, OrderId, Piece, Place, Record, Sealed,
-    ShardId, Size, Snapshot, Staging, Stamp, State, Ticket, Trees, Witness,
+    Evidence, Executor, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, ShardId, Size,
+    Staging, State, Trees, Witness,
 };
-use kedge_service::{Finality, Recorded, Refusal};
-use rustc_hash::FxHashMap;
+use kedge_service::{Finality, Refusal};
 
+pub(crate) use self::lookup::Lookup;
+use self::{checkpointing::CheckpointStage, lookup::Directory};
 use crate::{
-    Action, AnchoredBlock, Checkpoint, Entry, Hashed, SealJob, SealedBlock, View, context::Context,
+    Action, AnchoredBlock, Entry, Hashed, SealJob, SealedBlock, View, context::Context,
     departed::Departed, outbox::Outbox,
 };
 
@@ -66,27 +69,6 @@ pub(crate) struct Recent {
 enum Stage {
     Unanchored { witness: Arc<Witness>, books: Books },
     Anchored(Arc<Anchor>),
-}
-
-/// Finds a block's records by what clients know them by. No client chooses these keys freely.
-#[derive(Debug, Default)]
-struct Directory {
-    orders: FxHashMap<OrderId, u32>,
-    arrivals: FxHashMap<Ticket, u32>,
-}
-
-#[derive(Debug)]
-enum CheckpointStage {
-    NotWanted,
-    AtNextSeal,
-    AwaitingAnchor(Position, (Snapshot, Staging)),
-}
-
-/// What is known of a nonce or a receipt.
-pub(crate) enum Lookup {
-    NotYet,
-    Found(Recorded),
-    Archived,
 }
 
 /// An anchored header is not the one that this member computed.
@@ -216,11 +198,7 @@ impl Chain {
             Some(Entry::Unstage) => self.executor.unstage(),
         }
         self.applied = position;
-        // The next seal may be long in coming, and the state may have settled meanwhile.
-        if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            self.checkpoint = CheckpointStage::NotWanted;
-            self.want_checkpoint(context);
-        }
+        self.checkpoint_if_settled(context);
         Ok(())
     }
 
@@ -246,43 +224,12 @@ impl Chain {
         });
     }
 
-    /// Makes a checkpoint at once if all is anchored, or else of the next seal once that is.
-    pub(crate) fn want_checkpoint(&mut self, context: &mut Context) {
-        if !matches!(self.checkpoint, CheckpointStage::NotWanted) {
-            return;
-        }
-        let is_settled =
-            self.open_size().operations == 0 && self.finality().height == self.closed();
-        match self.anchored.as_ref().filter(|_| is_settled) {
-            Some((anchor, _)) => {
-                self.emit(context, self.applied, self.at_seal(), anchor.clone());
-            }
-            None => self.checkpoint = CheckpointStage::AtNextSeal,
-        }
-    }
-
     /// Lets go of the anchored blocks that the archive now has.
     pub(crate) fn release(&mut self, through: Height) {
         while self.archived < through.min(self.finality().height) {
             self.recent.pop_front();
             self.archived = self.archived.next();
         }
-    }
-
-    /// What took a nonce of `payer`, the account that the order names.
-    pub(crate) fn order(&self, id: OrderId, payer: &Account) -> Lookup {
-        if id.nonce >= payer.nonce {
-            return Lookup::NotYet;
-        }
-        self.find(|directory| directory.orders.get(&id))
-    }
-
-    /// What became of a receipt for this shard.
-    pub(crate) fn delivery(&self, ticket: Ticket) -> Lookup {
-        if ticket.sequence >= self.books().channel(ticket.source).received.count {
-            return Lookup::NotYet;
-        }
-        self.find(|directory| directory.arrivals.get(&ticket))
     }
 
     /// The books as they stand, with the open block.
@@ -353,11 +300,8 @@ impl Chain {
             Err(LeftOut::NotStaged(_)) => context.counters.count("pieces_not_staged"),
         }
         for (index, record) in (known as u32..).zip(&self.executor.open().records()[known..]) {
-            if let Some(order) = record.order() {
-                self.open_directory.orders.insert(order.id(), index);
-            } else if let Some(ticket) = record.arrival() {
-                self.open_directory.arrivals.insert(ticket, index);
-            } else if let Record::HandedOver(it, ticket) = *record {
+            self.open_directory.add(record, index);
+            if let Record::HandedOver(it, ticket) = *record {
                 self.departed.keep(it, ticket, self.executor.residents(it.bucket));
             }
         }
@@ -365,12 +309,8 @@ impl Chain {
 
     fn close(&mut self, context: &mut Context, position: Position, coming: Option<&Move>) {
         let Some(closed) = self.executor.close().map(Arc::new) else { return };
-        if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            self.checkpoint = CheckpointStage::AwaitingAnchor(position, self.at_seal());
-        }
-        let mut next = Directory::default();
-        next.orders.reserve(self.open_directory.orders.len());
-        let directory = std::mem::replace(&mut self.open_directory, next);
+        self.checkpoint_at_seal(position);
+        let directory = self.open_directory.take();
         let mut foreseen = BTreeSet::new();
         if let (Some(order), Hashing::Idle(trees)) = (coming, &self.hashing) {
             foreseen = self.executor.foresee((trees, &closed), order.buckets.iter().map(|it| it.0));
@@ -407,58 +347,8 @@ impl Chain {
         self.anchored = Some((anchor.clone(), books));
         context.act(Action::Final(self.finality()));
         context.act(Action::Archive(AnchoredBlock { anchor: anchor.clone(), block }));
-
-        if let CheckpointStage::AwaitingAnchor(position, state) = &self.checkpoint
-            && state.0.books().height == height
-        {
-            self.emit(context, *position, state.clone(), anchor);
-            self.checkpoint = CheckpointStage::NotWanted;
-        }
+        self.checkpoint_at_anchor(context, anchor);
         Ok(())
-    }
-
-    /// What a checkpoint keeps of the state, when the open block is empty.
-    fn at_seal(&self) -> (Snapshot, Staging) {
-        (self.executor.closed().clone(), self.executor.staging().clone())
-    }
-
-    fn emit(
-        &self,
-        context: &mut Context,
-        position: Position,
-        (snapshot, staging): (Snapshot, Staging),
-        anchor: Arc<Anchor>,
-    ) {
-        let (outbox, departed) = (self.outbox.clone(), self.departed.of(&self.outbox));
-        let checkpoint = Checkpoint { position, anchor, outbox, departed, staging, snapshot };
-        context.act(Action::Checkpoint(Box::new(checkpoint)));
-    }
-
-    fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
-        let found = |place, lists: (&[Record], &[Stamp]), anchored| {
-            let recorded = Recorded::at(self.books().shard, place, lists, anchored);
-            Lookup::Found(recorded.expect("a directory names only its own block's records"))
-        };
-        let hashing = match &self.hashing {
-            Hashing::Busy { closed, directory, .. } => Some((closed.block(), directory)),
-            Hashing::Idle(_) => None,
-        };
-        for (block, directory) in
-            [(self.executor.open(), &self.open_directory)].into_iter().chain(hashing)
-        {
-            if let Some(&index) = look(directory) {
-                let place = Place { height: block.books().height, index };
-                return found(place, (block.records(), block.stamps()), None);
-            }
-        }
-        for recent in self.recent.iter().rev() {
-            if let Some(&index) = look(&recent.directory) {
-                let (block, place) = (&recent.block, Place { height: recent.height(), index });
-                let anchored = recent.anchor().map(|anchor| anchor.main_height());
-                return found(place, (&block.records, &block.stamps), anchored);
-            }
-        }
-        Lookup::Archived
     }
 
     fn offset(&self, height: Height) -> Option<usize> {
