@@ -15,7 +15,7 @@ use crate::{
 /// No operation looks at more than two accounts.
 pub(crate) const MAX_TOUCHED: usize = 2 * MAX_OPERATIONS;
 
-/// All that the main shard ever sees of a block. A verifier recomputes every field.
+/// All that the main shard ever sees of a block. A verifier recomputes every field but the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// Whose block it is.
@@ -30,6 +30,9 @@ pub struct Header {
     pub records: Hash,
     /// The root of the list of its [`Bundle`]s.
     pub outbox: Hash,
+    /// The [hash](crate::Staging::hash) of what was staged when it was closed. No rule reads it, and
+    /// only the committee's signatures vouch for it. It is here so that a checkpoint can be checked.
+    pub staged: Hash,
 }
 
 impl Header {
@@ -160,14 +163,14 @@ pub struct BucketWitness {
 }
 
 impl OpenBlock {
-    /// The header that this block has if sealed now, given the root before it and the new root over
-    /// the buckets.
+    /// The header that this block has if sealed now, given the root before it and the hash of what
+    /// is staged. The new root over the buckets is left empty, since that is hashed meanwhile.
     pub fn header(
         &self,
         threads: &dyn Threads,
         genesis: &Genesis,
         prior_root: Hash,
-        buckets: Hash,
+        staged: Hash,
     ) -> Header {
         let hashes = self.records.len();
         let (inputs, records) = threads.both(
@@ -178,10 +181,11 @@ impl OpenBlock {
         Header {
             ledger: genesis.id(),
             prior_root,
-            state: self.books.summary(buckets),
+            state: self.books.summary(Hash::EMPTY),
             inputs,
             records,
             outbox: list(&bundles(&self.records, &genesis.limits)).root(),
+            staged,
         }
     }
 }

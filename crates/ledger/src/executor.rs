@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use kedge_merkle::Hash;
+
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
     Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
@@ -34,6 +36,7 @@ pub struct Closed {
     pub(crate) block: OpenBlock,
     pub(crate) prior: Books,
     pub(crate) adopted: Vec<Arc<Staged>>,
+    pub(crate) staged: Hash,
     departed: Vec<Residents>,
 }
 
@@ -134,7 +137,7 @@ impl Executor {
             bucket.accounts.set(account.id.slot(), account.after);
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
-        Some(Closed { block, prior, adopted, departed })
+        Some(Closed { block, prior, adopted, staged: self.staging.hash(), departed })
     }
 
     /// Hashes some buckets of the block that was last closed ahead of the rest, so that they can be

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Hash, Paged, Tree};
+use kedge_merkle::{Hash, Paged, Tag, Tree};
 
 use crate::{
     Account, AccountId, Amount, BUCKETS, BucketId, BucketSummary, Format, HandOver, at_most,
@@ -240,6 +240,14 @@ impl Staging {
         self.0.is_empty()
     }
 
+    /// Commits to all of it. Whether a piece executes depends on what is staged, so the members must
+    /// agree on that as they do on the state.
+    pub fn hash(&self) -> Hash {
+        let all = self.0.values().map(|it| (it.hand_over, it.tree.root(), it.next, it.base));
+        let bytes = borsh::to_vec(&Vec::from_iter(all)).expect("writing to memory cannot fail");
+        const { Tag::new("kedge/staging") }.hash(&bytes)
+    }
+
     /// Takes the parcel if it is the one that is wanted. Any other has no effect.
     pub(crate) fn add(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
         let Parcel { hand_over, first, ref accounts, is_last } = *parcel;
@@ -326,7 +334,9 @@ mod tests {
             };
             sizes.push(parcel.accounts.len());
             staging.add(&parcel).unwrap();
+            let hash = staging.hash();
             staging = borsh::from_slice(&borsh::to_vec(&staging).unwrap()).unwrap();
+            assert_eq!(staging.hash(), hash);
         }
         assert_eq!(sizes, [656 + 1, 4096, 655 + 1, 158]);
         assert_eq!(staging.get(real.bucket).unwrap().residents, last);

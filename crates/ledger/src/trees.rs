@@ -1,6 +1,6 @@
 //! The half of a shard's state that sealing needs: the hashes, with no accounts.
 
-use kedge_merkle::{Hash, Tree};
+use kedge_merkle::Tree;
 
 use crate::{
     Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Genesis,
@@ -71,7 +71,7 @@ impl Trees {
         let (state, lists) = threads.both(
             block.records().len(),
             || self.update(threads, closed),
-            || block.header(threads, genesis, prior_root, Hash::EMPTY),
+            || block.header(threads, genesis, prior_root, closed.staged),
         );
         self.summary = block.books().summary(self.buckets.root());
         Commitment { header: Header { state: self.summary, ..lists }, state }

@@ -1,9 +1,8 @@
 //! A shard's replicated state at an anchored seal.
 //!
 //! Cutting the log only at such a seal leaves every member able to rebuild, and so to prove, every
-//! block that is not yet anchored. It is checked against the main shard's signatures whenever it is
-//! read, except for accounts that are staged. False ones can never be adopted, but a member that is
-//! sent them leaves out the piece that should adopt them, and diverges (journal 008).
+//! block that is not yet anchored. All of it but its position in the log is checked against the main
+//! shard's signatures whenever it is read.
 
 use std::{io, sync::Arc};
 
@@ -44,6 +43,9 @@ pub enum CheckpointError {
     /// Its accounts do not hash to the anchored root of this shard.
     #[error("its state is not the anchored one")]
     State,
+    /// Its header names other accounts as staged.
+    #[error("its staged accounts are not the anchored ones")]
+    Staging,
     /// An undelivered receipt or bucket is missing, or its evidence is bad.
     #[error("its outbox is not whole")]
     Outbox,
@@ -83,10 +85,83 @@ impl Checkpoint {
         if anchor.header.shard() != shard || anchor.header.state != *state.summary() {
             return Err(CheckpointError::State);
         }
+        if anchor.header.staged != staging.hash() {
+            return Err(CheckpointError::Staging);
+        }
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
         let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
         Ok(Chain::resume((state, staging), position, Some(anchor), (outbox, departed)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        AccountId, encoded_length,
+        testing::{Setup, shard, stage, transfer},
+    };
+
+    use super::*;
+
+    /// Of a shard that has a receipt to deliver, and the accounts of a bucket that is on its way.
+    fn checkpoint() -> (Genesis, Checkpoint) {
+        let mut ledger = Setup::new(2, [100; 4]).build();
+        let order = ledger.move_to(shard(1), &ledger.genesis.map(), [AccountId::TREASURY.bucket()]);
+        let departure = ledger.block(&mut ledger.origin(shard(0)), [order]).block;
+        let mut state = ledger.origin(shard(1));
+        stage(&mut state, &departure);
+        let block = ledger.block(&mut state, [ledger.pay(transfer(1, 0, 2, 5))]).block;
+        let anchor = ledger.anchor_one(block.header);
+        let mut outbox = Outbox::default();
+        ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle));
+        let (executor, _) = state.split();
+        let checkpoint = Checkpoint {
+            position: Position::default(),
+            anchor: Arc::new(anchor),
+            outbox,
+            departed: Vec::new(),
+            staging: executor.staging().clone(),
+            snapshot: executor.closed().clone(),
+        };
+        (ledger.genesis, checkpoint)
+    }
+
+    fn encode(checkpoint: &Checkpoint) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        checkpoint.write(&mut bytes).unwrap();
+        bytes
+    }
+
+    fn read(genesis: &Genesis, mut bytes: &[u8]) -> Result<Chain, CheckpointError> {
+        Checkpoint::read(genesis, shard(1), &mut bytes)
+    }
+
+    #[test]
+    fn a_checkpoint_that_leaves_out_staged_accounts_is_refused() {
+        let (genesis, honest) = checkpoint();
+        assert!(read(&genesis, &encode(&honest)).unwrap().has_staged());
+
+        let forged = Checkpoint { staging: Staging::default(), ..honest };
+        assert!(matches!(read(&genesis, &encode(&forged)), Err(CheckpointError::Staging)));
+    }
+
+    /// The position is the log's business. Of the bucket map, which is most of the bytes, a sample.
+    #[test]
+    fn no_byte_of_a_checkpoint_but_its_position_can_be_changed_unnoticed() {
+        let (genesis, honest) = checkpoint();
+        let (bytes, books) = (encode(&honest), honest.snapshot.books());
+        let map_start = bytes.len() as u64 - encoded_length(&honest.snapshot)
+            + encoded_length(&(books.shard, books.height));
+        let map = map_start..map_start + encoded_length(&books.map);
+        let is_taken = |&at: &u64| {
+            let mut forged = bytes.clone();
+            forged[at as usize] ^= 1 << (at % 8);
+            read(&genesis, &forged).is_ok()
+        };
+        let tried = (0..bytes.len() as u64).filter(|at| !map.contains(at) || at % 199 == 0);
+        let position = 1..=encoded_length(&honest.position);
+        assert_eq!(Vec::from_iter(tried.filter(is_taken)), Vec::from_iter(position));
     }
 }

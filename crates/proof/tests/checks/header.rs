@@ -100,6 +100,12 @@ fn a_block_has_room_for_so_many_bytes_and_no_more() {
     assert_eq!(Case::spoiled(|case| case.proof.trace.pieces = pieces), Err(Rejection::TooLarge));
 }
 
+#[test]
+fn nobody_but_the_committee_can_say_what_was_staged() {
+    let changed = Case::spoiled(|case| case.proof.header.staged = JUNK);
+    assert_eq!(changed, Err(Rejection::Endorsements(QuorumError::Signature)));
+}
+
 /// A test for each field: the committee itself signs a header with only that field false.
 macro_rules! false_fields {
     ($($name:ident: $field:ident, $falsify:expr;)+) => {$(

@@ -21,14 +21,18 @@ impl Chain {
         if !matches!(self.checkpoint, CheckpointStage::NotWanted) {
             return;
         }
-        let is_settled =
-            self.open_size().operations == 0 && self.finality().height == self.closed();
+        let is_settled = self.is_idle() && self.is_staging_anchored();
         match self.anchored.as_ref().filter(|_| is_settled) {
             Some((anchor, _)) => {
                 self.emit(context, self.applied, self.at_seal(), anchor.clone());
             }
             None => self.checkpoint = CheckpointStage::AtNextSeal,
         }
+    }
+
+    /// Whether no checkpoint can be made until there is another block, and none is on its way.
+    pub(crate) fn needs_block(&self) -> bool {
+        self.is_idle() && !self.is_staging_anchored()
     }
 
     /// The next seal may be long in coming, and the state may have settled meanwhile.
@@ -52,6 +56,16 @@ impl Chain {
             self.emit(context, *position, state.clone(), anchor);
             self.checkpoint = CheckpointStage::NotWanted;
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.open_size().operations == 0 && self.finality().height == self.closed()
+    }
+
+    fn is_staging_anchored(&self) -> bool {
+        let staging = self.executor.staging();
+        let is_named = |(anchor, _): &(Arc<Anchor>, _)| anchor.header.staged == staging.hash();
+        self.anchored.as_ref().map_or(staging.is_empty(), is_named)
     }
 
     /// What a checkpoint keeps of the state, when the open block is empty.

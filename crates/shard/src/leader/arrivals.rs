@@ -9,7 +9,10 @@ use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{BucketId, Checked, HandOver, Input, Parcel, Seat, ShardId, Wanted};
 use kedge_wire::{MAX_ITEMS, Moving};
 
-use super::Log;
+use super::{
+    Log,
+    room::{Room, empty_piece},
+};
 use crate::{Chain, Entry, context::Context, settings::millis};
 
 /// A source's member that has not answered by then is given up on.
@@ -20,6 +23,8 @@ const RETRY: Duration = millis(20);
 const OFFER_LIFE: Duration = millis(5000);
 /// Accounts that were copied for a move that never came are dropped after this.
 const ABANDONED: Duration = millis(30_000);
+/// How long staged accounts wait for a block. In an ordinary move the adoption brings one sooner.
+const UNSEALED: Duration = millis(3000);
 
 pub(crate) struct Arrivals {
     expected: BTreeMap<BucketId, Expected>,
@@ -27,6 +32,8 @@ pub(crate) struct Arrivals {
     /// When to drop what is staged, if nothing is expected until then, and the last entry that did.
     unstage_at: Moment,
     last_unstage: LogIndex,
+    /// When to make a block of nothing, if the chain needs one until then.
+    block_at: Moment,
 }
 
 struct Expected {
@@ -55,7 +62,8 @@ enum Stage {
 impl Arrivals {
     pub(crate) fn new(context: &Context) -> Self {
         let (expected, fetches, last_unstage) = Default::default();
-        Self { expected, fetches, unstage_at: context.now + ABANDONED, last_unstage }
+        let (unstage_at, block_at) = (context.now + ABANDONED, context.now + UNSEALED);
+        Self { expected, fetches, unstage_at, last_unstage, block_at }
     }
 
     pub(crate) fn handle_offer(
@@ -146,6 +154,24 @@ impl Arrivals {
                 let wanted = own.iter().filter_map(|it| chain.wanted(&it.hand_over));
                 fetch.ask(context, source, wanted.take(MAX_ITEMS).collect());
             }
+        }
+    }
+
+    /// A checkpoint may hold only the staged accounts that a header names, so even a shard with
+    /// nothing else to do must seal a block after they have changed.
+    pub(crate) fn begin_block(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &mut Room,
+        log: &mut Log,
+    ) {
+        if room.operations() > 0 || !chain.needs_block() {
+            self.block_at = context.now + UNSEALED;
+        } else if context.now >= self.block_at && log.propose_piece(Vec::new(), Vec::new()).is_ok()
+        {
+            context.counters.count("blocks_for_staging");
+            room.add_credits(empty_piece());
         }
     }
 

@@ -183,6 +183,7 @@ impl Leader {
         if self.is_block_empty() {
             self.departures.begin_block(context, chain, &mut self.room, log);
         }
+        self.arrivals.begin_block(context, chain, &mut self.room, log);
         self.rounds.note(context.now, log.committee.last());
     }
 

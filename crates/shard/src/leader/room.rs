@@ -145,10 +145,13 @@ impl Room {
             return share(context);
         }
         // A piece is a little longer than its orders, and one that fits no block is left out.
-        let frame = Piece::<Checked> { time: Timestamp(0), busy: Vec::new(), inputs: Vec::new() };
         let block = context.genesis.limits.block();
-        Size { bytes: block.bytes - frame.size().bytes, ..block }
+        Size { bytes: block.bytes - empty_piece().bytes, ..block }
     }
+}
+
+pub(super) fn empty_piece() -> Size {
+    Piece::<Checked> { time: Timestamp(0), busy: Vec::new(), inputs: Vec::new() }.size()
 }
 
 pub(super) fn share(context: &Context) -> Size {

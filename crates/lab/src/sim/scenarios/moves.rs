@@ -189,6 +189,38 @@ fn a_member_that_joins_by_checkpoint_has_the_accounts_that_were_staged() -> Chec
     run.finish()
 }
 
+/// After the first payment, no client gives the destination a block that names what it has staged.
+#[test]
+fn an_idle_shard_still_makes_checkpoints_when_accounts_are_staged_or_dropped() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.setup.balances.extend((1..9000).map(|slot| (account(slot * 4096), Amount(1))));
+    plan.settings.limits.uncopied_accounts = 4096;
+    plan.settings.disk.checkpoint_log_bytes = 1;
+    let mut run = Run::started(plan)?;
+    run.pay(1, 3)?;
+    run.run_for(seconds(2))?;
+    run.begin_move(1);
+    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    let [source, destination] = [0, 1].map(|it| committee(it).members());
+    run.world.network.separate(&source, &destination, run.world.now + seconds(60));
+
+    let (_, [first, second, ..]) = run.leader_and_followers(committee(1))?;
+    for (follower, wait, blocks) in [(first, seconds(5), 1), (second, seconds(40), 2)] {
+        run.run_for(wait)?;
+        run.restart_empty(follower)?;
+        run.wait_for(|run| (!run.world.is_healthy(follower)).then(|| "it is not back".into()))?;
+        let counters = run.world.status(follower).expect("it is up").counters;
+        assert_eq!(
+            [counters.get("checkpoints_installed"), counters.get("accounts_fetched")],
+            [1, 0]
+        );
+        assert_eq!(run.count("blocks_for_staging"), blocks);
+    }
+    run.run_for(seconds(10))?;
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.finish()
+}
+
 #[test]
 fn a_move_freezes_its_accounts_for_one_block_and_proof_and_delays_no_other_credit() -> Check {
     let mut plan = Plan::quiet(2);
