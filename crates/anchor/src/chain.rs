@@ -14,7 +14,7 @@ use kedge_ledger::{
 use kedge_wire::ANCHORS_KEPT;
 
 use crate::{
-    ArchivedRound,
+    ArchivedRound, Checkpoint,
     pool::Pool,
     round::{MAX_HEADERS, Round},
 };
@@ -30,15 +30,20 @@ pub enum Entry {
     Amend(Signed<Amendment>),
 }
 
-formats!(Entry = "main-entry", Chain = "main-checkpoint");
+formats!(Entry = "main-entry");
+
+/// Each shard's last anchors.
+pub(crate) type Kept = BTreeMap<ShardId, VecDeque<Arc<Anchor>>>;
 
 /// The main blocks that are still needed, and each shard's last anchors.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug)]
 pub struct Chain {
     pub(crate) applied: Position,
     /// Consecutive, and never empty. The certified ones come first.
-    pub(crate) rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
-    pub(crate) kept: BTreeMap<ShardId, VecDeque<Arc<Anchor>>>,
+    rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
+    /// For each round that is not certified, the last entry before the one that made it.
+    made_after: VecDeque<Position>,
+    kept: Kept,
 }
 
 /// What is known of an anchored height.
@@ -56,7 +61,8 @@ impl Chain {
     /// The chain of a new ledger. Main block 0 is made, and has yet to be signed.
     pub fn origin(genesis: &Genesis) -> Self {
         let rounds = VecDeque::from([(Arc::new(Round::origin(genesis)), None)]);
-        Self { applied: Position::default(), rounds, kept: BTreeMap::new() }
+        let applied = Position::default();
+        Self { applied, rounds, made_after: VecDeque::from([applied]), kept: Kept::new() }
     }
 
     /// The last entry that has been applied.
@@ -66,17 +72,31 @@ impl Chain {
 
     /// The newest main block whose signatures are in the log.
     pub fn certified(&self) -> Option<MainHeight> {
-        let (round, _) = self.rounds.iter().rfind(|(_, signatures)| signatures.is_some())?;
-        Some(round.height())
+        Some(self.newest_certified()?.0.height())
     }
 
     /// The newest roster whose signatures are in the log, if it is of `edition` or later.
     pub fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
-        let mut rounds = self.rounds.iter().rev();
-        let (round, signatures) = rounds.find_map(|(round, it)| Some((round, it.as_ref()?)))?;
+        let (round, signatures) = self.newest_certified()?;
         let evidence =
             || RosterEvidence { roster: round.roster.clone(), main: round.certified(signatures) };
         (round.roster.edition() >= edition).then(evidence)
+    }
+
+    pub(crate) fn resume(Checkpoint { position, round, signatures, kept }: Checkpoint) -> Self {
+        let rounds = VecDeque::from([(round, Some(signatures))]);
+        Self { applied: position, rounds, made_after: VecDeque::new(), kept }
+    }
+
+    /// Of the newest main block that is certified, as late in the log as that was the newest of all.
+    pub(crate) fn checkpoint(&self) -> Option<Checkpoint> {
+        let (round, signatures) = self.newest_certified()?;
+        Some(Checkpoint {
+            position: self.made_after.front().copied().unwrap_or(self.applied),
+            round: round.clone(),
+            signatures: signatures.clone(),
+            kept: self.kept.clone(),
+        })
     }
 
     pub(crate) fn newest(&self) -> &Round {
@@ -102,14 +122,15 @@ impl Chain {
             .filter(|&header| tips.extend(genesis.supply, header, height).is_ok())
             .collect();
         if !anchored.is_empty() {
-            self.rounds.push_back((Arc::new(newest.next(anchored, tips)), None));
+            self.push(newest.next(anchored, tips));
         }
     }
 
     /// An amendment that is forged, repeated or out of turn has no effect.
     pub(crate) fn amend(&mut self, genesis: &Genesis, signed: Signed<Amendment>) {
-        let next = self.newest().amended(genesis, signed);
-        self.rounds.extend(next.map(|round| (Arc::new(round), None)));
+        if let Some(round) = self.newest().amended(genesis, signed) {
+            self.push(round);
+        }
     }
 
     /// Keeps the signatures if they are good and new, and gives the record for the archive. It fails
@@ -126,6 +147,7 @@ impl Chain {
         let next = self.rounds.iter_mut().find(|(_, slot)| slot.is_none());
         let (round, slot) =
             next.filter(|(round, _)| round.block == block).ok_or(Diverged(block.height))?;
+        self.made_after.pop_front();
         for anchor in round.anchors(&signatures) {
             let kept = self.kept.entry(anchor.header.shard()).or_default();
             kept.push_back(Arc::new(anchor));
@@ -155,5 +177,14 @@ impl Chain {
             Some((_, None)) => CutLookup::Uncertified,
             Some((round, Some(signatures))) => CutLookup::Found(round.cut(signatures)),
         }
+    }
+
+    fn newest_certified(&self) -> Option<(&Arc<Round>, &Quorum)> {
+        self.rounds.iter().rev().find_map(|(round, it)| Some((round, it.as_ref()?)))
+    }
+
+    fn push(&mut self, round: Round) {
+        self.rounds.push_back((Arc::new(round), None));
+        self.made_after.push_back(self.applied);
     }
 }

@@ -1,18 +1,27 @@
-//! The main shard's replicated state, as of any entry after the first certified main block.
+//! The main shard's replicated state at a certified main block.
+//!
+//! It holds no later block. A member signs every block that it has, so it must have made each one
+//! itself, from candidates that it checked. Those are left to the log.
 
-use std::{collections::VecDeque, io};
+use std::{io, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
-use kedge_ledger::{DecodeError, EvidenceError, Format, Genesis, MainHeight};
+use kedge_ledger::{DecodeError, EvidenceError, Format, Genesis, MainHeight, Quorum, formats};
 
-use crate::{Chain, round::Round, tips::Tip};
+use crate::{Chain, chain::Kept, round::Round, tips::Tip};
 
 /// A checkpoint that is ready to be written, on any thread.
-#[derive(Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
-    chain: Chain,
-    certified: MainHeight,
+    /// The signatures may be from an entry after this. Replaying that has no effect.
+    pub(crate) position: Position,
+    pub(crate) round: Arc<Round>,
+    pub(crate) signatures: Quorum,
+    pub(crate) kept: Kept,
 }
+
+formats!(Checkpoint = "main-checkpoint");
 
 /// Why some bytes are not a checkpoint of this ledger's main shard.
 #[derive(Debug, thiserror::Error)]
@@ -23,94 +32,155 @@ pub enum CheckpointError {
     /// It is malformed, or of another version.
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    /// Its first main block is not signed by three members.
+    /// Its main block is not signed by three members.
     #[error("it is not certified: {0}")]
     Uncertified(#[from] EvidenceError),
-    /// Its main blocks do not follow from that one, or from their own headers.
-    #[error("its main blocks do not form a chain")]
-    Broken,
+    /// Its roster, or some shard's newest header, is not the one that its main block names.
+    #[error("its state is not its main block's")]
+    State,
 }
 
 impl Checkpoint {
-    pub(crate) fn of(chain: &Chain) -> Option<Self> {
-        let (mut chain, certified) = (chain.clone(), chain.certified()?);
-        chain.release(certified);
-        Some(Self { chain, certified })
-    }
-
     /// The last entry that it includes.
     pub fn position(&self) -> Position {
-        self.chain.applied
+        self.position
     }
 
     /// The archive must hold the main blocks up to here before the log is cut.
     pub fn height(&self) -> MainHeight {
-        self.certified
+        self.round.height()
     }
 
     /// Writes it out.
     pub fn write(&self, writer: &mut dyn io::Write) -> io::Result<()> {
-        writer.write_all(&self.chain.encode())
+        writer.write_all(&self.encode())
     }
 
-    /// Reads one back, and checks that it follows from a certified main block. The kept anchors,
-    /// but for each shard's last, are checked by the shards that ask for them.
+    /// Reads one back, and checks it against its main block. The kept anchors, but for each shard's
+    /// last, are checked by the shards that ask for them.
     pub fn read(genesis: &Genesis, reader: &mut dyn io::Read) -> Result<Chain, CheckpointError> {
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes)?;
-        let chain = Chain::decode(&bytes)?;
+        let checkpoint = Self::decode(&bytes)?;
+        let Self { round, signatures, kept, .. } = &checkpoint;
 
-        let Some((first, Some(signatures))) = chain.rounds.front() else {
-            return Err(CheckpointError::Broken);
+        round.certified(signatures).check(genesis)?;
+        let Round { block, tips, roster, .. } = &**round;
+        let listing = round.listing();
+        let is_newest = |Tip { header, .. }: &Tip| {
+            listing.find(header.shard(), header.height()).is_some_and(|(line, _)| line.newest)
         };
-        first.certified(signatures).check(genesis)?;
-        let mut pairs = chain.rounds.iter().zip(chain.rounds.iter().skip(1));
-        let is_chain = first.listing().root() == first.block.headers
-            && first.roster.tree().root() == first.block.registry
-            && first.tips.0.iter().all(|tip| is_dated(genesis, &chain, tip))
-            && pairs
-                .all(|(before, after)| after.1.is_none() && follows(genesis, &before.0, &after.0));
-        is_chain.then_some(chain).ok_or(CheckpointError::Broken)
+        let is_sound = listing.root() == block.headers
+            && roster.tree().root() == block.registry
+            && tips.headers().map(|header| header.shard()).eq(roster.shards())
+            && tips.0.iter().all(|tip| is_newest(tip) && is_dated(genesis, kept, tip));
+        is_sound.then(|| Chain::resume(checkpoint)).ok_or(CheckpointError::State)
     }
 }
 
 /// No main block says where a tip was anchored, and the archive's records rely on that.
-fn is_dated(genesis: &Genesis, chain: &Chain, tip: &Tip) -> bool {
-    let last = chain.kept.get(&tip.header.shard()).and_then(VecDeque::back);
+fn is_dated(genesis: &Genesis, kept: &Kept, tip: &Tip) -> bool {
+    let last = kept.get(&tip.header.shard()).and_then(|anchors| anchors.back());
     last.is_some_and(|anchor| {
         (anchor.header, anchor.main_height()) == (tip.header, tip.anchored_at)
             && anchor.check(genesis).is_ok()
     })
 }
 
-fn follows(genesis: &Genesis, before: &Round, after: &Round) -> bool {
-    let (mut tips, height) = (before.tips.clone(), before.height().next());
-    let mut extends = |&header| tips.extend(genesis.supply, header, height).is_ok();
-    let made = match after.amendment.clone() {
-        Some(signed) => before.amended(genesis, signed),
-        None => (after.anchored.iter().all(&mut extends))
-            .then(|| before.next(after.anchored.clone(), tips)),
-    };
-    made.as_ref() == Some(after)
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use kedge_ledger::testing::Setup;
+    use kedge_committee::LogIndex;
+    use kedge_ledger::{
+        Candidate, State, VerifierId,
+        testing::{Fixture, Setup, shard, transfer},
+    };
 
     use super::*;
+    use crate::pool::Pool;
+
+    /// A main member's chain, and a shard that gives it blocks.
+    struct Story {
+        ledger: Fixture,
+        state: State,
+        chain: Chain,
+    }
+
+    impl Story {
+        /// Main block 1 is certified, and anchors two blocks of shard 0.
+        fn new() -> Self {
+            let ledger = Setup::new(2, [100, 0, 0]).build();
+            let (state, chain) = (ledger.origin(shard(0)), Chain::origin(&ledger.genesis));
+            let mut story = Self { ledger, state, chain };
+            story.certify();
+            story.anchor(&[0, 1]);
+            story.certify();
+            story
+        }
+
+        fn anchor(&mut self, nonces: &[u64]) {
+            let Self { ledger, state, chain } = self;
+            let candidate = |&nonce| {
+                let header =
+                    ledger.block(state, [ledger.pay(transfer(0, nonce, 2, 1))]).block.header;
+                let verdicts = VerifierId::first(2).map(|it| ledger.verdict(&header, it, true));
+                let (endorsements, verdicts) = (ledger.endorse(&header), verdicts.collect());
+                Candidate { header, endorsements, verdicts }
+            };
+            chain.anchor(&ledger.genesis, &Pool::default(), nonces.iter().map(candidate).collect());
+            chain.applied.index.0 += 1;
+        }
+
+        fn certify(&mut self) {
+            let main = self.ledger.certify(self.chain.uncertified().next().unwrap().block);
+            assert!(self.chain.certify(&self.ledger.genesis, main).is_ok());
+            self.chain.applied.index.0 += 1;
+        }
+
+        fn read(
+            &self,
+            forge: impl FnOnce(&mut Round, &mut Kept),
+        ) -> Result<Chain, CheckpointError> {
+            let mut checkpoint = self.chain.checkpoint().unwrap();
+            forge(Arc::make_mut(&mut checkpoint.round), &mut checkpoint.kept);
+            Checkpoint::read(&self.ledger.genesis, &mut &checkpoint.encode()[..])
+        }
+
+        fn refuses(&self, forge: impl FnOnce(&mut Round, &mut Kept)) -> bool {
+            matches!(self.read(forge), Err(CheckpointError::State))
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_gives_a_member_nothing_to_sign_and_leaves_those_blocks_to_the_log() {
+        let mut story = Story::new();
+        let resumed = |story: &Story| {
+            let chain = story.read(|_, _| ()).unwrap();
+            assert_eq!(chain.uncertified().count(), 0);
+            (chain.newest().height(), chain.applied().index)
+        };
+        story.anchor(&[2]);
+        story.anchor(&[3]);
+        assert_eq!(resumed(&story), (MainHeight(1), LogIndex(3)));
+        story.certify();
+        assert_eq!(resumed(&story), (MainHeight(2), LogIndex(4)));
+        story.certify();
+        assert_eq!(resumed(&story), (MainHeight(3), LogIndex(7)));
+    }
 
     #[test]
     fn a_checkpoint_that_is_wrong_about_where_a_tip_was_anchored_is_refused() {
-        let ledger = Setup::new(2, [100, 0]).build();
-        let mut chain = Chain::origin(&ledger.genesis);
-        assert!(chain.certify(&ledger.genesis, ledger.certify(chain.newest().block)).is_ok());
-        let read = |chain: &Chain| Checkpoint::read(&ledger.genesis, &mut &chain.encode()[..]);
-        assert!(read(&chain).is_ok());
+        assert!(Story::new().refuses(|round, _| round.tips.0[1].anchored_at = MainHeight(1)));
+    }
 
-        Arc::make_mut(&mut chain.rounds[0].0).tips.0[1].anchored_at = MainHeight(1);
-        assert!(matches!(read(&chain), Err(CheckpointError::Broken)));
+    /// None of these changes the root of the listing.
+    #[test]
+    fn a_checkpoint_whose_tips_are_old_missing_or_out_of_order_is_refused() {
+        let story = Story::new();
+        assert!(story.refuses(|round, kept| {
+            round.tips.0[0].header = round.anchored[0];
+            kept.get_mut(&shard(0)).unwrap().pop_back();
+        }));
+        assert!(story.refuses(|round, _| _ = round.tips.0.remove(0)));
+        assert!(story.refuses(|round, _| round.tips.0.swap(0, 1)));
     }
 }

@@ -181,9 +181,9 @@ impl Member {
         self.chain = chain;
     }
 
-    /// The state as it is now, unless nothing is certified yet.
+    /// The state at the newest main block that is certified, if there is one.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        Checkpoint::of(&self.chain)
+        self.chain.checkpoint()
     }
 
     /// Does whatever has become due.

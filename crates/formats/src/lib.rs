@@ -63,7 +63,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_shard::Entry>(),
     Decoder::bare::<kedge_shard::Outbox>("outbox"),
     Decoder::of::<kedge_anchor::ArchivedRound>(),
-    Decoder::of::<kedge_anchor::Chain>(),
+    Decoder::of::<kedge_anchor::Checkpoint>(),
     Decoder::of::<kedge_anchor::Entry>(),
     Decoder::of::<kedge_api::AccountChunk>(),
     Decoder::of::<kedge_api::Grant>(),
