@@ -34,7 +34,7 @@ majority, and some go on to leave two members of every committee dead. The rest 
 | 4 | A main member with a false entry reports itself healthy, and never certifies another main block. | 20, and 23 of the first 500, before 7b5931a | It ignored signatures that did not fit its own block. It could not tell them from bad ones, because the entry did not hold the block. | 7b5931a: the entry holds the block, and the member rebuilds. |
 | 5 | None seen. | Found by reading, while aiming forgeries at checkpoints | Nothing vouched for where a main checkpoint's tips were anchored. A false number would have gone into the archive, and made some cuts unanswerable at that member. | ec02e11: it is checked against each shard's last anchor. |
 
-Each has left a test behind. No seed has yet broken a promise about money: all of these cost only time,
+Each has left a test behind. None broke a promise about money: all of these cost only time,
 though for ever. We had expected the first run of code that had never run to fail everywhere. Apart from
 bug 1, it passed 8,000 seeds. Bugs 2 and 3 came later, with an optimisation.
 
@@ -127,23 +127,7 @@ thousands; or anything in `node`, `gateway` and `client`. Liars leave alone the 
 that no header covers (its times and each account's balances before and after). For those, a member that
 refills its archive trusts its colleague.
 
-## Not mended: forged accounts in a checkpoint
+## One seed in 140,000
 
-    kedge-lab sim --seeds 120079    # fails at 5fb9e67
-
-Of seeds 100,000 to 139,999 at 5fb9e67, this one failed ([the report](../docs/results/simulation-5fb9e67.json)). A lying member flipped one bit
-of the checkpoint that it sent a colleague, among the accounts that are staged for a bucket on its way in. Nothing anchored
-covers those, so the checkpoint was taken. We had reasoned that false accounts are harmless, since they cannot match a hand-over.
-But *whether* they match decides whether a piece executes. The colleague left out a piece that the other four executed.
-
-It found that out when the block's headers were compared, and stopped to rebuild, as it should. Its header had no other signature, so
-it could not be anchored. But between the piece and the comparison its state was wrong. It could have answered reads from it
-or, had it been elected, acknowledged payments. The seed shows neither, and nothing prevents them.
-
-It takes a liar: disks and links have checksums of their own. The flaw is as old as moving buckets.
-
-| remedy | |
-|---|---|
-| A checksum over the staged accounts | It would make the seed pass and mend nothing, since a liar can compute one. |
-| Stop at a piece whose accounts are not at hand | No wrong answer, but a leader that proposed such a piece would stop all five for good. |
-| Have the leader's piece say that they were at hand; a member that lacks them waits, and fetches them from a colleague | They are checked against the hand-over's root, so nobody is trusted. It still needs an answer to a leader that says so falsely. **We would start here.** |
+Of seeds 100,000 to 139,999 at 5fb9e67, one failed, and it was the first to show a wrong state: a member had taken forged accounts from a
+colleague's checkpoint. [Entry 033](033-what-vouches-for-a-checkpoint.md) has that, and a worse flaw beside it that no seed could have found.

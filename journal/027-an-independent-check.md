@@ -132,4 +132,4 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 - That `destination_busy` is said only when the channel is full, and any other limit, rate or wait.
 - Size. The load is some hundreds of orders a second, on some hundreds of accounts.
 
-After these runs, the simulator found [a flaw](008-what-the-simulator-found.md#not-mended-forged-accounts-in-a-checkpoint) that takes a lying member, and so was beyond them. The check must be run again once that is mended.
+After these runs, the simulator found [a flaw](033-what-vouches-for-a-checkpoint.md) that takes a lying member, and so was beyond them. The check must be run again once that is mended.

@@ -16,7 +16,7 @@ pub const ACCEPTANCES: usize = 2;
 pub struct Finding {
     /// The hash of the header that it is about.
     pub header: Hash,
-    /// Whether a proof led from the header's prior root to all its other fields. A rejection
+    /// Whether a proof led from the header's prior root to its other roots and totals. A rejection
     /// condemns one proof, never the header: the next proof of it may be good.
     pub accepted: bool,
 }

@@ -1,0 +1,70 @@
+# 033. What vouches for a checkpoint
+
+## The problem
+
+A member that is far behind takes a colleague's checkpoint, and that colleague may lie. We had thought that every part of one
+was either checked against the main shard's signatures or harmless. Two parts were neither.
+
+**Staged accounts.** Seed 120079, alone of 40,000 at 5fb9e67 ([the report](../docs/results/simulation-5fb9e67.json)), flipped a bit among
+the accounts of a bucket that was on its way in. We had reasoned that false accounts are harmless, since they cannot match a
+hand-over. But *whether* they match decides whether a piece executes. The colleague left out a piece that the other four executed.
+It stopped to rebuild when the headers were compared, and nothing false was anchored. Until then it could have answered
+from a wrong state. The flaw was as old as moving buckets.
+
+**Uncertified main blocks.** Having mended that, we asked of every other field what a *well-formed* lie in it would do. A main
+checkpoint held the blocks that were made and not yet signed. They were checked to extend their shards and to keep the supply, but
+their endorsements and verdicts had been dropped. And a member signs every such block that it has. A test of twelve lines
+invented a header with a false state root, and the checkpoint was taken. With two colleagues catching up from it, one liar had its
+three signatures, against P9. That flaw was as old as the main shard, and 140,000 seeds could not have found it: a flipped
+bit does not redo the hashes.
+
+The same reading found that a main checkpoint could name an older header as a shard's newest, if both were in its last block.
+
+## Staged accounts
+
+| | |
+|---|---|
+| A checksum | It would make the seed pass and mend nothing, since a liar can compute one. |
+| Stop at a piece whose accounts are not at hand | No wrong answer, but a leader that proposed such a piece would stop all five for good. |
+| Wait at such a piece, and fetch the accounts from a colleague | Our first choice. But a leader that says falsely that they were staged makes all five wait, and a forgery that *adds* accounts still has the member execute what the others leave out. |
+| No checkpoint while anything is staged | With the source down, that is for as long as it stays down, and the log has no bound. |
+| **The header has a hash of what is staged** | 32 bytes in each header, and so in each piece of evidence. |
+
+Only the last was built. What is staged was replicated state all along, and the mistake was to leave it out of what the members compare.
+
+It costs two things. The verifier never sees those accounts, so this is the one field that it cannot compute. It checks that three
+members signed it. No rule reads the field, so three who lie there can mislead only their own two colleagues.
+
+And an idle shard could no longer make a checkpoint after staging something, or after dropping it, since no header named that state.
+A member that needed one would have waited for the next payment. So a leader whose staging has had no block for 3 s seals an empty
+one. In an ordinary move the adoption comes sooner: in seeds 118,000 to 121,999 there were 144 such blocks, in 63 runs.
+
+## Main blocks
+
+| | |
+|---|---|
+| Keep the candidates, and check them again | No invalid header. But a liar could still leave one out, and have a rival main block signed. |
+| Make checkpoints only when every block is certified | A busy main shard may never be in that state. |
+| Do not sign blocks that came in a checkpoint | If the member is needed for a majority, they are never certified. |
+| **Place the checkpoint before the first uncertified block** | It holds one certified block. The member makes the rest itself, from the log. |
+
+That is what a shard's checkpoint had always done, and it took code away: nothing now checks that one block follows another.
+
+## What is still trusted
+
+A checkpoint's position in the log. A false one amounts to a false log, which Raft has to trust members not to send.
+[guarantees.md](../docs/guarantees.md#the-limits) says what that can do.
+
+## What we learned about the tests
+
+Random damage finds a field that nothing covers only if it lands there, in a run in which that field then matters. A test that changes every
+byte of one checkpoint finds it in a second: before the fix it listed 104 bytes, all among the staged accounts. Forgeries that
+hang together need a reader, or a forger that redoes the hashes, as `kedge-lab tamper` does for proofs.
+
+- `no_byte_of_a_checkpoint_but_its_position_can_be_changed_unnoticed`
+- `a_checkpoint_that_leaves_out_staged_accounts_is_refused`
+- `an_idle_shard_still_makes_checkpoints_when_accounts_are_staged_or_dropped`
+- `a_checkpoint_gives_a_member_nothing_to_sign_and_leaves_those_blocks_to_the_log`
+- `a_checkpoint_whose_tips_are_old_missing_or_out_of_order_is_refused`
+
+Seed 120079 passes now, which shows little: a longer header moves the bit that it flips.
