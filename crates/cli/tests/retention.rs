@@ -96,6 +96,7 @@ fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
     dev.ask("pay 5 7 2");
     let arrival = block_of(&dev, "5 1", "delivery");
     dev.ask("pay 5 6 3");
+    dev.ask("open 4101");
     dev.ask("move 5 --to 1");
     age_past(&dev, 3, arrival);
 
@@ -106,4 +107,8 @@ fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
         succeed(&mut dev.command_line("statement 5 --from 1:0 --limit 2"))
             .contains("3 from 5 to 6")
     );
+
+    // A neighbour that was opened in the second home has lost nothing with the first.
+    refuse(&mut dev.command_line("statement 5"), "no longer kept");
+    assert_eq!(dev.ask("statement 4101 --limit 1")["lines"].as_array().unwrap().len(), 1);
 }

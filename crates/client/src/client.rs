@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use kedge_api::{Error, Malformed, Progress, Stage, Token};
 use kedge_ledger::{
     Account, AccountId, Genesis, Height, Input, MAX_BATCH, NodeId, Opening, Openings, OrderId,
-    Orders, Place, SecretKey, ShardId, Signed, Ticket,
+    Orders, Place, Record, SecretKey, ShardId, Signed, Ticket,
 };
 use kedge_service::{Cursor, Line, Opened, Page, Query, Recorded, Refusal, Reply, Request};
 use tokio::time::sleep;
@@ -236,16 +236,29 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Line, Cursor>, Error> {
-        let (remaining, mut from) = (self.countdown(), from.into());
+        let (remaining, mut from, mut pruned) = (self.countdown(), from.into(), None);
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
-        loop {
+        let read = async |from: Cursor| {
             let home = remaining().access.home_in(account.bucket(), from.epoch).await?;
             let request = Request::Query(Query::Statement { account, from, limit });
-            let page = remaining().access.read(Committee::Shard(home), request, accept).await?;
-            if !page.items.is_empty() || page.next.epoch <= from.epoch {
-                return Ok(page);
+            remaining().access.read(Committee::Shard(home), request, accept).await
+        };
+        let page = loop {
+            from = match read(from).await {
+                Ok(page) if page.items.is_empty() && page.next.epoch > from.epoch => page.next,
+                Err(Error::Refused(Refusal::Pruned(kept))) if kept.epoch > from.epoch => {
+                    *pruned.insert(kept)
+                }
+                page => break page?,
+            };
+        };
+        // An account has lost nothing with homes that its bucket left before it was opened.
+        let is_opening = |line: &Line| matches!(line.recorded.record, Record::Opened(_));
+        match pruned {
+            Some(kept) if !page.items.first().is_some_and(is_opening) => {
+                Err(Refusal::Pruned(kept).into())
             }
-            from = page.next;
+            _ => Ok(page),
         }
     }
 
