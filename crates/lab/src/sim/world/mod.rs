@@ -4,6 +4,8 @@
 //! the effects are carried out. Every message is encoded and decoded on its way. Clients stand
 //! right beside the nodes, where a stale answer has no delay to hide behind.
 
+mod committee;
+mod cue;
 mod machine;
 mod network;
 mod power;
@@ -16,16 +18,15 @@ use std::{
     time::Duration,
 };
 
-use kedge_committee::MessageKind;
 use kedge_host::{Done, Effect, Event, Lane, Settings};
-use kedge_ledger::{
-    Format, Genesis, NodeId, Roster, RosterEvidence, Seat, ShardId, testing::Fixture,
-};
+use kedge_ledger::{Format, Genesis, NodeId, Roster, RosterEvidence, ShardId, testing::Fixture};
 use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Status};
-use kedge_wire::{CatchUp, Message, ToMain, ToShard};
+use kedge_wire::{CatchUp, Message};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::{
+    committee::Committee,
+    cue::Cue,
     machine::{Machine, Soundness},
     network::{Network, Weather},
     power::Stop,
@@ -49,33 +50,6 @@ const TRACE_CHARACTERS: usize = 400;
 
 /// What a client gets back. It is `None` if the node was down, or went down.
 pub(super) type Response = Option<Result<Reply, Failure>>;
-
-/// Five members that share a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Committee {
-    Main,
-    Shard(ShardId),
-}
-
-/// A moment at which a fault is likely to hurt: the node has just done this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cue {
-    Ready,
-    Vote,
-    Acknowledgement,
-    Seal,
-    Proof,
-    Verdict,
-    Candidate,
-    MainSignature,
-    Anchor,
-    Receipts,
-    /// Receipts are on their way to this node.
-    Delivery,
-    Checkpoint,
-    Chunk,
-    Install,
-}
 
 /// Something that the clients or the nemesis may want to act on, before time moves on.
 pub(super) enum Notice {
@@ -414,57 +388,5 @@ impl World {
             self.paths.count(FALSE_ENTRIES);
         }
         entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))
-    }
-}
-
-impl Committee {
-    pub(super) fn of(node: NodeId) -> Option<Self> {
-        match node {
-            NodeId::Main(_) => Some(Self::Main),
-            NodeId::Shard(shard, _) => Some(Self::Shard(shard)),
-            NodeId::Verifier(_) => None,
-        }
-    }
-
-    pub(super) fn members(self) -> [NodeId; 5] {
-        Seat::ALL.map(|seat| match self {
-            Self::Main => NodeId::Main(seat),
-            Self::Shard(shard) => NodeId::Shard(shard, seat),
-        })
-    }
-}
-
-impl Cue {
-    pub(super) const ALL: [Self; 14] = [
-        Self::Ready,
-        Self::Vote,
-        Self::Acknowledgement,
-        Self::Seal,
-        Self::Proof,
-        Self::Verdict,
-        Self::Candidate,
-        Self::MainSignature,
-        Self::Anchor,
-        Self::Receipts,
-        Self::Delivery,
-        Self::Checkpoint,
-        Self::Chunk,
-        Self::Install,
-    ];
-
-    fn of(message: &Message) -> Option<Self> {
-        use MessageKind::{AskVote, Vote};
-        Some(match message {
-            Message::Committee(it) if matches!(it.kind(), AskVote | Vote) => Self::Vote,
-            Message::Shard(ToShard::Endorsement { .. }) => Self::Seal,
-            Message::Verifier(_) => Self::Proof,
-            Message::Shard(ToShard::Verdict { .. }) => Self::Verdict,
-            Message::Main(ToMain::Candidate(_)) => Self::Candidate,
-            Message::Main(ToMain::Signature(..)) => Self::MainSignature,
-            Message::Shard(ToShard::Anchors(_)) => Self::Anchor,
-            Message::Shard(ToShard::Receipts(it)) if !it.bundles.is_empty() => Self::Receipts,
-            Message::CatchUp(CatchUp::Chunk { .. }) => Self::Chunk,
-            _ => return None,
-        })
     }
 }
