@@ -6,9 +6,14 @@ use kedge_service::{Query, Request};
 /// Something that a client will not rest until it has.
 #[derive(Clone, Debug)]
 pub(crate) enum Errand {
-    /// The flag says that every attempt so far was refused, so the orders can be given up. The list is
-    /// of those that no shard has answered yet.
-    Submit(ShardId, Checked, bool, Vec<usize>),
+    Submit {
+        shard: ShardId,
+        input: Checked,
+        /// Whether every attempt so far was refused, so that the orders can be given up.
+        may_give_up: bool,
+        /// The positions of those that no shard has answered yet.
+        open: Vec<usize>,
+    },
     Follow(Ticket),
     Ask(ShardId, Query),
 }
@@ -16,14 +21,14 @@ pub(crate) enum Errand {
 impl Errand {
     pub(super) fn shard(&self) -> ShardId {
         match self {
-            Self::Submit(shard, ..) | Self::Ask(shard, _) => *shard,
+            Self::Submit { shard, .. } | Self::Ask(shard, _) => *shard,
             Self::Follow(ticket) => ticket.destination,
         }
     }
 
     /// The account whose home it goes to, if it is one that follows its bucket.
     pub(super) fn account(&self) -> Option<AccountId> {
-        let Self::Submit(_, input, _, open) = self else { return None };
+        let Self::Submit { input, open, .. } = self else { return None };
         match input.as_ref() {
             Input::Orders(signed) => Some(signed.body.0[open[0]].id().payer),
             Input::Openings(signed) => Some(signed.body.0[0].account),
@@ -34,7 +39,7 @@ impl Errand {
     /// The buckets that it cannot finish without.
     pub(super) fn buckets(&self) -> Vec<BucketId> {
         match self {
-            Self::Submit(_, input, ..) => match input.as_ref() {
+            Self::Submit { input, .. } => match input.as_ref() {
                 Input::Move(order) => order.signed.body.buckets.iter().map(|it| it.0).collect(),
                 Input::Openings(it) => it.body.0.iter().map(|it| it.account.bucket()).collect(),
                 _ => self.orders().map(|id| id.payer.bucket()).collect(),
@@ -47,7 +52,7 @@ impl Errand {
 
     pub(super) fn orders(&self) -> impl Iterator<Item = OrderId> {
         let orders = match self {
-            Self::Submit(_, input, ..) if let Input::Orders(it) = input.as_ref() => &it.body.0[..],
+            Self::Submit { input, .. } if let Input::Orders(it) = input.as_ref() => &it.body.0[..],
             _ => &[],
         };
         orders.iter().map(Order::id)
@@ -60,7 +65,7 @@ impl Errand {
 
     pub(super) fn request(&self) -> Request {
         match self {
-            Self::Submit(_, input, ..) => Request::Submit(input.clone()),
+            Self::Submit { input, .. } => Request::Submit(input.clone()),
             Self::Follow(ticket) => Request::AwaitDelivery(*ticket),
             Self::Ask(_, query) => Request::Query(query.clone()),
         }
@@ -68,14 +73,14 @@ impl Errand {
 
     pub(super) fn operations(&self) -> u64 {
         match self {
-            Self::Submit(_, input, ..) => input.as_ref().size().operations,
+            Self::Submit { input, .. } => input.as_ref().size().operations,
             Self::Follow(_) | Self::Ask(..) => 1,
         }
     }
 
     /// An attempt may have had its effect, so there is no giving up any more.
     pub(super) fn commit(&mut self) {
-        if let Self::Submit(_, _, may_give_up, _) = self {
+        if let Self::Submit { may_give_up, .. } = self {
             *may_give_up = false;
         }
     }

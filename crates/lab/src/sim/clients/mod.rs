@@ -79,8 +79,8 @@ impl Clients {
 
     /// Sees a submission through, starting at `at`.
     pub(super) fn submit(&mut self, at: Time, (shard, input): (ShardId, Checked)) {
-        let all = (0..input.as_ref().size().operations as usize).collect();
-        let errand = Errand::Submit(shard, input, self.load_until > at, all);
+        let open = (0..input.as_ref().size().operations as usize).collect();
+        let errand = Errand::Submit { shard, input, may_give_up: self.load_until > at, open };
         self.agenda.add(at, Due::Attempt(errand));
     }
 
@@ -167,7 +167,7 @@ impl Clients {
             Some(Ok(Reply::Orders(answers)))
                 if answers.contains(&Answer::Used)
                     && !may_prune
-                    && matches!(&errand, Errand::Submit(_, input, ..) if !self.has_moved(input)) =>
+                    && matches!(&errand, Errand::Submit { input, .. } if !self.has_moved(input)) =>
             {
                 errand.commit();
             }
@@ -196,7 +196,7 @@ impl Clients {
             }
         }
         // Orders that were only ever refused are certainly not in the ledger, so their nonces are free.
-        if let Errand::Submit(_, input, true, _) = &mut errand
+        if let Errand::Submit { input, may_give_up: true, .. } = &mut errand
             && world.now < self.load_until
             && self.dice.percent(3)
         {
@@ -244,7 +244,7 @@ impl Clients {
     }
 
     fn attempt(&mut self, world: &mut World, mut errand: Errand) {
-        if let (Some(account), Errand::Submit(shard, ..)) = (errand.account(), &mut errand) {
+        if let (Some(account), Errand::Submit { shard, .. }) = (errand.account(), &mut errand) {
             *shard = self.wallets.home(account);
         }
         let (shard, astray) = (errand.shard(), self.dice.percent(5));
@@ -280,7 +280,7 @@ impl Clients {
         if let Some(last) = records_in(reply).pop().filter(|_| self.dice.percent(40)) {
             self.read_back(world, shard, last);
         }
-        if let (Some(_), Errand::Submit(_, input, ..)) = (errand.account(), errand) {
+        if let (Some(_), Errand::Submit { input, .. }) = (errand.account(), errand) {
             if let (Input::Openings(signed), Reply::Openings { results, .. }) =
                 (input.as_ref(), reply)
             {

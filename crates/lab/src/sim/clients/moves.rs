@@ -95,7 +95,7 @@ impl Clients {
     pub(super) fn follow_moves(&mut self, world: &World, errand: &Errand, reply: &Reply) {
         let (shard, mut next) = (errand.shard(), Vec::new());
         match (errand, reply) {
-            (Errand::Submit(_, input, _, open), reply) => match (input.as_ref(), reply) {
+            (Errand::Submit { input, open, .. }, reply) => match (input.as_ref(), reply) {
                 (Input::Move(order), _) => {
                     let buckets = order.signed.body.buckets.iter();
                     next.extend(
@@ -114,10 +114,12 @@ impl Clients {
                             Answer::Recorded(_) | Answer::Conflict(_) => {}
                         }
                     }
-                    next.extend(
-                        (!left.is_empty())
-                            .then(|| Errand::Submit(shard, input.clone(), false, left)),
-                    );
+                    next.extend((!left.is_empty()).then(|| Errand::Submit {
+                        shard,
+                        input: input.clone(),
+                        may_give_up: false,
+                        open: left,
+                    }));
                 }
                 _ => {}
             },

@@ -27,6 +27,21 @@ struct Wallet {
     next_nonce: Nonce,
 }
 
+/// What makes an order unacceptable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flaw {
+    ZeroAmount,
+    FarNonce,
+    NoSuchPayer,
+    NotOwner,
+    Forged,
+}
+
+impl Flaw {
+    const ALL: [Self; 5] =
+        [Self::ZeroAmount, Self::FarNonce, Self::NoSuchPayer, Self::NotOwner, Self::Forged];
+}
+
 pub(crate) struct Wallets {
     genesis: Genesis,
     map: BucketMap,
@@ -136,8 +151,7 @@ impl Wallets {
     pub(super) fn opened(&mut self, openings: &[Opening], results: &[Opened]) {
         for (&Opening { account, owner }, result) in openings.iter().zip(results) {
             if *result == Opened::Open && self.wallets.iter().all(|it| it.account != account) {
-                self.wallets
-                    .insert(self.wallets.len(), Wallet { account, owner, next_nonce: Nonce(0) });
+                self.wallets.push(Wallet { account, owner, next_nonce: Nonce(0) });
             }
         }
     }
@@ -147,16 +161,21 @@ impl Wallets {
         let Wallet { account: payer, owner, next_nonce } =
             self.wallets[self.dice.index(self.wallets.len())];
         let (id, payee) = (OrderId { payer, nonce: next_nonce }, self.any_account());
-        let flaw = self.dice.within(0..5);
+        let flaw = self.dice.pick(&Flaw::ALL);
         let order = match flaw {
-            0 => self.transfer(id, payee, 0),
-            1 => self.transfer(OrderId { nonce: Nonce(1 << 40), ..id }, payee, 1),
-            2 => self.transfer(OrderId { payer: account(payer.get() + (1 << 39)), ..id }, payee, 1),
-            _ => self.transfer(id, payee, 1),
+            Flaw::ZeroAmount => self.transfer(id, payee, 0),
+            Flaw::FarNonce => self.transfer(OrderId { nonce: Nonce(1 << 40), ..id }, payee, 1),
+            Flaw::NoSuchPayer => {
+                self.transfer(OrderId { payer: account(payer.get() + (1 << 39)), ..id }, payee, 1)
+            }
+            Flaw::NotOwner | Flaw::Forged => self.transfer(id, payee, 1),
         };
-        let key = if flaw >= 3 { &self.operator } else { &self.keys[&owner] };
+        let key = match flaw {
+            Flaw::NotOwner | Flaw::Forged => &self.operator,
+            _ => &self.keys[&owner],
+        };
         let mut signed = Signed::new(self.genesis.id(), Orders(vec![order]), key);
-        if flaw == 4 {
+        if flaw == Flaw::Forged {
             signed.signer = owner;
         }
         (self.home(payer), self.check(Input::Orders(signed)))

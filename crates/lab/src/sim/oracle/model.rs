@@ -27,11 +27,15 @@ type Passage = (Cargo, Height);
 /// Each hand-over's destination and accounts, by bucket and new epoch.
 type Departures = BTreeMap<(BucketId, Epoch), (ShardId, Vec<(AccountId, Account)>)>;
 
-pub(super) struct Model(Vec<Shard>, Departures);
+pub(super) struct Model {
+    shards: Vec<Shard>,
+    departures: Departures,
+}
 
 pub(super) struct Shard {
     pub(super) id: ShardId,
-    shards: u64,
+    /// How many shards there were at genesis.
+    founders: u64,
     pub(super) feed: Vec<Recorded>,
     /// Each account from each instant that it appeared, and again after each line of its statement.
     pub(super) timelines: BTreeMap<AccountId, Vec<(Instant, Account)>>,
@@ -57,7 +61,7 @@ impl Model {
             shards.push(Shard {
                 moves: BTreeMap::new(),
                 id,
-                shards: genesis.origins.len() as u64,
+                founders: genesis.origins.len() as u64,
                 feed: Vec::new(),
                 timelines: origin.iter().map(|(&id, &account)| (id, vec![(0, account)])).collect(),
                 orders: BTreeMap::new(),
@@ -82,24 +86,24 @@ impl Model {
             let is_less = feeds.iter().map(VecDeque::len).sum::<usize>() < left;
             require!(is_less, "P5", "{stuck:?} adopts a bucket that was not handed over");
         }
-        Ok(Self(shards, departures))
+        Ok(Self { shards, departures })
     }
 
     /// The shard that had `bucket` in `epoch`, if it got that far.
     pub(super) fn home(&self, bucket: BucketId, epoch: Epoch) -> Option<ShardId> {
         match epoch {
-            Epoch(0) => Some(self.0[0].home_at(bucket, 0).shard),
-            _ => self.1.get(&(bucket, epoch)).map(|it| it.0),
+            Epoch(0) => Some(self.shards[0].home_at(bucket, 0).shard),
+            _ => self.departures.get(&(bucket, epoch)).map(|it| it.0),
         }
     }
 
     /// What took a nonce, on any shard.
     pub(super) fn taken(&self, id: OrderId) -> Option<Recorded> {
-        self.0.iter().find_map(|shard| Some(shard.feed[shard.orders.get(&id)? - 1]))
+        self.shards.iter().find_map(|shard| Some(shard.feed[shard.orders.get(&id)? - 1]))
     }
 
     pub(super) fn shard(&self, shard: ShardId) -> &Shard {
-        &self.0[shard.index()]
+        &self.shards[shard.index()]
     }
 
     /// Every receipt has arrived once, unchanged, and got into no log before its debit's anchor.
@@ -119,7 +123,7 @@ impl Model {
     /// Balances plus receipts in flight after these blocks, unless a receipt has arrived unsent.
     pub(super) fn money_at(&self, cut: &[Height]) -> Option<u128> {
         let mut money = 0;
-        for (shard, &height) in self.0.iter().zip(cut) {
+        for (shard, &height) in self.shards.iter().zip(cut) {
             let accounts = shard.accounts_at(shard.end_of(height));
             money += accounts.values().map(|account| u128::from(account.balance)).sum::<u128>();
         }
@@ -139,7 +143,8 @@ impl Model {
     }
 
     fn channels(&self) -> impl Iterator<Item = (ShardId, ShardId, &[Passage], &[Passage])> {
-        let pairs = self.0.iter().flat_map(|from| self.0.iter().map(move |to| (from, to)));
+        let pairs =
+            self.shards.iter().flat_map(|from| self.shards.iter().map(move |to| (from, to)));
         pairs.map(|(from, to)| {
             let sent = from.sent.get(&to.id).map_or(&[][..], Vec::as_slice);
             (from.id, to.id, sent, to.received.get(&from.id).map_or(&[][..], Vec::as_slice))
@@ -189,7 +194,8 @@ impl Shard {
     /// By its own moves. What it hears of others' is in no feed.
     fn home_at(&self, bucket: BucketId, instant: Instant) -> Home {
         let last = self.moves.get(&bucket).and_then(|all| all.iter().rfind(|it| it.0 <= instant));
-        let first = ShardId::new(bucket.get() % self.shards).expect("it is below a shard's number");
+        let first =
+            ShardId::new(bucket.get() % self.founders).expect("it is below a shard's number");
         last.map_or(Home { shard: first, epoch: Epoch(0) }, |it| it.1)
     }
 
