@@ -5,7 +5,7 @@ use super::{
     model::{Model, Spot},
     require,
     senders::Senders,
-    timeline::{Timeline, Witness},
+    timeline::{Source, Timeline},
 };
 use crate::history::{
     Account, Answer, Delivery, Entry, Epoch, Fact, Failure, Opening, Operation, Order, OrderId,
@@ -22,10 +22,10 @@ pub(super) struct Judge<'a, 'b> {
     pub(super) operation: &'a Operation,
 }
 
-pub(super) type Verdict = Result<(), Broken>;
+pub(super) type Judgement = Result<(), Broken>;
 
 impl Judge<'_, '_> {
-    pub(super) fn judge(&mut self) -> Verdict {
+    pub(super) fn judge(&mut self) -> Judgement {
         match &self.operation.seen {
             Seen::Submit { orders, forged } => {
                 orders.iter().try_for_each(|(order, answer)| self.answer(*order, answer, *forged))
@@ -60,7 +60,7 @@ impl Judge<'_, '_> {
         }
     }
 
-    fn answer(&mut self, order: Order, answer: &Answer, forged: bool) -> Verdict {
+    fn answer(&mut self, order: Order, answer: &Answer, forged: bool) -> Judgement {
         let id = order.id();
         match answer {
             Answer::Recorded(entry) => {
@@ -86,7 +86,7 @@ impl Judge<'_, '_> {
         }
     }
 
-    fn opening(&mut self, account: Account, owner: &Owner, answer: &Opening) -> Verdict {
+    fn opening(&mut self, account: Account, owner: &Owner, answer: &Opening) -> Judgement {
         if let Opening::Failed(failure) = answer {
             return excusable(failure);
         }
@@ -100,12 +100,12 @@ impl Judge<'_, '_> {
         Ok(())
     }
 
-    fn not_taken(&mut self, shard: Shard, id: OrderId) -> Verdict {
+    fn not_taken(&mut self, shard: Shard, id: OrderId) -> Judgement {
         self.missed(self.model.orders.get(&id).copied().filter(|it| it.0 == shard));
         Ok(())
     }
 
-    fn order(&mut self, id: OrderId, entry: Option<&Entry>) -> Verdict {
+    fn order(&mut self, id: OrderId, entry: Option<&Entry>) -> Judgement {
         let Some(entry) = entry else {
             self.missed(self.model.orders.get(&id).copied());
             return Ok(());
@@ -115,7 +115,7 @@ impl Judge<'_, '_> {
         self.entry(entry)
     }
 
-    fn delivery(&mut self, ticket: Ticket, entry: Option<&Entry>) -> Verdict {
+    fn delivery(&mut self, ticket: Ticket, entry: Option<&Entry>) -> Judgement {
         let Some(entry) = entry else {
             self.missed(self.model.arrival(ticket));
             return Ok(());
@@ -125,14 +125,14 @@ impl Judge<'_, '_> {
         self.entry(entry)
     }
 
-    fn finality(&mut self, id: OrderId) -> Verdict {
+    fn finality(&mut self, id: OrderId) -> Judgement {
         let spot = self.taker(id)?;
         self.timeline.anchored_at_least(self.model.anchoring(spot), self.end(P2));
         Ok(())
     }
 
     /// Follows the money from shard to shard, to the record where it came to rest.
-    fn outcome(&mut self, id: OrderId, said: Outcome) -> Verdict {
+    fn outcome(&mut self, id: OrderId, said: Outcome) -> Judgement {
         let start = self.taker(id)?;
         let mut spot = start;
         // Only a history that is broken already can have a receipt that goes round for ever.
@@ -164,7 +164,7 @@ impl Judge<'_, '_> {
     }
 
     /// An account never stands the same way twice, so the answer names one stretch of its life.
-    fn account(&mut self, account: Account, found: Option<(Owner, Standing)>) -> Verdict {
+    fn account(&mut self, account: Account, found: Option<(Owner, Standing)>) -> Judgement {
         let Some(life) = self.model.accounts.get(&account) else {
             require!(found.is_none(), P3, "account {account} does not exist");
             return self.at_home(account, 0, Epoch::MAX);
@@ -191,7 +191,7 @@ impl Judge<'_, '_> {
     }
 
     /// A record that a client was shown is in the ledger for good, and the same in every part.
-    fn entry(&mut self, entry: &Entry) -> Verdict {
+    fn entry(&mut self, entry: &Entry) -> Judgement {
         let spot @ (shard, position) = (entry.shard, self.model.position(entry.shard, entry.place));
         let truth = self.model.feed(shard).get(position).filter(|it| it.place == entry.place);
         if !truth.is_some_and(|truth| is_same(truth, entry)) {
@@ -206,7 +206,7 @@ impl Judge<'_, '_> {
     }
 
     /// This operation says that an anchored height includes the record at `spot`.
-    pub(super) fn anchored(&mut self, spot: Spot, height: u64) -> Verdict {
+    pub(super) fn anchored(&mut self, spot: Spot, height: u64) -> Judgement {
         let first = self.model.anchoring(spot);
         let includes = (first..self.model.cuts.len()).contains(&(height as usize));
         let place = self.model.record(spot).place;
@@ -227,12 +227,12 @@ impl Judge<'_, '_> {
         }
     }
 
-    pub(super) fn start(&self, promise: Promise) -> Witness {
-        Witness { number: self.number, time: self.operation.invoked, promise }
+    pub(super) fn start(&self, promise: Promise) -> Source {
+        Source { number: self.number, time: self.operation.invoked, promise }
     }
 
-    pub(super) fn end(&self, promise: Promise) -> Witness {
-        Witness { number: self.number, time: self.operation.completed, promise }
+    pub(super) fn end(&self, promise: Promise) -> Source {
+        Source { number: self.number, time: self.operation.completed, promise }
     }
 }
 
@@ -242,7 +242,7 @@ pub(super) fn is_same(one: &Entry, other: &Entry) -> bool {
 }
 
 /// A sensible request may fail for now, but not for good.
-pub(super) fn excusable(failure: &Failure) -> Verdict {
+pub(super) fn excusable(failure: &Failure) -> Judgement {
     match failure {
         Failure::Unknown | Failure::Refused(_) => Ok(()),
         Failure::Rejected(why) => Err(Broken(Rules, format!("a good request was rejected: {why}"))),

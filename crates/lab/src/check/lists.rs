@@ -1,7 +1,7 @@
 //! Judges pages of statements and of feeds.
 
 use super::{
-    answers::{Judge, Verdict, is_same},
+    answers::{Judge, Judgement, is_same},
     model::Spot,
     require,
 };
@@ -12,7 +12,7 @@ impl Judge<'_, '_> {
         &mut self,
         account: Account,
         page: &Page<(Entry, u64), (Epoch, Place)>,
-    ) -> Verdict {
+    ) -> Judgement {
         let promise = Promise::Statement;
         let lines = self.model.accounts.get(&account).map_or(&[][..], |life| &life.lines);
         let [first, next] = [page.from, page.next].map(|cursor| {
@@ -28,7 +28,7 @@ impl Judge<'_, '_> {
         Ok(())
     }
 
-    pub(super) fn feed(&mut self, shard: Shard, page: &Page<Entry>) -> Verdict {
+    pub(super) fn feed(&mut self, shard: Shard, page: &Page<Entry>) -> Judgement {
         let promise = Promise::Feed;
         let [first, next] = [page.from, page.next].map(|place| self.model.position(shard, place));
         let due = (first..self.model.feed(shard).len()).map(|position| (shard, position));
@@ -44,7 +44,7 @@ impl Judge<'_, '_> {
         entry: impl Fn(&T) -> &Entry,
         mut due: impl Iterator<Item = Spot>,
         promise: Promise,
-    ) -> Verdict {
+    ) -> Judgement {
         require!(page.items.len() <= page.limit as usize, promise, "the page is too long");
         let (mut last, mut last_anchored) = (None, None);
         for shown in page.items.iter().map(entry) {

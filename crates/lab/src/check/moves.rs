@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Broken, Report,
-    answers::{Judge, Verdict, excusable},
+    answers::{Judge, Judgement, excusable},
     model::{Model, Spot, Stay, bucket},
     require,
 };
@@ -59,7 +59,7 @@ impl Judge<'_, '_> {
         &mut self,
         buckets: &[(Bucket, Epoch)],
         failure: Option<&Failure>,
-    ) -> Verdict {
+    ) -> Judgement {
         if let Some(failure) = failure {
             return excusable(failure);
         }
@@ -75,7 +75,7 @@ impl Judge<'_, '_> {
         &mut self,
         (bucket, epoch): (Bucket, Epoch),
         said: Option<(u64, Shard)>,
-    ) -> Verdict {
+    ) -> Judgement {
         let homes = self.model.homes(bucket);
         let left = homes.get(epoch as usize).and_then(|it| Some((it.shard, it.left?)));
         if said.is_none() {
@@ -91,7 +91,7 @@ impl Judge<'_, '_> {
 
     /// A member shows an account as it stands only while its shard holds it. The answer was true
     /// from the epoch `first` to the epoch `last`.
-    pub(super) fn at_home(&mut self, account: Account, first: Epoch, last: Epoch) -> Verdict {
+    pub(super) fn at_home(&mut self, account: Account, first: Epoch, last: Epoch) -> Judgement {
         let Via::Member(Node::Shard(shard, _)) = self.operation.via else { return Ok(()) };
         let homes = (0..).zip(self.model.homes(account));
         let mut homes = homes.filter(|it| (first..=last).contains(&it.0) && it.1.shard == shard);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     Broken,
-    answers::{Judge, Verdict},
+    answers::{Judge, Judgement},
     model::{Cargo, Life, Stay, bucket},
     require,
 };
@@ -14,7 +14,7 @@ use crate::history::{
 };
 
 impl Judge<'_, '_> {
-    pub(super) fn cut(&mut self, asked: Option<u64>, cut: &Cut) -> Verdict {
+    pub(super) fn cut(&mut self, asked: Option<u64>, cut: &Cut) -> Judgement {
         require!(asked.is_none_or(|it| it == cut.height), P8, "another height was asked for");
         let truth = self.model.cuts.get(cut.height as usize);
         require!(truth == Some(cut), P3, "in the end that anchored height was {truth:?}");
@@ -29,7 +29,7 @@ impl Judge<'_, '_> {
         &mut self,
         at: At,
         accounts: &[(Account, Option<Standing>)],
-    ) -> Verdict {
+    ) -> Judgement {
         if let At::Anchored(height) = at {
             self.timeline.anchored_at_least(height as usize, self.end(P3));
         }
@@ -45,7 +45,7 @@ impl Judge<'_, '_> {
         shard: Shard,
         height: u64,
         accounts: &[(Account, Owner, Standing)],
-    ) -> Verdict {
+    ) -> Judgement {
         let length = self.model.length(shard, height);
         let is_there = |account| self.model.held(account, shard, length).is_some();
         self.roll(At::Block(shard, height), is_there, accounts)
@@ -56,7 +56,7 @@ impl Judge<'_, '_> {
         anchored: u64,
         its: Bucket,
         accounts: &[(Account, Owner, Standing)],
-    ) -> Verdict {
+    ) -> Judgement {
         for &Stay { shard, .. } in self.model.homes(its) {
             let is_there = self.model.held(its, shard, self.length(shard, anchored)?).is_some();
             require!(!is_there, P8, "bucket {its} was on shard {shard}");
@@ -70,7 +70,7 @@ impl Judge<'_, '_> {
         at: At,
         is_wanted: impl Fn(Account) -> bool,
         accounts: &[(Account, Owner, Standing)],
-    ) -> Verdict {
+    ) -> Judgement {
         let mut due = BTreeMap::new();
         for (&account, Life { owner, .. }) in
             self.model.accounts.iter().filter(|it| is_wanted(*it.0))
@@ -96,7 +96,7 @@ impl Judge<'_, '_> {
         anchored: u64,
         receipts: &[(Ticket, Transfer)],
         buckets: &[(Ticket, HandOver)],
-    ) -> Verdict {
+    ) -> Judgement {
         let mut due = BTreeMap::new();
         for (&(source, destination), channel) in &self.model.channels {
             let sent = self.length(source, anchored)?;
@@ -125,7 +125,7 @@ impl Judge<'_, '_> {
         place: Place,
         fact: &Fact,
         anchored: u64,
-    ) -> Verdict {
+    ) -> Judgement {
         let position = self.model.position(shard, place);
         let truth = self.model.feed(shard).get(position);
         let is_true = truth.is_some_and(|it| (it.place, &it.fact) == (place, fact));

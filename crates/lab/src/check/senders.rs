@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Broken, Report,
     model::Model,
-    timeline::{Timeline, Witness},
+    timeline::{Source, Timeline},
 };
 use crate::history::{
     Account, Answer, Bucket, Epoch, Fact, Failure, Micros, Node, Opening, Operation, Order, Owner,
@@ -104,8 +104,8 @@ impl Senders {
                 };
                 let attempts = self.attempts.get(&wish);
                 if let Some((time, number)) = attempts.and_then(|it| it.first_possible) {
-                    let witness = Witness { number, time, promise: Promise::Refusal };
-                    timeline.feed_at_most(shard, position, witness);
+                    let source = Source { number, time, promise: Promise::Refusal };
+                    timeline.feed_at_most(shard, position, source);
                 } else if is_own {
                     let what = format!("shard {shard} has {entry:?}, which no attempt allows");
                     report

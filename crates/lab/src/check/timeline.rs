@@ -17,7 +17,7 @@ pub(super) struct Timeline<'a> {
 
 /// The operation that gives a bound.
 #[derive(Clone, Copy)]
-pub(super) struct Witness {
+pub(super) struct Source {
     pub(super) number: u64,
     pub(super) time: Micros,
     /// What is broken if the bound is contradicted.
@@ -26,8 +26,8 @@ pub(super) struct Witness {
 
 #[derive(Clone, Default)]
 struct Counter {
-    at_least: Vec<(Witness, usize)>,
-    at_most: Vec<(Witness, usize)>,
+    at_least: Vec<(Source, usize)>,
+    at_most: Vec<(Source, usize)>,
 }
 
 impl<'a> Timeline<'a> {
@@ -56,33 +56,33 @@ impl<'a> Timeline<'a> {
     }
 
     /// The shard had `length` records or more, and so the debits behind its credits were final.
-    pub(super) fn feed_at_least(&mut self, shard: Shard, length: usize, witness: Witness) {
+    pub(super) fn feed_at_least(&mut self, shard: Shard, length: usize, source: Source) {
         let shard = usize::from(shard);
         if let Some(counter) = self.feeds.get_mut(shard) {
-            counter.at_least.push((witness, length));
-            let witness = Witness { promise: Promise::P5, ..witness };
-            self.anchored.at_least.push((witness, self.needs[shard][length]));
+            counter.at_least.push((source, length));
+            let source = Source { promise: Promise::P5, ..source };
+            self.anchored.at_least.push((source, self.needs[shard][length]));
         }
     }
 
-    pub(super) fn feed_at_most(&mut self, shard: Shard, length: usize, witness: Witness) {
+    pub(super) fn feed_at_most(&mut self, shard: Shard, length: usize, source: Source) {
         if let Some(counter) = self.feeds.get_mut(usize::from(shard)) {
-            counter.at_most.push((witness, length));
+            counter.at_most.push((source, length));
         }
     }
 
     /// This height was anchored, and so every shard had the blocks that it names.
-    pub(super) fn anchored_at_least(&mut self, height: usize, witness: Witness) {
-        self.anchored.at_least.push((witness, height));
+    pub(super) fn anchored_at_least(&mut self, height: usize, source: Source) {
+        self.anchored.at_least.push((source, height));
         let Some(cut) = self.model.cuts.get(height) else { return };
         for (shard, header) in self.model.shards().zip(&cut.headers) {
             let length = self.model.length(shard, header.height);
-            self.feeds[usize::from(shard)].at_least.push((witness, length));
+            self.feeds[usize::from(shard)].at_least.push((source, length));
         }
     }
 
-    pub(super) fn anchored_at_most(&mut self, height: usize, witness: Witness) {
-        self.anchored.at_most.push((witness, height));
+    pub(super) fn anchored_at_most(&mut self, height: usize, source: Source) {
+        self.anchored.at_most.push((source, height));
     }
 
     pub(super) fn check(self, report: &mut Report) {
@@ -110,11 +110,11 @@ impl<'a> Timeline<'a> {
 
 impl Counter {
     /// Gives each "at most" that is too small, with the greatest "at least" before it.
-    fn contradictions(mut self, mut found: impl FnMut((Witness, usize), (Witness, usize))) {
+    fn contradictions(mut self, mut found: impl FnMut((Source, usize), (Source, usize))) {
         self.at_least.sort_by_key(|bound| bound.0.time);
         self.at_most.sort_by_key(|bound| bound.0.time);
         let mut earlier = self.at_least.into_iter().peekable();
-        let mut greatest: Option<(Witness, usize)> = None;
+        let mut greatest: Option<(Source, usize)> = None;
         for most in self.at_most {
             while let Some(least) = earlier.next_if(|least| least.0.time < most.0.time) {
                 greatest = greatest.filter(|it| it.1 >= least.1).or(Some(least));
