@@ -8,12 +8,11 @@ mod faults;
 mod nemesis;
 
 use std::{
-    env,
     path::{Path, PathBuf},
     time::Instant,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use kedge_client::{Client, Cluster};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -24,6 +23,7 @@ use crate::{
     history::Promise,
     local::{
         fleet::{Fleet, Shape},
+        kedge_binary,
         network::Network,
     },
     record::{self, Load, Session},
@@ -76,8 +76,7 @@ pub struct Options {
 
 /// Runs it all. The files of a run that found something are kept, and stderr says where.
 pub fn run(options: &Options) -> Result<Report> {
-    let kedge = options.kedge.clone().unwrap_or(env::current_exe()?.with_file_name("kedge"));
-    ensure!(kedge.is_file(), "there is no {}; build with --workspace", kedge.display());
+    let kedge = kedge_binary(options.kedge.as_deref())?;
     let mut folder = tempfile::Builder::new().prefix("kedge-chaos-").tempdir()?;
 
     let runtime = tokio::runtime::Runtime::new()?;

@@ -29,7 +29,7 @@ pub use self::{
     player::Manner,
     report::Report,
 };
-use crate::publish;
+use crate::{local::kedge_binary, publish};
 
 /// The command's arguments.
 #[derive(clap::Args)]
@@ -94,8 +94,8 @@ pub fn main(Options { dir, plot, step }: Options, json: bool) -> Result<ExitCode
     };
     match step {
         Step::Run { plan, manner, kedge, set } => {
-            let beside = std::env::current_exe()?.with_file_name("kedge");
-            return publish(&run(&dir, plan, manner, &kedge.unwrap_or(beside), &set)?);
+            let kedge = kedge_binary(kedge.as_deref())?;
+            return publish(&run(&dir, plan, manner, &kedge, &set)?);
         }
         Step::Lay(plan) => drop(Layout::create(&dir, plan)?),
         Step::Prove { player } => proofs::make(&Layout::open(&dir)?, player)?,

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use kedge_client::Client;
 use kedge_ledger::{Height, NodeId, SEATS, ShardId};
@@ -33,7 +33,7 @@ use crate::{
         fleet::Fleet,
         network::{Condition, Links},
     },
-    record::{self, Session},
+    record::Session,
 };
 
 pub(super) const POLL: Duration = Duration::from_millis(100);
@@ -304,10 +304,7 @@ impl<'a> Nemesis<'a> {
     }
 
     async fn heal(&mut self) -> Result<()> {
-        let healthy = || async {
-            record::ailment(&self.observer).await.map_or(Ok(()), |it| Err(anyhow!(it)))
-        };
-        self.session.eventually(healthy).await?;
+        self.session.await_health(&self.observer).await?;
         self.progress(None).await
     }
 

@@ -21,6 +21,7 @@ use super::{
     report::WARM_UP_S,
     stand_in::{Passage, StandIn},
 };
+use crate::local::load_average;
 
 /// A real proof ends up to this much later than its shard's beat, as its prover is kept waiting.
 const JITTER: Duration = Duration::from_millis(20);
@@ -114,8 +115,4 @@ async fn await_leader(client: &Client) -> Result<()> {
 async fn statuses(client: &Client, at: Instant) -> Result<Vec<Status>> {
     time::sleep_until(at.into()).await;
     Ok(client.status().await.into_values().collect::<Result<_, _>>()?)
-}
-
-fn load_average() -> Option<f64> {
-    std::fs::read_to_string("/proc/loadavg").ok()?.split(' ').next()?.parse().ok()
 }

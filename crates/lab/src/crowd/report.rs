@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::{layout::Plan, player::Part, stand_in::Passage};
 use crate::{
     Findings,
-    scenario::{Mark, Panel, Plot, Series},
+    scenario::{self, Mark, Panel, Plot, Series},
 };
 
 /// Every played member dials the verifiers in the first seconds. A running ledger has done that.
@@ -144,13 +144,8 @@ impl Waits {
     fn of<'a>(blocks: impl Iterator<Item = &'a Passage>, end: fn(&Passage) -> Option<u64>) -> Self {
         let wait =
             |it: &Passage| end(it).map_or(f64::INFINITY, |at| (at - it.finished_us) as f64 / 1e3);
-        let mut waits: Vec<_> = blocks.map(wait).collect();
-        waits.sort_by(f64::total_cmp);
-        let at = |share: f64| {
-            let rank = (share * waits.len() as f64).ceil() as usize;
-            waits.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
-        };
-        Self { p50_ms: at(0.5), p99_ms: at(0.99), max_ms: at(1.0) }
+        let waits: scenario::Waits = blocks.map(wait).collect();
+        Self { p50_ms: waits.p50(), p99_ms: waits.p99(), max_ms: waits.max() }
     }
 }
 

@@ -31,9 +31,7 @@ const ACCOUNTS_PER_READ: usize = 64;
 pub(super) async fn read_everything(session: &Session, settled: Result<()>) -> Result<()> {
     let sweep = async {
         settled?;
-        let healthy =
-            || async { ailment(&session.client).await.map_or(Ok(()), |it| Err(anyhow!(it))) };
-        session.eventually(healthy).await.context("the ledger did not heal")?;
+        session.await_health(&session.client).await.context("the ledger did not heal")?;
         let last =
             session.eventually(|| quiet_cut(session)).await.context("work was left undone")?;
         eprintln!("the ledger has healed, and every member is being read");
@@ -45,6 +43,14 @@ pub(super) async fn read_everything(session: &Session, settled: Result<()>) -> R
     let (since, truth) = (std::time::Instant::now(), truth(session).await);
     session.note(since, Seen::Truth(Box::new(truth.context("the ledger could not be read")?)));
     Ok(())
+}
+
+impl Session {
+    /// Waits until every node tells `client` that it is healthy.
+    pub(crate) async fn await_health(&self, client: &Client) -> Result<()> {
+        self.eventually(|| async { ailment(client).await.map_or(Ok(()), |it| Err(anyhow!(it))) })
+            .await
+    }
 }
 
 /// Which nodes are not healthy and why, if any are not.

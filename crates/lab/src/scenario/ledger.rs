@@ -1,6 +1,6 @@
 //! A ledger in a temporary folder, and the ways to lose its nodes.
 
-use std::{env, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use kedge_client::{Client, Cluster};
@@ -17,6 +17,7 @@ use super::{Size, load::BALANCE};
 use crate::{
     local::{
         fleet::{Fleet, Shape},
+        kedge_binary,
         network::{Condition, Dialler, Network},
     },
     record::ailment,
@@ -54,7 +55,7 @@ impl Ledger {
     /// is healthy and every committee has a leader.
     pub async fn start(size: &Size) -> Result<Self> {
         let folder = TempDir::with_prefix("kedge-scenario-")?;
-        let kedge = env::current_exe()?.with_file_name("kedge");
+        let kedge = kedge_binary(None)?;
         let (mut fleet, cluster) = Fleet::create(&kedge, folder.path(), &shape(size))
             .with_context(|| format!("cannot make a ledger with {}", kedge.display()))?;
         fleet.cores = size.cores;

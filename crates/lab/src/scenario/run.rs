@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Fault, Ledger, Load, Mark, Payments, Samples, Size, samples::load_average};
+use super::{Fault, Ledger, Load, Mark, Payments, Samples, Size};
+use crate::local::load_average;
 
 /// From when all is ready to the first payment, in which time that is signed.
 const LEAD: Duration = Duration::from_millis(500);

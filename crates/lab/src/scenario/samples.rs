@@ -115,8 +115,3 @@ pub(super) fn peak(line: &[(f64, f64)], seconds: Range<f64>) -> f64 {
     let within = line.iter().filter(|(at_s, _)| seconds.contains(at_s));
     within.map(|&(_, value)| value).fold(f64::NAN, f64::max)
 }
-
-/// How many threads wanted a core over the last minute, on a system that has `/proc`.
-pub(super) fn load_average() -> Option<f64> {
-    fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().next()?.parse().ok()
-}

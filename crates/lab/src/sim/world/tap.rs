@@ -3,13 +3,11 @@
 //! It reads the log's bytes for itself, so it does not take the store's word for anything. Were the
 //! format to change, it would see no entries, and every acknowledgement would count as a violation.
 
-use std::{
-    io,
-    sync::{Arc, Mutex},
-};
+use std::{io, sync::Arc};
 
 use kedge_committee::{Ballot, Entry, Position};
 use kedge_store::{Disk, DiskFile, MemoryDisk};
+use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
 pub(super) struct Tap(Arc<Mutex<Vec<Entry>>>);
@@ -32,11 +30,11 @@ impl Tap {
 
     /// The entries since the last call.
     pub(super) fn take(&self) -> Vec<Entry> {
-        std::mem::take(&mut self.0.lock().expect("a run has one thread"))
+        std::mem::take(&mut self.0.lock())
     }
 
     fn add(&self, entries: Vec<Entry>) {
-        self.0.lock().expect("a run has one thread").extend(entries);
+        self.0.lock().extend(entries);
     }
 }
 
