@@ -172,8 +172,9 @@ async fn count_in_order(stage: &Stage, shard: ShardId, sent: &[Payment]) -> Resu
             return Ok(count);
         }
         for order in page.items.iter().filter_map(|item| item.record.order()) {
-            let is_next = |Payment { payee, amount, .. }: &Payment| matches!(order, Order::Pay(it) if (it.nonce.0, it.payee, it.amount) == (count as u64, *payee, *amount));
-            if !sent.get(count).is_some_and(is_next) {
+            let Order::Pay(transfer) = order else { return Ok(count) };
+            let found = (transfer.nonce.0, transfer.payee, transfer.amount);
+            if sent.get(count).map(|it| (count as u64, it.payee, it.amount)) != Some(found) {
                 return Ok(count);
             }
             count += 1;

@@ -233,7 +233,10 @@ impl Run {
         committees.push(Committee::Main);
         for committee in self.dice.shuffled(committees.repeat(SEATS - MAJORITY)) {
             let (cue, end) = (self.dice.pick(&Cue::ALL), self.world.now + millis(300));
-            let is_it = |notice: &Notice| matches!(*notice, Notice::Cue(it, by) if it == cue && Committee::of(by) == Some(committee));
+            let is_it = |notice: &Notice| match *notice {
+                Notice::Cue(it, by) => it == cue && Committee::of(by) == Some(committee),
+                Notice::Response(..) => false,
+            };
             let victim = match self.run_until(end, is_it)? {
                 Some(Notice::Cue(_, node)) => node,
                 _ => self.dice.pick(&committee.members()),

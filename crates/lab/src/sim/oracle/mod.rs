@@ -193,7 +193,10 @@ impl Oracle {
             && let Ok(Input::Orders(signed)) = input.sound()
             && !matches!(response, Some(Err(Failure::Refused(_))))
         {
-            let is_passed_over = |at: usize| matches!(response, Some(Ok(Reply::Orders(all))) if matches!(all.get(at), Some(Answer::Elsewhere(_))));
+            let is_passed_over = |at: usize| match response {
+                Some(Ok(Reply::Orders(all))) => matches!(all.get(at), Some(Answer::Elsewhere(_))),
+                _ => false,
+            };
             let orders = signed.body.0.iter().enumerate().filter(|(at, _)| !is_passed_over(*at));
             self.unrefused.extend(orders.map(|(_, it)| order_key(it, signed.signer)));
         }

@@ -111,7 +111,10 @@ impl Run {
 
     /// Runs until the very instant at which one of `nodes` gives `cue`.
     fn await_cue(&mut self, cue: Cue, nodes: &[NodeId]) -> Check<NodeId> {
-        let is_it = |notice: &Notice| matches!(notice, Notice::Cue(it, by) if *it == cue && nodes.contains(by));
+        let is_it = |notice: &Notice| match notice {
+            Notice::Cue(it, by) => *it == cue && nodes.contains(by),
+            Notice::Response(..) => false,
+        };
         match self.run_until(self.world.now + PATIENCE, is_it)? {
             Some(Notice::Cue(_, node)) => Ok(node),
             _ => panic!("none of {nodes:?} gets to {cue:?}"),
