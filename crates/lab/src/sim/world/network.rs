@@ -43,10 +43,13 @@ impl Network {
         }
     }
 
-    /// Loses all that any of `senders` sends to any of `receivers`.
+    /// Loses all that any of `senders` sends to any of `receivers`. A longer cut stays in force.
     pub(crate) fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId], until: Time) {
         for &from in senders {
-            self.cut_until.extend(receivers.iter().map(|&to| ((from, to), until)));
+            for &to in receivers {
+                let end = self.cut_until.entry((from, to)).or_default();
+                *end = until.max(*end);
+            }
         }
     }
 
@@ -114,5 +117,21 @@ impl Network {
     fn delay(&mut self) -> Duration {
         let most = self.dice.pick(&[5, 50, 500, 3000]);
         self.dice.millis(0..most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim::{agenda::seconds, world::Committee};
+
+    #[test]
+    fn a_link_is_cut_until_its_longest_cut_ends() {
+        let [from, to, ..] = Committee::Main.members();
+        let mut network = Network::new(&Plan::quiet(1), Dice::new(0));
+        for until in [2, 5, 1] {
+            network.cut(&[from], &[to], seconds(until));
+        }
+        assert_eq!([4, 5].map(|now| network.is_cut(seconds(now), (from, to))), [true, false]);
     }
 }
