@@ -130,3 +130,23 @@ fn a_listing_marks_only_the_newest_header_of_each_shard() {
     assert_eq!([newest(0, 0), newest(0, 1), newest(1, 0)], [false, true, true].map(Some));
     assert_eq!(newest(1, 1), None);
 }
+
+/// If this fails, docs/evidence.md needs changing too. `KEDGE_PIN=1` then writes the file afresh.
+#[test]
+fn the_published_examples_are_what_the_ledger_gives() {
+    const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/evidence-vectors.json");
+    let (ledger, state, block, anchor) = paid();
+    let payment = block.prove_record(1).unwrap().anchored(anchor.clone());
+    let balance = state.sealed().prove_balance(account(3 * 4096)).unwrap().anchored(anchor);
+    let examples = serde_json::json!({
+        "genesis": hex::encode(ledger.genesis.encode()),
+        "ledger_id": ledger.genesis.id().to_string(),
+        "payment": hex::encode(payment.encode()),
+        "balance": hex::encode(balance.encode()),
+    });
+    let text = format!("{examples:#}\n");
+    if std::env::var_os("KEDGE_PIN").is_some() {
+        std::fs::write(FILE, &text).unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(FILE).unwrap(), text);
+}
