@@ -8,8 +8,8 @@ items, long functions, and names, paths, links and commits in the docs that do n
 Another then read all that the first had not, at 8978022: `merkle`, `proof`, `committee`, `shard`, `anchor`,
 `store`, `host` and `node`, without their tests. In `lab` it read the simulator's plan, phases, audit and oracle,
 and the fault runner with its checker. It also read what changed in those crates up to 5da2c21, which
-includes [retention](030-retention.md) and copying large buckets. It found no wrong answer. Neither review read the
-rest of `lab`: its scenarios, recorder, tampering and crowd, and most of the simulated world.
+includes [retention](030-retention.md) and copying large buckets. It found no wrong answer. A [third](#the-third-reading) read
+all of `lab` and `review`, and followed a payment through the crates once more.
 
 ## One wrong answer
 
@@ -66,16 +66,37 @@ no comment that tells the story of a change.
 - **Some words have two meanings:** hand-over, round, stranded, `Lookout` and `Standing`. The [glossary](../docs/glossary.md)
   lists them. `MainBlock::registry` is the root of the whole roster.
 - **Cursors are parsed three times,** and most strictly over HTTP.
-- **`shard/chain.rs` holds two ideas:** applying entries, and finding the records that are still in memory. It is
-  the file to split first. `host/replica/writer.rs` also judges whether its disk is slow.
-- **`load/csv.rs` reads CSV by hand,** though `pay --file` uses the `csv` crate. It bounds a line's length, and
-  is part of the yardstick, so it stays as it is.
-- **Clippy allows a function 80 lines, and we say 70.**
+- **`host/replica/writer.rs` holds two ideas:** it also judges whether its disk is slow.
 - **`kedge token --id` issues a token for an id that is revoked,** because it asks no node. The token opens nothing.
-- **A node cannot catch a panic of `fjall`.** The index means to take one for damage, but a node's panic hook ends
-  the process first. We wrote a fix and took it out again, for want of a case that it mends. 6,120 flipped bits in
-  an index caused no panic. Renaming one of its folders did, but with a second panic in a destructor, which nothing
-  can catch. A node that dies so at every start needs its `index` folder deleted.
 - **Only tests and a benchmark scan an index backwards,** or call `first_at_or_after` and `last_at_or_before`.
-- **In the simulator, a later cut of a link replaces an earlier one,** even if it ends sooner. So some partitions
-  are shorter than they were drawn.
+
+## The third reading
+
+It was of a249855, and found no wrong answer. `lab` was changed only in form, but for the first row: 200 seeds gave the same
+report before and after, and eight the same trace, byte for byte.
+
+| Found | Done |
+|---|---|
+| In the simulator, a later cut of a link replaced an earlier one, even if it ended sooner. | The longer holds. So a seed with two such cuts now runs differently. |
+| Nobody could check evidence without our code. | [Its bytes are documented,](../docs/evidence.md) with examples that a test holds the ledger to. A checker in Python that used the page's code passed both, and none of 17,240 flipped bits. |
+| Commands panicked if nobody read their output. `kedge dev-grow` then stopped half way. | A remark that cannot be written is dropped, and a result that cannot is an error. Clippy forbids `println!` there. |
+| A node's panic hook ended it before a panic of `fjall` could be taken for damage. | See below. |
+| `load` read CSV by hand. | The `csv` crate reads it, so fields may be quoted. It is no shorter, because that crate neither bounds a line nor numbers the ones after a blank. |
+| Three of the simulator's files held two ideas or more. Its errands and bad orders went by position and number. | They are split, and named. |
+| The history checker had a `Witness` and a `Verdict` that were not the glossary's. | They are `Source` and `Judgement`. |
+| Quantiles, the load average, finding `kedge` and waiting for health were each written twice or more in `lab`. | Each is written once. |
+| Some figures had no commit. | They have. |
+
+**The index.** The second review had written a fix and taken it out, since 6,120 flipped bits caused no panic, and a renamed folder
+caused two, the second in a destructor, which nothing can catch. We had thought that catching was the only remedy. But the hook runs at
+the *first* panic. It now leaves a mark in the index's folder, and lets the panic go on if it is about to be caught. So a node
+survives one that can be caught, and ends only once for any other, where it used to end at every start. A test on real nodes
+shows each. A panic on `fjall`'s own thread also ends the node once: we could not cause one, and test only the mark.
+
+Left as they are:
+
+- **Other simulated faults can still cut each other short.** A later pause replaces an earlier one, and the end of one spell of
+  bad weather, slow disks or lying ends any that overlap it.
+- **A committee has three names:** an enum in `client`, another in the simulator, and `Option<ShardId>` in the scenarios.
+- **The recorder and the storm's rude clients each open their own gRPC channel** with much the same lines.
+- **`review` shares nothing with `lab`,** though both replay feeds, and nor do the simulator's oracle and the history checker. That is on purpose.
