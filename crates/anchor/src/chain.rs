@@ -133,8 +133,8 @@ impl Chain {
         }
     }
 
-    /// Keeps the signatures if they are good and new, and gives the record for the archive. It fails
-    /// if three members have signed some other main block than the one that this member has next.
+    /// Keeps the signatures if they are good and next in turn, and gives the record for the archive.
+    /// It fails if three members have signed a main block that this member has not made.
     pub(crate) fn certify(
         &mut self,
         genesis: &Genesis,
@@ -144,9 +144,9 @@ impl Chain {
             return Ok(None);
         }
         let Certified { block, signatures } = main;
-        let next = self.rounds.iter_mut().find(|(_, slot)| slot.is_none());
-        let (round, slot) =
-            next.filter(|(round, _)| round.block == block).ok_or(Diverged(block.height))?;
+        let mut uncertified = self.rounds.iter_mut().filter(|(_, slot)| slot.is_none()).enumerate();
+        let made = uncertified.find(|(_, (round, _))| round.block == block);
+        let (0, (round, slot)) = made.ok_or(Diverged(block.height))? else { return Ok(None) };
         self.made_after.pop_front();
         for anchor in round.anchors(&signatures) {
             let kept = self.kept.entry(anchor.header.shard()).or_default();

@@ -73,12 +73,13 @@ impl Checkpoint {
         let is_sound = listing.root() == block.headers
             && roster.tree().root() == block.registry
             && tips.headers().map(|header| header.shard()).eq(roster.shards())
+            && tips.0.iter().all(|tip| tip.anchored_at <= block.height)
             && tips.0.iter().all(|tip| is_newest(tip) && is_dated(genesis, kept, tip));
         is_sound.then(|| Chain::resume(checkpoint)).ok_or(CheckpointError::State)
     }
 }
 
-/// No main block says where a tip was anchored, and the archive's records rely on that.
+/// No main block says where a tip was anchored. The archive's records need one that lists it.
 fn is_dated(genesis: &Genesis, kept: &Kept, tip: &Tip) -> bool {
     let last = kept.get(&tip.header.shard()).and_then(|anchors| anchors.back());
     last.is_some_and(|anchor| {
@@ -91,18 +92,19 @@ fn is_dated(genesis: &Genesis, kept: &Kept, tip: &Tip) -> bool {
 mod tests {
     use kedge_committee::LogIndex;
     use kedge_ledger::{
-        Candidate, State, VerifierId,
+        Anchor, Candidate, Hash, MainBlock, State, VerifierId,
         testing::{Fixture, Setup, shard, transfer},
     };
 
     use super::*;
-    use crate::pool::Pool;
+    use crate::{ArchivedRound, cut_from_archive, pool::Pool};
 
     /// A main member's chain, and a shard that gives it blocks.
     struct Story {
         ledger: Fixture,
         state: State,
         chain: Chain,
+        archive: Vec<ArchivedRound>,
     }
 
     impl Story {
@@ -110,7 +112,7 @@ mod tests {
         fn new() -> Self {
             let ledger = Setup::new(2, [100, 0, 0]).build();
             let (state, chain) = (ledger.origin(shard(0)), Chain::origin(&ledger.genesis));
-            let mut story = Self { ledger, state, chain };
+            let mut story = Self { ledger, state, chain, archive: Vec::new() };
             story.certify();
             story.anchor(&[0, 1]);
             story.certify();
@@ -118,7 +120,7 @@ mod tests {
         }
 
         fn anchor(&mut self, nonces: &[u64]) {
-            let Self { ledger, state, chain } = self;
+            let Self { ledger, state, chain, .. } = self;
             let candidate = |&nonce| {
                 let header =
                     ledger.block(state, [ledger.pay(transfer(0, nonce, 2, 1))]).block.header;
@@ -132,7 +134,8 @@ mod tests {
 
         fn certify(&mut self) {
             let main = self.ledger.certify(self.chain.uncertified().next().unwrap().block);
-            assert!(self.chain.certify(&self.ledger.genesis, main).is_ok());
+            self.archive
+                .push(self.chain.certify(&self.ledger.genesis, main).ok().flatten().unwrap());
             self.chain.applied.index.0 += 1;
         }
 
@@ -165,6 +168,42 @@ mod tests {
         assert_eq!(resumed(&story), (MainHeight(2), LogIndex(4)));
         story.certify();
         assert_eq!(resumed(&story), (MainHeight(3), LogIndex(7)));
+    }
+
+    /// A leader is sent the signatures of every block that is made, and may propose any of them.
+    #[test]
+    fn signatures_that_a_leader_proposes_out_of_turn_have_no_effect() {
+        let mut story = Story::new();
+        story.anchor(&[2]);
+        story.anchor(&[3]);
+        let Story { ledger, chain, .. } = &mut story;
+        let second = chain.newest().block;
+        assert!(matches!(chain.certify(&ledger.genesis, ledger.certify(second)), Ok(None)));
+        assert_eq!(chain.certified(), Some(MainHeight(1)));
+
+        let rival = MainBlock { headers: Hash::EMPTY, ..second };
+        assert!(chain.certify(&ledger.genesis, ledger.certify(rival)).is_err());
+    }
+
+    /// Every main block lists every shard's newest header, so any later one yields an anchor of it.
+    #[test]
+    fn a_checkpoint_that_dates_a_tip_by_a_later_anchor_spoils_no_cut() {
+        let mut story = Story::new();
+        let honest = story.chain.checkpoint().unwrap();
+        let redate = |anchor: Anchor| {
+            move |round: &mut Round, kept: &mut Kept| {
+                round.tips.0[1].anchored_at = anchor.main_height();
+                kept.insert(shard(1), [Arc::new(anchor)].into());
+            }
+        };
+        story.chain = story.read(redate(honest.round.cut(&honest.signatures).remove(1))).unwrap();
+        story.anchor(&[2]);
+        story.certify();
+        let read = |at: MainHeight| story.archive.get(at.0 as usize).cloned();
+        let mut cut = cut_from_archive(MainHeight(2), read).expect("the archive has the cut");
+
+        story.chain = Chain::resume(honest);
+        assert!(story.refuses(redate(cut.remove(1))));
     }
 
     #[test]

@@ -120,8 +120,13 @@ pub fn cut_from_archive(
     read: impl Fn(MainHeight) -> Option<ArchivedRound>,
 ) -> Option<Vec<Anchor>> {
     let round = read(height)?;
-    let tip = |(shard, &anchored_at): (ShardId, &MainHeight)| {
-        read(anchored_at)?.anchored.into_iter().rfind(|header| header.shard() == shard)
+    // A pointer that came in a colleague's checkpoint may fall short, and leads to an earlier one.
+    let tip = |(shard, &(mut at)): (ShardId, &MainHeight)| loop {
+        let ArchivedRound { anchored, anchored_at, .. } = read(at)?;
+        if let Some(header) = anchored.into_iter().rfind(|header| header.shard() == shard) {
+            return Some(header);
+        }
+        at = *anchored_at.get(shard.index()).filter(|&&earlier| earlier < at)?;
     };
     let tips = ShardId::first(MAX_SHARDS).zip(&round.anchored_at).map(tip);
     let tips: Vec<_> = tips.collect::<Option<_>>()?;
