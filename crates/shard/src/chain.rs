@@ -327,8 +327,11 @@ impl Chain {
 
     /// Only now do the block's receipts reach the outbox: no credit comes before its debit is final.
     fn anchor(&mut self, context: &mut Context, anchor: Anchor) -> Result<(), Diverged> {
-        let height = self.finality().height.next();
-        if (anchor.header.shard(), anchor.header.height()) != (context.shard, height) {
+        // A block is sealed in the log before it can be anchored, so one that is missing matters
+        // even out of turn.
+        let height = anchor.header.height();
+        let is_due = height == self.finality().height.next() || height > self.sealed();
+        if anchor.header.shard() != context.shard || !is_due {
             return Ok(());
         }
         let recent = self.offset(height).and_then(|offset| self.recent.get_mut(offset));

@@ -21,11 +21,13 @@ pub(crate) struct Endorsements {
 impl Endorsements {
     /// Endorses newly sealed blocks, and forgets anchored ones.
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
-        for recent in chain.unanchored().filter(|recent| recent.height() > self.endorsed) {
+        let last = last_endorsable(chain);
+        let due = self.endorsed.next()..=last;
+        for recent in chain.unanchored().filter(|recent| due.contains(&recent.height())) {
             let endorsement = endorse(context, &recent.block.header);
             context.tell_all(&endorsement);
         }
-        self.endorsed = chain.sealed();
+        self.endorsed = last;
         while let Some(oldest) = self.heard.first_entry()
             && *oldest.key() <= chain.finality().height
         {
@@ -34,7 +36,9 @@ impl Endorsements {
     }
 
     pub(crate) fn handle_want(context: &mut Context, chain: &Chain, from: Seat, height: Height) {
-        if let Some((block, _)) = chain.provable(height) {
+        if let Some((block, _)) =
+            chain.provable(height).filter(|_| height <= last_endorsable(chain))
+        {
             let endorsement = endorse(context, &block.header);
             context.tell(from, endorsement);
         }
@@ -75,6 +79,11 @@ impl Endorsements {
         }
         quorum
     }
+}
+
+/// A later block could push an anchor that the log still lacks out of those that the main shard keeps.
+fn last_endorsable(chain: &Chain) -> Height {
+    chain.sealed().min(Height(chain.finality().height.0 + ANCHORS_KEPT))
 }
 
 fn endorse(context: &Context, header: &Header) -> ToShard {

@@ -455,3 +455,7 @@ fn not_leading(committee: &Committee, own: Seat) -> Refusal {
         _ => Refusal::NoMajority,
     }
 }
+
+#[cfg(test)]
+#[path = "member_tests.rs"]
+mod tests;

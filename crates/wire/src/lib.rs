@@ -21,7 +21,7 @@ use kedge_ledger::{
 /// The most items in any list of a message.
 pub const MAX_ITEMS: usize = 256;
 
-/// How many of each shard's anchors the main shard keeps at hand. No shard has a block proved that
+/// How many of each shard's anchors the main shard keeps at hand. No member endorses a block that
 /// is further than this past the last anchor in its own log, so it can always get those it lacks.
 pub const ANCHORS_KEPT: u64 = 32;
 
