@@ -1,6 +1,9 @@
 //! One finished proof before the verifiers: whom to ask, when to ask another, and when it has enough.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
@@ -74,6 +77,7 @@ pub struct Hearing {
     /// Those who have been asked, and have neither answered nor run out of time.
     asked: BTreeMap<VerifierId, Moment>,
     accepted: BTreeMap<VerifierId, Verdict>,
+    rejected: BTreeSet<VerifierId>,
     /// When each was first asked. A verdict that comes after its time has run out still counts.
     first_asked: BTreeMap<VerifierId, Moment>,
     /// The first to accept it, and how long that took.
@@ -89,7 +93,7 @@ impl Hearing {
 
     /// Nobody has been asked yet.
     pub fn new(header: Header, endorsements: Quorum, proof: Bytes, prover: Seat) -> Self {
-        let (asked, accepted, first_asked, quickest) = Default::default();
+        let (asked, accepted, rejected, first_asked, quickest) = Default::default();
         Self {
             header,
             endorsements,
@@ -97,6 +101,7 @@ impl Hearing {
             prover,
             asked,
             accepted,
+            rejected,
             first_asked,
             quickest,
             requests: 0,
@@ -128,6 +133,13 @@ impl Hearing {
         })
     }
 
+    /// Tells whether the proof is bad. One verifier's word is not enough, so another is asked.
+    pub fn handle_rejection(&mut self, verifier: VerifierId) -> bool {
+        self.asked.remove(&verifier);
+        self.rejected.insert(verifier);
+        self.rejected.len() >= ACCEPTANCES
+    }
+
     /// Only a first choice is replaced at once, or dead verifiers would be asked in a loop.
     pub fn handle_link_down(&mut self, verifier: VerifierId) {
         if self.requests <= 2 * ACCEPTANCES {
@@ -151,8 +163,11 @@ impl Hearing {
         if self.asked.len() + self.accepted.len() >= ACCEPTANCES {
             return None;
         }
-        let free =
-            |it: &VerifierId| !self.asked.contains_key(it) && !self.accepted.contains_key(it);
+        let free = |it: &VerifierId| {
+            !self.asked.contains_key(it)
+                && !self.accepted.contains_key(it)
+                && !self.rejected.contains(it)
+        };
         let verifier =
             self.rota(verifiers).filter(free).min_by_key(|&it| experience.rank(now, it))?;
 

@@ -150,7 +150,10 @@ impl Member {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, anchors);
                 }
             }
-            (_, ToShard::Verdict { height, prover, verdict }) => {
+            // Its signature covers neither the block nor the prover, so it is not taken second-hand.
+            (_, ToShard::Verdict { height, prover, verdict })
+                if from.verifier() == Some(verdict.verifier) =>
+            {
                 self.handle_verdict(height, prover, verdict);
             }
             _ => self.context.counters.count("messages_out_of_role"),

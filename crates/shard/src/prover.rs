@@ -158,7 +158,7 @@ impl Prover {
         verdict: Verdict,
     ) {
         let Some(Stage::Submitted(hearing)) = self.turns.get_mut(&height) else { return };
-        if !verdict.finding.accepted {
+        if !verdict.finding.accepted && hearing.handle_rejection(verdict.verifier) {
             self.turns.remove(&height);
             return;
         }

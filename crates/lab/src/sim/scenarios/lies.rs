@@ -1,6 +1,13 @@
 //! Members and verifiers that lie.
 
-use kedge_ledger::{Height, NodeId, testing::shard};
+use std::time::Duration;
+
+use kedge_host::Event;
+use kedge_ledger::{
+    Finding, Hash, Height, NodeId, SEATS, Seat, Verdict, VerifierId,
+    testing::{Fixture, shard},
+};
+use kedge_wire::ToShard;
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
 use crate::sim::{agenda::seconds, liars::Lie};
@@ -49,6 +56,31 @@ fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
     run.run_loaded(seconds(4))?;
     run.wait_for(|run| run.unfinished())?;
     assert!(run.count("proofs_rejected") > 0);
+    run.finish()
+}
+
+/// A liar need not wait to be asked, and any member can get rejections by sending a bad proof.
+#[test]
+fn rejections_that_are_unasked_or_second_hand_stop_nothing() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (liar, Fixture { genesis, keys, .. }) = (run.world.liars.verifier, &run.world.fixture);
+    let finding = Finding { header: Hash::EMPTY, accepted: false };
+    let rejections = Vec::from_iter(VerifierId::first(SEATS).map(|id| {
+        let from = if id == liar { NodeId::of_verifier(id) } else { committee(1).members()[0] };
+        (from, Verdict::new(genesis.id(), finding, id, &keys.verifier(id)))
+    }));
+    let height = run.pay(0, 1)?.place.height;
+    let end = run.world.now + seconds(10);
+    while run.world.oracle.final_height(shard(0)) < height {
+        assert!(run.world.now < end, "the payment is never final");
+        for prover in Seat::ALL {
+            for &(from, verdict) in &rejections {
+                let message = ToShard::Verdict { height, prover, verdict }.into();
+                run.world.tell(NodeId::Shard(shard(0), prover), Event::Message { from, message });
+            }
+        }
+        run.run_for(Duration::from_micros(200))?;
+    }
     run.finish()
 }
 
