@@ -50,6 +50,18 @@ one. In an ordinary move the adoption comes sooner: in seeds 118,000 to 121,999 
 
 That is what a shard's checkpoint had always done, and it took code away: nothing now checks that one block follows another.
 
+## What an independent review then found
+
+It asked the same of every message and every entry. No lie made money or got an invalid block anchored. These are mended, each with a test that failed before.
+
+| the lie | did this | now |
+|---|---|---|
+| A main leader proposes the signatures of a later block first | All five took themselves for diverged, on every replay. | No effect. |
+| A shard's leader has 33 blocks anchored, and proposes none of the anchors | The main shard keeps 32, so nothing more was ever final there. | No member endorses the 33rd. |
+| A verifier rejects proofs unasked, or a member replays rejections | Every proof was dropped. | It takes two, at first hand. |
+| A checkpoint holds an older anchored state | If it was over 32 blocks old, the member never noticed. | It rebuilds at the next anchor in the log, and can answer wrongly until then. |
+| A main checkpoint dates a header by a later main block | That member's archive gave no cuts. | The pointer is followed back. |
+
 ## What is still trusted
 
 A checkpoint's position in the log. A false one amounts to a false log, which Raft has to trust members not to send.
