@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_committee::Position;
+use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
     Amendment, Anchor, Candidate, Certified, Edition, Genesis, Height, MainHeight, Quorum,
     RosterEvidence, ShardId, Signed, at_most, formats,
@@ -41,8 +41,6 @@ pub struct Chain {
     pub(crate) applied: Position,
     /// Consecutive, and never empty. The certified ones come first.
     rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
-    /// For each round that is not certified, the last entry before the one that made it.
-    made_after: VecDeque<Position>,
     kept: Kept,
 }
 
@@ -61,8 +59,7 @@ impl Chain {
     /// The chain of a new ledger. Main block 0 is made, and has yet to be signed.
     pub fn origin(genesis: &Genesis) -> Self {
         let rounds = VecDeque::from([(Arc::new(Round::origin(genesis)), None)]);
-        let applied = Position::default();
-        Self { applied, rounds, made_after: VecDeque::from([applied]), kept: Kept::new() }
+        Self { applied: Position::default(), rounds, kept: Kept::new() }
     }
 
     /// The last entry that has been applied.
@@ -75,6 +72,11 @@ impl Chain {
         Some(self.newest_certified()?.0.height())
     }
 
+    /// A checkpoint at this index or later has a main block that this member has not seen certified.
+    pub fn first_uncertified_index(&self) -> LogIndex {
+        self.newest_certified().map(|it| it.0.position.index).unwrap_or_default().next()
+    }
+
     /// The newest roster whose signatures are in the log, if it is of `edition` or later.
     pub fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
         let (round, signatures) = self.newest_certified()?;
@@ -83,16 +85,14 @@ impl Chain {
         (round.roster.edition() >= edition).then(evidence)
     }
 
-    pub(crate) fn resume(Checkpoint { position, round, signatures, kept }: Checkpoint) -> Self {
-        let rounds = VecDeque::from([(round, Some(signatures))]);
-        Self { applied: position, rounds, made_after: VecDeque::new(), kept }
+    pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {
+        Self { applied: round.position, rounds: VecDeque::from([(round, Some(signatures))]), kept }
     }
 
-    /// Of the newest main block that is certified, as late in the log as that was the newest of all.
+    /// Of the newest main block that is certified, unless that is the first.
     pub(crate) fn checkpoint(&self) -> Option<Checkpoint> {
-        let (round, signatures) = self.newest_certified()?;
+        let (round, signatures) = self.newest_certified().filter(|it| it.0.is_in_place())?;
         Some(Checkpoint {
-            position: self.made_after.front().copied().unwrap_or(self.applied),
             round: round.clone(),
             signatures: signatures.clone(),
             kept: self.kept.clone(),
@@ -122,13 +122,13 @@ impl Chain {
             .filter(|&header| tips.extend(genesis.supply, header, height).is_ok())
             .collect();
         if !anchored.is_empty() {
-            self.push(newest.next(anchored, tips));
+            self.push(newest.next(self.applied, anchored, tips));
         }
     }
 
     /// An amendment that is forged, repeated or out of turn has no effect.
     pub(crate) fn amend(&mut self, genesis: &Genesis, signed: Signed<Amendment>) {
-        if let Some(round) = self.newest().amended(genesis, signed) {
+        if let Some(round) = self.newest().amended(genesis, self.applied, signed) {
             self.push(round);
         }
     }
@@ -147,7 +147,6 @@ impl Chain {
         let mut uncertified = self.rounds.iter_mut().filter(|(_, slot)| slot.is_none()).enumerate();
         let made = uncertified.find(|(_, (round, _))| round.block == block);
         let (0, (round, slot)) = made.ok_or(Diverged(block.height))? else { return Ok(None) };
-        self.made_after.pop_front();
         for anchor in round.anchors(&signatures) {
             let kept = self.kept.entry(anchor.header.shard()).or_default();
             kept.push_back(Arc::new(anchor));
@@ -185,6 +184,5 @@ impl Chain {
 
     fn push(&mut self, round: Round) {
         self.rounds.push_back((Arc::new(round), None));
-        self.made_after.push_back(self.applied);
     }
 }

@@ -14,9 +14,8 @@ use crate::{Chain, chain::Kept, round::Round, tips::Tip};
 /// A checkpoint that is ready to be written, on any thread.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
-    /// The signatures may be from an entry after this. Replaying that has no effect.
-    pub(crate) position: Position,
     pub(crate) round: Arc<Round>,
+    /// These are from a later entry. Replaying that has no effect.
     pub(crate) signatures: Quorum,
     pub(crate) kept: Kept,
 }
@@ -35,7 +34,7 @@ pub enum CheckpointError {
     /// Its main block is not signed by three members.
     #[error("it is not certified: {0}")]
     Uncertified(#[from] EvidenceError),
-    /// Its roster, or some shard's newest header, is not the one that its main block names.
+    /// Its position, its roster, or some shard's newest header, is not the one that its main block names.
     #[error("its state is not its main block's")]
     State,
 }
@@ -43,7 +42,7 @@ pub enum CheckpointError {
 impl Checkpoint {
     /// The last entry that it includes.
     pub fn position(&self) -> Position {
-        self.position
+        self.round.position
     }
 
     /// The archive must hold the main blocks up to here before the log is cut.
@@ -62,7 +61,7 @@ impl Checkpoint {
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes)?;
         let checkpoint = Self::decode(&bytes)?;
-        let Self { round, signatures, kept, .. } = &checkpoint;
+        let Self { round, signatures, kept } = &checkpoint;
 
         round.certified(signatures).check(genesis)?;
         let Round { block, tips, roster, .. } = &**round;
@@ -70,7 +69,8 @@ impl Checkpoint {
         let is_newest = |Tip { header, .. }: &Tip| {
             listing.find(header.shard(), header.height()).is_some_and(|(line, _)| line.newest)
         };
-        let is_sound = listing.root() == block.headers
+        let is_sound = round.is_in_place()
+            && listing.root() == block.headers
             && roster.tree().root() == block.registry
             && tips.headers().map(|header| header.shard()).eq(roster.shards())
             && tips.0.iter().all(|tip| tip.anchored_at <= block.height)
@@ -128,8 +128,8 @@ mod tests {
                 let (endorsements, verdicts) = (ledger.endorse(&header), verdicts.collect());
                 Candidate { header, endorsements, verdicts }
             };
-            chain.anchor(&ledger.genesis, &Pool::default(), nonces.iter().map(candidate).collect());
             chain.applied.index.0 += 1;
+            chain.anchor(&ledger.genesis, &Pool::default(), nonces.iter().map(candidate).collect());
         }
 
         fn certify(&mut self) {
@@ -163,11 +163,11 @@ mod tests {
         };
         story.anchor(&[2]);
         story.anchor(&[3]);
-        assert_eq!(resumed(&story), (MainHeight(1), LogIndex(3)));
+        assert_eq!(resumed(&story), (MainHeight(1), LogIndex(2)));
         story.certify();
         assert_eq!(resumed(&story), (MainHeight(2), LogIndex(4)));
         story.certify();
-        assert_eq!(resumed(&story), (MainHeight(3), LogIndex(7)));
+        assert_eq!(resumed(&story), (MainHeight(3), LogIndex(5)));
     }
 
     /// A leader is sent the signatures of every block that is made, and may propose any of them.
@@ -204,6 +204,11 @@ mod tests {
 
         story.chain = Chain::resume(honest);
         assert!(story.refuses(redate(cut.remove(1))));
+    }
+
+    #[test]
+    fn an_old_main_block_is_not_taken_for_the_newest_at_a_later_position() {
+        assert!(Story::new().refuses(|round, _| round.position.index.0 += 1000));
     }
 
     #[test]

@@ -95,6 +95,7 @@ impl Member {
 
     /// Applies the next committed entry. One that does not decode has no effect.
     pub fn handle_committed(&mut self, entry: &committee::Entry) {
+        self.chain.applied = entry.position;
         match Entry::decode(&entry.payload) {
             Ok(Entry::Anchor(candidates)) => {
                 self.chain.anchor(&self.genesis, &self.pool, candidates);
@@ -112,7 +113,6 @@ impl Member {
             Ok(Entry::Amend(signed)) => self.chain.amend(&self.genesis, signed),
             Err(_) => {}
         }
-        self.chain.applied = entry.position;
     }
 
     /// The archive has the main blocks up to `height`.

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_committee::Position;
 use kedge_ledger::{
     Amendment, Anchor, Certified, Clause, Format, Genesis, Hash, Header, Listing, MAX_SHARDS,
-    MainBlock, MainHeight, Quorum, Roster, ShardId, Signed, at_most, formats,
+    MainBlock, MainHeight, Quorum, Roster, ShardId, Signed, Tag, at_most, formats,
 };
 
 use crate::tips::{Tip, Tips};
@@ -16,6 +17,8 @@ pub(crate) const MAX_HEADERS: usize = MAX_SHARDS;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Round {
     pub(crate) block: MainBlock,
+    /// The entry that made it.
+    pub(crate) position: Position,
     #[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")]
     pub(crate) anchored: Vec<Header>,
     pub(crate) tips: Tips,
@@ -34,23 +37,30 @@ impl Round {
             previous: Hash::EMPTY,
             headers: Listing::new(genesis.headers()).root(),
             registry: roster.tree().root(),
+            checkpoint: Hash::EMPTY,
         };
         let (anchored, tips) = (genesis.headers().collect(), Tips::origin(genesis));
-        Self { block, anchored, tips, amendment: None, roster }
+        Self { block, position: Position::default(), anchored, tips, amendment: None, roster }
     }
 
     /// The round after this, in which `anchored` have led to `tips`.
-    pub(crate) fn next(&self, anchored: Vec<Header>, tips: Tips) -> Self {
+    pub(crate) fn next(&self, position: Position, anchored: Vec<Header>, tips: Tips) -> Self {
         let (height, previous) = (self.block.height.next(), self.block.hash());
-        let (block, roster) = (MainBlock { height, previous, ..self.block }, self.roster.clone());
-        let mut next = Self { block, anchored, tips, amendment: None, roster };
+        let block = MainBlock { height, previous, checkpoint: hash_of(position), ..self.block };
+        let roster = self.roster.clone();
+        let mut next = Self { block, position, anchored, tips, amendment: None, roster };
         next.block.headers = next.listing().root();
         next
     }
 
     /// The round after this, if `signed` makes the next edition. A new shard's empty state is
     /// anchored in it, so every cut from here on has that shard, and none before.
-    pub(crate) fn amended(&self, genesis: &Genesis, signed: Signed<Amendment>) -> Option<Self> {
+    pub(crate) fn amended(
+        &self,
+        genesis: &Genesis,
+        position: Position,
+        signed: Signed<Amendment>,
+    ) -> Option<Self> {
         let roster = Arc::new(self.roster.amended(genesis, &signed).ok()?);
         let (mut anchored, mut tips) = (Vec::new(), self.tips.clone());
         if let Clause::Committee(shard, _) = signed.body.clause {
@@ -58,9 +68,14 @@ impl Round {
             anchored.push(header);
             tips.0.push(Tip { header, anchored_at: self.height().next() });
         }
-        let mut next = self.next(anchored, tips);
+        let mut next = self.next(position, anchored, tips);
         next.block.registry = roster.tree().root();
         Some(Self { amendment: Some(signed), roster, ..next })
+    }
+
+    /// Whether its block was made at its position. Main block 0 was made at none.
+    pub(crate) fn is_in_place(&self) -> bool {
+        self.block.checkpoint == hash_of(self.position)
     }
 
     pub(crate) fn height(&self) -> MainHeight {
@@ -132,6 +147,11 @@ pub fn cut_from_archive(
     let tips: Vec<_> = tips.collect::<Option<_>>()?;
     let listing = Listing::new(tips.iter().chain(&round.anchored).copied());
     (listing.root() == round.main.block.headers).then(|| anchors(&listing, &round.main, tips))
+}
+
+fn hash_of(position: Position) -> Hash {
+    let bytes = borsh::to_vec(&position).expect("writing to memory cannot fail");
+    const { Tag::new("kedge/main-position") }.hash(&bytes)
 }
 
 fn anchors(

@@ -81,9 +81,9 @@ impl MainRole {
             Action::Doubt(node) => self.replica.lookout.doubt(outlet.now.moment, node),
             Action::Archive(round) => self.replica.archive(Record::Main(round)),
             Action::Diverged(MainHeight(height)) => {
-                let applied = self.member.chain().applied().index;
+                let at_least = self.member.chain().first_uncertified_index();
                 outlet.successor =
-                    Some(Box::new(Rebuild::new(&self.replica, Height(height), applied)));
+                    Some(Box::new(Rebuild::new(&self.replica, Height(height), at_least)));
             }
             Action::Recall(id, _) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
             Action::Recall(id, height) => {

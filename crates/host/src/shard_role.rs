@@ -115,8 +115,8 @@ impl ShardRole {
             Action::Checkpoint(it) => self.replica.checkpoint(Checkpoint::Shard(it)),
             Action::Final(finality) => outlet.emit(Effect::Final(finality)),
             Action::Diverged(height) => {
-                let applied = self.member.chain().applied().index;
-                outlet.successor = Some(Box::new(Rebuild::new(&self.replica, height, applied)));
+                let at_least = self.member.chain().first_index_of(height);
+                outlet.successor = Some(Box::new(Rebuild::new(&self.replica, height, at_least)));
             }
         }
     }

@@ -30,9 +30,9 @@ pub struct Header {
     pub records: Hash,
     /// The root of the list of its [`Bundle`]s.
     pub outbox: Hash,
-    /// The [hash](crate::Staging::hash) of what was staged when it was closed. No rule reads it, and
-    /// only the committee's signatures vouch for it. It is here so that a checkpoint can be checked.
-    pub staged: Hash,
+    /// Commits to what a checkpoint at this block has besides the state: its position in the log,
+    /// and the staged accounts. No rule reads it, and only the committee's signatures vouch for it.
+    pub checkpoint: Hash,
 }
 
 impl Header {
@@ -163,14 +163,14 @@ pub struct BucketWitness {
 }
 
 impl OpenBlock {
-    /// The header that this block has if sealed now, given the root before it and the hash of what
-    /// is staged. The new root over the buckets is left empty, since that is hashed meanwhile.
+    /// The header that this block has if sealed now, given the root before it and its last field.
+    /// The new root over the buckets is left empty, since that is hashed meanwhile.
     pub fn header(
         &self,
         threads: &dyn Threads,
         genesis: &Genesis,
         prior_root: Hash,
-        staged: Hash,
+        checkpoint: Hash,
     ) -> Header {
         let hashes = self.records.len();
         let (inputs, records) = threads.both(
@@ -185,7 +185,7 @@ impl OpenBlock {
             inputs,
             records,
             outbox: list(&bundles(&self.records, &genesis.limits)).root(),
-            staged,
+            checkpoint,
         }
     }
 }

@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kedge_merkle::Hash;
-
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
     Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
@@ -36,7 +34,6 @@ pub struct Closed {
     pub(crate) block: OpenBlock,
     pub(crate) prior: Books,
     pub(crate) adopted: Vec<Arc<Staged>>,
-    pub(crate) staged: Hash,
     departed: Vec<Residents>,
 }
 
@@ -137,7 +134,7 @@ impl Executor {
             bucket.accounts.set(account.id.slot(), account.after);
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
-        Some(Closed { block, prior, adopted, staged: self.staging.hash(), departed })
+        Some(Closed { block, prior, adopted, departed })
     }
 
     /// Hashes some buckets of the block that was last closed ahead of the rest, so that they can be

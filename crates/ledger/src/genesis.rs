@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, BucketMap, CommitteeKeys, Format, Header, Height, MAX_BUNDLE, MAX_SHARDS, PublicKey,
-    Registry, ShardId, Staging, State, Summary, at_most, formats,
+    Registry, ShardId, State, Summary, at_most, formats,
 };
 
 /// The hash of a ledger's [`Charter`]. Every signature covers it.
@@ -161,7 +161,7 @@ impl Genesis {
             inputs: Hash::EMPTY,
             records: nothing,
             outbox: nothing,
-            staged: Staging::default().hash(),
+            checkpoint: Hash::EMPTY,
         }
     }
 

@@ -54,7 +54,7 @@ pub use executor::*;
 pub use format::*;
 pub use genesis::*;
 pub use input::*;
-pub use kedge_merkle::{Hash, at_most};
+pub use kedge_merkle::{Hash, Tag, at_most};
 pub use keys::*;
 pub use main_block::*;
 pub use moves::*;

@@ -115,6 +115,8 @@ pub struct MainBlock {
     pub headers: Hash,
     /// The root of the [roster's tree](crate::Roster::tree).
     pub registry: Hash,
+    /// Commits to the position in the main log at which it was made, where its checkpoint belongs.
+    pub checkpoint: Hash,
 }
 
 /// A main block that three main members say is committed.

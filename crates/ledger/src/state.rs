@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 
 use crate::{
     Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Executor, Genesis,
-    Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary, ThisThread,
-    Trees, Void, Witness,
+    Hash, Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary,
+    ThisThread, Trees, Void, Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two
@@ -104,7 +104,7 @@ impl State {
     /// Closes the open block, unless it is empty, hashes it, and opens the next.
     pub fn seal(&mut self, genesis: &Genesis) -> Option<Sealed> {
         let closed = self.executor.close()?;
-        let commitment = self.trees.commit(&ThisThread, genesis, &closed);
+        let commitment = self.trees.commit(&ThisThread, genesis, &closed, Hash::EMPTY);
         Some(self.executor.finish(closed, commitment))
     }
 

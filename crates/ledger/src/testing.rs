@@ -119,6 +119,7 @@ impl Setup {
             previous: Hash::EMPTY,
             headers: Listing::new(genesis.headers()).root(),
             registry: roster.tree().root(),
+            checkpoint: Hash::EMPTY,
         };
         let newest = genesis.headers().map(|header| (header.shard(), header)).collect();
         Fixture { genesis, keys, origins, roster, main, newest }

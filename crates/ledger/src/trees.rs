@@ -1,6 +1,6 @@
 //! The half of a shard's state that sealing needs: the hashes, with no accounts.
 
-use kedge_merkle::Tree;
+use kedge_merkle::{Hash, Tree};
 
 use crate::{
     Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Genesis,
@@ -59,19 +59,20 @@ impl Trees {
     }
 
     /// Takes in the next block. The trees still hold the prior state, so the witness is read
-    /// straight off them first.
+    /// straight off them first. `checkpoint` only goes into the header.
     pub fn commit(
         &mut self,
         threads: &dyn Threads,
         genesis: &Genesis,
         closed: &Closed,
+        checkpoint: Hash,
     ) -> Commitment {
         assert_eq!(closed.prior.height, self.summary.height, "blocks are hashed in order");
         let (block, prior_root) = (&closed.block, self.summary.root());
         let (state, lists) = threads.both(
             block.records().len(),
             || self.update(threads, closed),
-            || block.header(threads, genesis, prior_root, closed.staged),
+            || block.header(threads, genesis, prior_root, checkpoint),
         );
         self.summary = block.books().summary(self.buckets.root());
         Commitment { header: Header { state: self.summary, ..lists }, state }

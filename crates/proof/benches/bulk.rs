@@ -57,7 +57,7 @@ fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
         marks.push(Instant::now());
         let closed = executor.close().unwrap();
         marks.push(Instant::now());
-        let commitment = trees.commit(&ThisThread, genesis, &closed);
+        let commitment = trees.commit(&ThisThread, genesis, &closed, kedge_ledger::Hash::EMPTY);
         let sealed = executor.finish(closed, commitment);
         marks.push(Instant::now());
         let (header, witness) = (sealed.block.header, sealed.witness.clone());

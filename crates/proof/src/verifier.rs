@@ -50,7 +50,7 @@ pub fn verify_on(
     let (buckets, lists) = threads.both(
         block.records().len(),
         || prior.buckets_after(threads, &block),
-        || block.header(threads, genesis, prior_root, header.staged),
+        || block.header(threads, genesis, prior_root, header.checkpoint),
     );
     compare(&header, &Header { state: block.books().summary(buckets?), ..lists })?;
     Ok(Verified(header))
@@ -74,9 +74,9 @@ fn check_size(genesis: &Genesis, pieces: &[Piece]) -> Result<Size, Rejection> {
 }
 
 fn compare(claimed: &Header, executed: &Header) -> Result<(), Rejection> {
-    // Taken apart in full, so that a new field cannot be forgotten here. What was staged is in no
-    // block, and is taken on the committee's word.
-    let Header { ledger, prior_root, state, inputs, records, outbox, staged: _ } = *claimed;
+    // Taken apart in full, so that a new field cannot be forgotten here. The last is about the
+    // committee's log, and is taken on the committee's word.
+    let Header { ledger, prior_root, state, inputs, records, outbox, checkpoint: _ } = *claimed;
     let Summary { shard, height, map, buckets, channels, balances, sent, received } = state;
     let fields = [
         (HeaderField::Ledger, ledger == executed.ledger),

@@ -13,15 +13,15 @@ use kedge_committee::{Moment, Position};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
     Evidence, Executor, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, ShardId, Size,
-    Staging, State, Trees, Witness,
+    State, Trees, Witness,
 };
 use kedge_service::{Finality, Refusal};
 
 pub(crate) use self::lookup::Lookup;
-use self::{checkpointing::CheckpointStage, lookup::Directory};
+use self::{checkpointing::Checkpointing, lookup::Directory};
 use crate::{
-    Action, AnchoredBlock, Entry, Hashed, SealJob, SealedBlock, View, context::Context,
-    departed::Departed, outbox::Outbox,
+    Action, AnchoredBlock, Entry, Hashed, SealJob, SealedBlock, View, checkpoint::Seal,
+    context::Context, departed::Departed, outbox::Outbox,
 };
 
 /// The state, the outbox, and the blocks that the archive has not taken over yet.
@@ -38,7 +38,7 @@ pub struct Chain {
     anchored: Option<(Arc<Anchor>, Books)>,
     outbox: Outbox,
     departed: Departed,
-    checkpoint: CheckpointStage,
+    checkpointing: Checkpointing,
 }
 
 /// One block is hashed at a time.
@@ -77,7 +77,7 @@ pub(crate) struct Diverged(pub(crate) Height);
 impl Chain {
     /// The chain of a shard that has done nothing yet.
     pub fn origin(state: State) -> Self {
-        Self::resume((state, Staging::default()), Position::default(), None, Default::default())
+        Self::resume(state, Seal::default(), None, Default::default())
     }
 
     /// The last entry that has been applied.
@@ -139,22 +139,22 @@ impl Chain {
     }
 
     pub(crate) fn resume(
-        (state, staging): (State, Staging),
-        applied: Position,
+        state: State,
+        seal: Seal,
         anchor: Option<Arc<Anchor>>,
         (outbox, departed): (Outbox, Departed),
     ) -> Self {
         let (mut executor, trees) = state.split();
-        executor.restage(staging);
+        executor.restage(seal.staging.clone());
         Self {
-            applied,
+            applied: seal.position,
             open_directory: Directory::default(),
             recent: VecDeque::new(),
             archived: trees.summary().height,
             anchored: anchor.map(|anchor| (anchor, executor.closed().books().clone())),
             outbox,
             departed,
-            checkpoint: CheckpointStage::NotWanted,
+            checkpointing: Checkpointing::new(trees.summary().height, seal),
             hashing: Hashing::Idle(Box::new(trees)),
             executor,
         }
@@ -198,7 +198,6 @@ impl Chain {
             Some(Entry::Unstage) => self.executor.unstage(),
         }
         self.applied = position;
-        self.checkpoint_if_settled(context);
         Ok(())
     }
 
@@ -309,7 +308,7 @@ impl Chain {
 
     fn close(&mut self, context: &mut Context, position: Position, coming: Option<&Move>) {
         let Some(closed) = self.executor.close().map(Arc::new) else { return };
-        self.checkpoint_at_seal(position);
+        let checkpoint = self.note_seal(position);
         let directory = self.open_directory.take();
         let mut foreseen = BTreeSet::new();
         if let (Some(order), Hashing::Idle(trees)) = (coming, &self.hashing) {
@@ -321,7 +320,7 @@ impl Chain {
         let Hashing::Idle(trees) = std::mem::replace(&mut self.hashing, busy) else {
             unreachable!("no block is closed while another is being hashed");
         };
-        let job = SealJob { genesis: context.genesis.clone(), trees: *trees, closed };
+        let job = SealJob { genesis: context.genesis.clone(), trees: *trees, closed, checkpoint };
         context.act(Action::Seal(Box::new(job)));
     }
 
@@ -349,8 +348,8 @@ impl Chain {
         let Stage::Unanchored { books, .. } = stage else { unreachable!("it was the next") };
         self.anchored = Some((anchor.clone(), books));
         context.act(Action::Final(self.finality()));
-        context.act(Action::Archive(AnchoredBlock { anchor: anchor.clone(), block }));
-        self.checkpoint_at_anchor(context, anchor);
+        context.act(Action::Archive(AnchoredBlock { anchor, block }));
+        self.note_anchor(context);
         Ok(())
     }
 

@@ -1,30 +1,44 @@
 //! A shard's replicated state at an anchored seal.
 //!
 //! Cutting the log only at such a seal leaves every member able to rebuild, and so to prove, every
-//! block that is not yet anchored. All of it but its position in the log is checked against the main
-//! shard's signatures whenever it is read.
+//! block that is not yet anchored. All of it is checked against the main shard's signatures whenever it
+//! is read, so a colleague can send an old one, but never a false one.
 
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, EvidenceError, Genesis, Height, Residents, ShardId, Snapshot, Staging, State,
+    Anchor, EvidenceError, Genesis, Hash, Height, Residents, ShardId, Snapshot, Staging, State, Tag,
 };
 
 use crate::{Chain, departed::Departed, outbox::Outbox};
 
 const VERSION: u8 = 1;
 
+/// What a block's members agree on at its seal, besides the state. Its header commits to this.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seal {
+    /// The last entry that was applied before the next block began.
+    pub(crate) position: Position,
+    pub(crate) staging: Staging,
+}
+
+impl Seal {
+    pub(crate) fn hash(&self) -> Hash {
+        let bytes = borsh::to_vec(&(self.position, self.staging.hash()));
+        const { Tag::new("kedge/seal") }.hash(&bytes.expect("writing to memory cannot fail"))
+    }
+}
+
 /// A checkpoint that is ready to be written, on any thread.
 #[derive(Debug)]
 pub struct Checkpoint {
-    pub(crate) position: Position,
+    pub(crate) seal: Seal,
     pub(crate) anchor: Arc<Anchor>,
     pub(crate) outbox: Outbox,
     /// The accounts for each hand-over in the outbox.
     pub(crate) departed: Vec<Residents>,
-    pub(crate) staging: Staging,
     pub(crate) snapshot: Snapshot,
 }
 
@@ -43,9 +57,9 @@ pub enum CheckpointError {
     /// Its accounts do not hash to the anchored root of this shard.
     #[error("its state is not the anchored one")]
     State,
-    /// Its header names other accounts as staged.
-    #[error("its staged accounts are not the anchored ones")]
-    Staging,
+    /// Its header names another position in the log, or other accounts as staged.
+    #[error("its position, or what it has staged, is not the anchored one")]
+    Seal,
     /// An undelivered receipt or bucket is missing, or its evidence is bad.
     #[error("its outbox is not whole")]
     Outbox,
@@ -54,7 +68,7 @@ pub enum CheckpointError {
 impl Checkpoint {
     /// The last entry that it includes.
     pub fn position(&self) -> Position {
-        self.position
+        self.seal.position
     }
 
     /// The last block that it includes.
@@ -64,8 +78,8 @@ impl Checkpoint {
 
     /// Writes it out.
     pub fn write(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
-        let Self { position, anchor, outbox, departed, staging, snapshot } = self;
-        (VERSION, position, anchor, outbox, departed, staging, snapshot).serialize(&mut writer)
+        let Self { seal, anchor, outbox, departed, snapshot } = self;
+        (VERSION, seal, anchor, outbox, departed, snapshot).serialize(&mut writer)
     }
 
     /// Reads one back, and checks it.
@@ -78,28 +92,28 @@ impl Checkpoint {
         if version != VERSION {
             return Err(CheckpointError::Version(version));
         }
-        let (position, anchor, outbox): (Position, Arc<Anchor>, Outbox) =
+        let (seal, anchor, outbox): (Seal, Arc<Anchor>, Outbox) =
             BorshDeserialize::deserialize_reader(&mut reader)?;
-        let (departed, staging, state): (_, Staging, State) = borsh::from_reader(&mut reader)?;
+        let (departed, state): (_, State) = borsh::from_reader(&mut reader)?;
         anchor.check(genesis)?;
         if anchor.header.shard() != shard || anchor.header.state != *state.summary() {
             return Err(CheckpointError::State);
         }
-        if anchor.header.staged != staging.hash() {
-            return Err(CheckpointError::Staging);
+        if anchor.header.checkpoint != seal.hash() {
+            return Err(CheckpointError::Seal);
         }
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
         let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
-        Ok(Chain::resume((state, staging), position, Some(anchor), (outbox, departed)))
+        Ok(Chain::resume(state, seal, Some(anchor), (outbox, departed)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use kedge_ledger::{
-        AccountId, encoded_length,
+        AccountId, Header, encoded_length,
         testing::{Setup, shard, stage, transfer},
     };
 
@@ -113,16 +127,16 @@ mod tests {
         let mut state = ledger.origin(shard(1));
         stage(&mut state, &departure);
         let block = ledger.block(&mut state, [ledger.pay(transfer(1, 0, 2, 5))]).block;
-        let anchor = ledger.anchor_one(block.header);
+        let (executor, _) = state.split();
+        let seal = Seal { position: Position::default(), staging: executor.staging().clone() };
+        let anchor = ledger.anchor_one(Header { checkpoint: seal.hash(), ..block.header });
         let mut outbox = Outbox::default();
         ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle));
-        let (executor, _) = state.split();
         let checkpoint = Checkpoint {
-            position: Position::default(),
+            seal,
             anchor: Arc::new(anchor),
             outbox,
             departed: Vec::new(),
-            staging: executor.staging().clone(),
             snapshot: executor.closed().clone(),
         };
         (ledger.genesis, checkpoint)
@@ -140,16 +154,23 @@ mod tests {
 
     #[test]
     fn a_checkpoint_that_leaves_out_staged_accounts_is_refused() {
-        let (genesis, honest) = checkpoint();
-        assert!(read(&genesis, &encode(&honest)).unwrap().has_staged());
+        let (genesis, mut checkpoint) = checkpoint();
+        assert!(read(&genesis, &encode(&checkpoint)).unwrap().has_staged());
 
-        let forged = Checkpoint { staging: Staging::default(), ..honest };
-        assert!(matches!(read(&genesis, &encode(&forged)), Err(CheckpointError::Staging)));
+        checkpoint.seal.staging = Staging::default();
+        assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
     }
 
-    /// The position is the log's business. Of the bucket map, which is most of the bytes, a sample.
     #[test]
-    fn no_byte_of_a_checkpoint_but_its_position_can_be_changed_unnoticed() {
+    fn an_old_state_is_not_taken_for_the_one_at_a_later_position() {
+        let (genesis, mut checkpoint) = checkpoint();
+        checkpoint.seal.position.index.0 += 1000;
+        assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
+    }
+
+    /// Of the bucket map, which is most of the bytes, a sample.
+    #[test]
+    fn no_byte_of_a_checkpoint_can_be_changed_unnoticed() {
         let (genesis, honest) = checkpoint();
         let (bytes, books) = (encode(&honest), honest.snapshot.books());
         let map_start = bytes.len() as u64 - encoded_length(&honest.snapshot)
@@ -161,7 +182,6 @@ mod tests {
             read(&genesis, &forged).is_ok()
         };
         let tried = (0..bytes.len() as u64).filter(|at| !map.contains(at) || at % 199 == 0);
-        let position = 1..=encoded_length(&honest.position);
-        assert_eq!(Vec::from_iter(tried.filter(is_taken)), Vec::from_iter(position));
+        assert_eq!(Vec::from_iter(tried.filter(is_taken)), [0u64; 0]);
     }
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::{Closed, Commitment, Genesis, Threads, Trees};
+use kedge_ledger::{Closed, Commitment, Genesis, Hash, Threads, Trees};
 
 /// Hashes one block. It has the trees for as long as it runs.
 #[derive(Debug)]
@@ -14,6 +14,7 @@ pub struct SealJob {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) trees: Trees,
     pub(crate) closed: Arc<Closed>,
+    pub(crate) checkpoint: Hash,
 }
 
 /// The result of a [`SealJob`].
@@ -27,8 +28,8 @@ pub struct Hashed {
 impl SealJob {
     /// Does the work.
     pub fn run(self, threads: &dyn Threads) -> Box<Hashed> {
-        let Self { genesis, mut trees, closed } = self;
-        let commitment = trees.commit(threads, &genesis, &closed);
+        let Self { genesis, mut trees, closed, checkpoint } = self;
+        let commitment = trees.commit(threads, &genesis, &closed, checkpoint);
         Box::new(Hashed { trees, closed, commitment })
     }
 }

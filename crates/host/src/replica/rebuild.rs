@@ -3,7 +3,7 @@
 //! The cause may be a false entry in its log, and replaying that would only lead here again. Yet
 //! the log must not be thrown away: if some bug made all five members diverge, it would be the only
 //! copy of what they have acknowledged. So it is overtaken instead. The member leaves its committee,
-//! answers nobody, and fetches a colleague's checkpoint from after all that it has applied. That is
+//! answers nobody, and fetches a colleague's checkpoint at the block that differs, or later. That is
 //! checked against the anchored root like any other, and the next start begins from there.
 
 use std::{sync::Arc, time::Duration};
@@ -30,16 +30,16 @@ pub(crate) struct Rebuild {
     checkpoints: Arc<Checkpoints>,
     fetch: Fetch,
     first_source: Seat,
-    /// The first block that is known to differ, and the last entry that could be the cause.
+    /// The first block that is known to differ, and the first entry that can be its seal.
     height: Height,
-    applied: LogIndex,
+    at_least: LogIndex,
     now: Moment,
     until: Moment,
     alarm: (Moment, String),
 }
 
 impl Rebuild {
-    pub(crate) fn new(replica: &Replica, height: Height, applied: LogIndex) -> Self {
+    pub(crate) fn new(replica: &Replica, height: Height, at_least: LogIndex) -> Self {
         let (now, alarm) = (replica.now, Halt::Diverged { height }.to_string());
         tracing::error!("{alarm}; fetching a checkpoint to start again from");
         Self {
@@ -48,7 +48,7 @@ impl Rebuild {
             fetch: Fetch::default(),
             first_source: replica.seat.next(),
             height,
-            applied,
+            at_least,
             now,
             until: now + PATIENCE,
             alarm: (now, alarm),
@@ -77,7 +77,7 @@ impl Role for Rebuild {
         match outcome {
             Outcome::Disk(DiskOutcome::Installed(result)) => {
                 let loaded = unless_full(outlet, result).flatten();
-                if loaded.is_some_and(|loaded| loaded.position().index >= self.applied) {
+                if loaded.is_some_and(|loaded| loaded.position().index >= self.at_least) {
                     outlet.halt(Halt::Diverged { height: self.height });
                 }
                 self.fetch.finish(false);
@@ -93,7 +93,7 @@ impl Role for Rebuild {
             outlet.halt(Halt::Diverged { height: self.height });
         }
         self.fetch.advance(outlet);
-        self.fetch.need(outlet, self.first_source, self.applied);
+        self.fetch.need(outlet, self.first_source, self.at_least);
         false
     }
 

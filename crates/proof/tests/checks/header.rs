@@ -101,8 +101,8 @@ fn a_block_has_room_for_so_many_bytes_and_no_more() {
 }
 
 #[test]
-fn nobody_but_the_committee_can_say_what_was_staged() {
-    let changed = Case::spoiled(|case| case.proof.header.staged = JUNK);
+fn nobody_but_the_committee_can_say_what_its_checkpoint_holds() {
+    let changed = Case::spoiled(|case| case.proof.header.checkpoint = JUNK);
     assert_eq!(changed, Err(Rejection::Endorsements(QuorumError::Signature)));
 }
 

@@ -1,87 +1,92 @@
-//! When a checkpoint can be made: only of a state that an anchored header vouches for.
+//! When a checkpoint is made: always as of a seal, and only once that block is anchored.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use kedge_committee::Position;
-use kedge_ledger::{Anchor, Snapshot, Staging};
+use kedge_committee::{LogIndex, Position};
+use kedge_ledger::{Hash, Height, Snapshot};
 
 use super::Chain;
-use crate::{Action, Checkpoint, context::Context};
+use crate::{Action, Checkpoint, checkpoint::Seal, context::Context};
 
 #[derive(Debug)]
-pub(super) enum CheckpointStage {
+pub(super) struct Checkpointing {
+    last_seal: Seal,
+    /// Where each block was sealed, from the last that is anchored on.
+    positions: BTreeMap<Height, Position>,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
     NotWanted,
     AtNextSeal,
-    AwaitingAnchor(Position, (Snapshot, Staging)),
+    AwaitingAnchor(Seal, Snapshot),
+}
+
+impl Checkpointing {
+    pub(super) fn new(height: Height, last_seal: Seal) -> Self {
+        let positions = BTreeMap::from([(height, last_seal.position)]);
+        Self { last_seal, positions, stage: Stage::NotWanted }
+    }
 }
 
 impl Chain {
-    /// Makes a checkpoint at once if all is anchored, or else of the next seal once that is.
+    /// A checkpoint at this index or later is past whatever entry made block `height` go wrong.
+    pub fn first_index_of(&self, height: Height) -> LogIndex {
+        let before = self.checkpointing.positions.range(..height).next_back();
+        before.map(|(_, position)| position.index).unwrap_or_default().next()
+    }
+
+    /// Makes one of the last seal if that is anchored before there is another, or else of the next.
     pub(crate) fn want_checkpoint(&mut self, context: &mut Context) {
-        if !matches!(self.checkpoint, CheckpointStage::NotWanted) {
-            return;
-        }
-        let is_settled = self.is_idle() && self.is_staging_anchored();
-        match self.anchored.as_ref().filter(|_| is_settled) {
-            Some((anchor, _)) => {
-                self.emit(context, self.applied, self.at_seal(), anchor.clone());
-            }
-            None => self.checkpoint = CheckpointStage::AtNextSeal,
+        if matches!(self.checkpointing.stage, Stage::NotWanted) {
+            self.checkpointing.stage = Stage::AtNextSeal;
+            self.checkpoint_if_anchored(context);
         }
     }
 
-    /// Whether no checkpoint can be made until there is another block, and none is on its way.
+    /// Whether the log has parcels, or their dropping, that no block on its way will take into a
+    /// checkpoint.
     pub(crate) fn needs_block(&self) -> bool {
-        self.is_idle() && !self.is_staging_anchored()
+        self.open_size().operations == 0
+            && self.finality().height == self.closed()
+            && self.checkpointing.last_seal.staging.hash() != self.executor.staging().hash()
     }
 
-    /// The next seal may be long in coming, and the state may have settled meanwhile.
-    pub(super) fn checkpoint_if_settled(&mut self, context: &mut Context) {
-        if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            self.checkpoint = CheckpointStage::NotWanted;
-            self.want_checkpoint(context);
+    /// Takes note of the block that has just been closed, and gives what its header must commit to.
+    pub(super) fn note_seal(&mut self, position: Position) -> Hash {
+        let seal = Seal { position, staging: self.executor.staging().clone() };
+        let (snapshot, own) = (self.executor.closed(), &mut self.checkpointing);
+        if matches!(own.stage, Stage::AtNextSeal) {
+            own.stage = Stage::AwaitingAnchor(seal.clone(), snapshot.clone());
         }
+        own.positions.insert(snapshot.books().height, position);
+        own.last_seal = seal;
+        own.last_seal.hash()
     }
 
-    pub(super) fn checkpoint_at_seal(&mut self, position: Position) {
-        if matches!(self.checkpoint, CheckpointStage::AtNextSeal) {
-            self.checkpoint = CheckpointStage::AwaitingAnchor(position, self.at_seal());
+    pub(super) fn note_anchor(&mut self, context: &mut Context) {
+        let anchored = self.finality().height;
+        self.checkpointing.positions.retain(|&height, _| height >= anchored);
+        self.checkpoint_if_anchored(context);
+    }
+
+    fn checkpoint_if_anchored(&mut self, context: &mut Context) {
+        let Some((anchor, _)) = &self.anchored else { return };
+        let (seal, snapshot) = match &self.checkpointing.stage {
+            Stage::NotWanted => return,
+            Stage::AtNextSeal => (&self.checkpointing.last_seal, self.executor.closed()),
+            Stage::AwaitingAnchor(seal, snapshot) => (seal, snapshot),
+        };
+        if snapshot.books().height == anchor.header.height() {
+            context.act(Action::Checkpoint(Box::new(Checkpoint {
+                seal: seal.clone(),
+                anchor: anchor.clone(),
+                outbox: self.outbox.clone(),
+                departed: self.departed.of(&self.outbox),
+                snapshot: snapshot.clone(),
+            })));
+            self.checkpointing.stage = Stage::NotWanted;
         }
-    }
-
-    pub(super) fn checkpoint_at_anchor(&mut self, context: &mut Context, anchor: Arc<Anchor>) {
-        if let CheckpointStage::AwaitingAnchor(position, state) = &self.checkpoint
-            && state.0.books().height == anchor.header.height()
-        {
-            self.emit(context, *position, state.clone(), anchor);
-            self.checkpoint = CheckpointStage::NotWanted;
-        }
-    }
-
-    fn is_idle(&self) -> bool {
-        self.open_size().operations == 0 && self.finality().height == self.closed()
-    }
-
-    fn is_staging_anchored(&self) -> bool {
-        let staging = self.executor.staging();
-        let is_named = |(anchor, _): &(Arc<Anchor>, _)| anchor.header.staged == staging.hash();
-        self.anchored.as_ref().map_or(staging.is_empty(), is_named)
-    }
-
-    /// What a checkpoint keeps of the state, when the open block is empty.
-    fn at_seal(&self) -> (Snapshot, Staging) {
-        (self.executor.closed().clone(), self.executor.staging().clone())
-    }
-
-    fn emit(
-        &self,
-        context: &mut Context,
-        position: Position,
-        (snapshot, staging): (Snapshot, Staging),
-        anchor: Arc<Anchor>,
-    ) {
-        let (outbox, departed) = (self.outbox.clone(), self.departed.of(&self.outbox));
-        let checkpoint = Checkpoint { position, anchor, outbox, departed, staging, snapshot };
-        context.act(Action::Checkpoint(Box::new(checkpoint)));
     }
 }

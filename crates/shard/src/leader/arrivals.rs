@@ -157,8 +157,8 @@ impl Arrivals {
         }
     }
 
-    /// A checkpoint may hold only the staged accounts that a header names, so even a shard with
-    /// nothing else to do must seal a block after they have changed.
+    /// The log is cut only at seals, so even a shard with nothing else to do seals a block after
+    /// its staged accounts have changed.
     pub(crate) fn begin_block(
         &mut self,
         context: &mut Context,
