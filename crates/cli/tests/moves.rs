@@ -2,15 +2,19 @@
 
 mod common;
 
-use std::{fs, process::Stdio, time::Instant};
+use std::{
+    fs,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
-use common::{ACCOUNTS, BALANCE, Dev, Lines, Process, refuse, succeed};
-use kedge_client::{Client, EventKind, Fate, Outcome, Stage, Submission};
+use common::{ACCOUNTS, BALANCE, Dev, Lines, Process, eventually, refuse, succeed};
+use kedge_client::{Client, Error, EventKind, Fate, Outcome, Stage, Submission};
 use kedge_ledger::{
-    AccountId, Amount, MainHeight, Opening, Order, Orders, Record, Signed,
+    AccountId, Amount, Epoch, MainHeight, Move, Opening, Order, Orders, Record, Signed,
     testing::{account, shard, transfer},
 };
-use kedge_service::{Cursor, Opened, Recorded};
+use kedge_service::{Cursor, Opened, Recorded, Refusal};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -133,6 +137,27 @@ fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
         let event = events.recv().await.unwrap().remove(0);
         assert!(matches!((event.index, &event.kind), (1, EventKind::Acknowledged(_))), "{event:?}");
     });
+}
+
+/// With the main shard down, the hand-over is never anchored.
+#[test]
+fn an_opening_that_finds_its_bucket_between_shards_is_refused_as_moving() {
+    let (dev, runtime) = (Dev::start(&[]), Runtime::new().unwrap());
+    let _inside = runtime.enter();
+    let (client, operator) = (newcomer(&dev), dev.cluster().operator.unwrap());
+    (0..5).for_each(|seat| dev.node(&format!("main-{seat}")).kill());
+    let order = Move { destination: shard(0), buckets: vec![(account(3).bucket(), Epoch(0))] };
+    runtime.block_on(client.hand_over(&operator, shard(1), order)).unwrap();
+
+    let hasty = client.with_timeout(Duration::from_secs(1));
+    let opening = [Opening { account: account(4099), owner: operator.public() }];
+    let refusal = eventually("it is refused", || {
+        match runtime.block_on(hasty.open_accounts(&operator, &opening)) {
+            Err(Error::Refused(it @ (Refusal::Moving | Refusal::Elsewhere(_)))) => Some(it),
+            _ => None,
+        }
+    });
+    assert_eq!(refusal, Refusal::Moving);
 }
 
 #[test]

@@ -315,7 +315,11 @@ impl Client {
             let may_be_moving =
                 matches!(error, Error::Unknown | Error::Refused(Refusal::Elsewhere(_)));
             if !may_be_moving || remaining().access.timeout <= 2 * ARRIVAL_POLL {
-                return Err(if uncertain { Error::Unknown } else { error });
+                return Err(match error {
+                    _ if uncertain => Error::Unknown,
+                    Error::Refused(Refusal::Elsewhere(_)) => Refusal::Moving.into(),
+                    error => error,
+                });
             }
             sleep(ARRIVAL_POLL).await;
         }
