@@ -129,9 +129,11 @@ impl Block {
     }
 
     /// Whether the inputs, the records and the departed are the ones that the header commits to.
+    /// It does not cover the changes, but readers count on their order.
     pub fn matches_header(&self) -> bool {
         list(&self.pieces).root() == self.header.inputs
             && list(&self.records).root() == self.header.records
+            && self.changes.is_sorted_by(|left, right| left.id.tree_order() < right.id.tree_order())
             && hand_overs(&self.records).count() == self.departed.len()
             && self.hand_overs().all(|(hand_over, _, accounts)| accounts.make(hand_over.summary))
     }

@@ -150,3 +150,12 @@ fn the_published_examples_are_what_the_ledger_gives() {
     }
     assert_eq!(std::fs::read_to_string(FILE).unwrap(), text);
 }
+
+/// A colleague sends these with its archive, and the index would panic on them.
+#[test]
+fn a_block_whose_changes_are_out_of_order_does_not_match_its_header() {
+    let (_, _, mut block, _) = paid();
+    assert!(block.matches_header());
+    block.changes.reverse();
+    assert!(!block.matches_header());
+}
