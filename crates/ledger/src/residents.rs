@@ -240,6 +240,11 @@ impl Staging {
         self.0.is_empty()
     }
 
+    /// How many accounts it has set memory aside for. One that is far from any other counts as many.
+    pub fn capacity(&self) -> u64 {
+        self.0.values().map(|it| it.residents.slots.capacity()).sum()
+    }
+
     /// Commits to all of it. Whether a piece executes depends on what is staged, so the members must
     /// agree on that as they do on the state.
     pub fn hash(&self) -> Hash {

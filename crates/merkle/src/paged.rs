@@ -40,6 +40,11 @@ impl<T: Copy + Default> Paged<T> {
         std::mem::replace(&mut Arc::make_mut(page)[offset], value)
     }
 
+    /// How many positions its pages have room for, which bounds the memory that it takes.
+    pub fn capacity(&self) -> u64 {
+        self.pages.len() as u64 * u64::from(PAGE_LENGTH)
+    }
+
     /// Every position from `first` on that was ever written, and some default neighbours, in order.
     pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, T)> {
         self.iter_where(first, |_, _| true)

@@ -66,6 +66,8 @@ pub struct LimitSettings {
     pub backlog_bytes: u64,
     /// The most accounts that a move takes without copying them to its destination first.
     pub uncopied_accounts: u64,
+    /// Room for accounts that have come and are not yet adopted. Past this, all are dropped.
+    pub staged_accounts: u64,
 }
 
 impl Default for LimitSettings {
@@ -85,6 +87,7 @@ impl Default for LimitSettings {
             awaited_deliveries: 1 << 19,
             backlog_bytes: 128 << 20,
             uncopied_accounts: 65_536,
+            staged_accounts: 1 << 23,
         }
     }
 }

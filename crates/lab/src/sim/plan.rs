@@ -208,5 +208,6 @@ fn limits(dice: &mut Dice) -> LimitSettings {
         awaited_deliveries: either(1..8, roomy.awaited_deliveries),
         backlog_bytes: either(200..3000, roomy.backlog_bytes),
         uncopied_accounts: roomy.uncopied_accounts,
+        staged_accounts: roomy.staged_accounts,
     }
 }

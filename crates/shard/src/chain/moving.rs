@@ -31,6 +31,11 @@ impl Chain {
         !self.executor.staging().is_empty()
     }
 
+    /// How many accounts memory is set aside for, in buckets that are staged.
+    pub(crate) fn staged_capacity(&self) -> u64 {
+        self.executor.staging().capacity()
+    }
+
     /// Whether `hand_over` could still be adopted here.
     pub(crate) fn awaits(&self, hand_over: &HandOver) -> bool {
         self.executor.awaits(hand_over)

@@ -73,7 +73,7 @@ impl Arrivals {
         (source, seat): (ShardId, Seat),
         mut hand_overs: Vec<HandOver>,
     ) {
-        for hand_over in &hand_overs {
+        for hand_over in hand_overs.iter().filter(|it| chain.awaits(it)) {
             if self.expected.get(&hand_over.bucket).is_none_or(|it| it.until.is_some()) {
                 self.expect((source, seat), *hand_over, Some(context.now + OFFER_LIFE));
             }
@@ -123,7 +123,8 @@ impl Arrivals {
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
-        self.unstage(context, chain, log);
+        self.drop_abandoned(context, chain, log);
+        self.drop_excess(context, chain, log);
         let Self { expected, fetches, .. } = self;
         expected.retain(|_, it| {
             chain.awaits(&it.hand_over) && it.until.is_none_or(|until| context.now < until)
@@ -182,7 +183,22 @@ impl Arrivals {
         })
     }
 
-    fn unstage(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
+    /// Accounts are known to be false only once the last has come, and a liar can go on for ever.
+    /// Any of the buckets may be its work, so all start afresh, from other members.
+    fn drop_excess(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
+        let has_more = self.fetches.values().any(|it| matches!(it.stage, Stage::Fetched(_)));
+        if has_more
+            && chain.staged_capacity() > context.settings.limits.staged_accounts
+            && let Some(index) = log.propose(Entry::Unstage)
+        {
+            tracing::error!("more accounts have come than limits.staged_accounts; dropping them");
+            context.counters.count("stagings_overflowed");
+            self.last_unstage = index;
+            self.fetches.values_mut().for_each(|fetch| fetch.stage = Stage::Proposed(index));
+        }
+    }
+
+    fn drop_abandoned(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
         let is_idle = self.expected.is_empty() && chain.has_staged();
         if is_idle && context.now < self.unstage_at {
             return;

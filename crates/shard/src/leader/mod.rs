@@ -202,6 +202,7 @@ impl Leader {
             ("limits.channel_receipts", self.channels.longest(chain), limits.channel_receipts),
             ("limits.window_receipts", self.inbox.fullest(chain), limits.window_receipts.into()),
             ("limits.awaited_deliveries", self.deliveries.count(), limits.awaited_deliveries),
+            ("limits.staged_accounts", chain.staged_capacity(), limits.staged_accounts),
         ] {
             gauges.set(name, used, limit);
         }

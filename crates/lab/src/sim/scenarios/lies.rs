@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use kedge_host::Event;
 use kedge_ledger::{
-    Finding, Hash, Height, NodeId, SEATS, Seat, Verdict, VerifierId,
-    testing::{Fixture, shard},
+    Account, Amount, BucketSummary, Epoch, Finding, HandOver, Hash, Height, NodeId, Parcel,
+    PublicKey, SEATS, Seat, Verdict, VerifierId,
+    testing::{Fixture, account, shard},
 };
-use kedge_wire::ToShard;
+use kedge_wire::{Moving, ToShard};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
-use crate::sim::{agenda::seconds, liars::Lie};
+use crate::sim::{
+    agenda::{millis, seconds},
+    liars::Lie,
+};
 
 fn all_lie(run: &mut Run, committee: Committee, lie: Lie) {
     run.world.liars.lies.extend(committee.members().map(|member| (member, lie)));
@@ -81,6 +85,39 @@ fn rejections_that_are_unasked_or_second_hand_stop_nothing() -> Check {
         }
         run.run_for(Duration::from_micros(200))?;
     }
+    run.finish()
+}
+
+/// Each account is on a page of its own, which is the most memory for the fewest bytes.
+#[test]
+fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move() -> Check {
+    const PARCEL_SLOTS: u32 = 16 * 128;
+    let mut plan = Plan::quiet(2);
+    plan.settings.limits.staged_accounts = (3 * PARCEL_SLOTS).into();
+    let mut run = Run::started(plan)?;
+    let (_, [from, ..]) = run.leader_and_followers(committee(0))?;
+    let victim = run.leader(committee(1))?;
+    run.world.network.separate(&[from], &[victim], run.world.now + seconds(2));
+
+    let summary = BucketSummary { root: Hash([1; 32]), total: Amount(0) };
+    let hand_over = HandOver { bucket: account(0).bucket(), epoch: Epoch(1), summary };
+    let invented = Account::new(PublicKey([1; 32]), Amount(0));
+    let mut most = 0;
+    for first in (0..10).map(|nth| nth * PARCEL_SLOTS) {
+        let slots = (first..first + PARCEL_SLOTS).skip(127).step_by(128);
+        let accounts = slots.map(|slot| (slot, invented)).collect();
+        let parcel = Parcel { hand_over, first, accounts, is_last: false };
+        for lie in [Moving::Offer(vec![hand_over]), Moving::Accounts(vec![parcel])] {
+            run.world.tell(victim, Event::Message { from, message: ToShard::Moving(lie).into() });
+            run.run_for(millis(50))?;
+        }
+        let gauges = run.world.status(victim).expect("it is up").gauges;
+        most = gauges.get("limits.staged_accounts").expect("it leads").used.max(most);
+    }
+    assert_eq!((most, run.count("stagings_overflowed")), ((4 * PARCEL_SLOTS).into(), 1));
+
+    run.begin_move(1);
+    assert_eq!(run.await_epoch(1, 1)?, 1);
     run.finish()
 }
 

@@ -12,7 +12,7 @@ use crate::sim::agenda::{millis, seconds};
 const BUCKET: BucketId = AccountId::TREASURY.bucket();
 
 impl Run {
-    fn begin_move(&mut self, to: u64) {
+    pub(super) fn begin_move(&mut self, to: u64) {
         self.clients.move_buckets(&self.world, &[BUCKET], shard(to));
     }
 
@@ -26,7 +26,7 @@ impl Run {
     }
 
     /// Runs until a shard knows of that epoch, and gives the bucket's home in it.
-    fn await_epoch(&mut self, number: u64, epoch: u64) -> Check<u64> {
+    pub(super) fn await_epoch(&mut self, number: u64, epoch: u64) -> Check<u64> {
         let end = self.world.now + seconds(10);
         while self.home_by(number)?.epoch < Epoch(epoch) {
             assert!(self.world.now < end, "shard {number} does not get to epoch {epoch}");
