@@ -3,7 +3,7 @@
 ## The problem
 
 A member that is far behind takes a colleague's checkpoint, and that colleague may lie. We had thought that every part of one
-was either checked against the main shard's signatures or harmless. Two parts were neither.
+was either checked against the main shard's signatures or harmless. Three parts were neither.
 
 **Staged accounts.** Seed 120079, alone of 40,000 at 5fb9e67 ([the report](../docs/results/simulation-5fb9e67.json)), flipped a bit among
 the accounts of a bucket that was on its way in. We had reasoned that false accounts are harmless, since they cannot match a
@@ -20,6 +20,10 @@ bit does not redo the hashes.
 
 The same reading found that a main checkpoint could name an older header as a shard's newest, if both were in its last block.
 
+**The position in the log.** Our first fix left that on trust, as a matter for Raft. An independent review showed that this was a way round
+all the rest: send a true, anchored state that is *old*, under the present position. The member skips the entries between, and answers
+with stale balances. If the state was over 32 blocks old, it never noticed.
+
 ## Staged accounts
 
 | | |
@@ -28,15 +32,15 @@ The same reading found that a main checkpoint could name an older header as a sh
 | Stop at a piece whose accounts are not at hand | No wrong answer, but a leader that proposed such a piece would stop all five for good. |
 | Wait at such a piece, and fetch the accounts from a colleague | Our first choice. But a leader that says falsely that they were staged makes all five wait, and a forgery that *adds* accounts still has the member execute what the others leave out. |
 | No checkpoint while anything is staged | With the source down, that is for as long as it stays down, and the log has no bound. |
-| **The header has a hash of what is staged** | 32 bytes in each header, and so in each piece of evidence. |
+| **The header has a hash of what is staged**, in its field `checkpoint` | 32 bytes in each header, and so in each piece of evidence. |
 
 Only the last was built. What is staged was replicated state all along, and the mistake was to leave it out of what the members compare.
 
 It costs two things. The verifier never sees those accounts, so this is the one field that it cannot compute. It checks that three
 members signed it. No rule reads the field, so three who lie there can mislead only their own two colleagues.
 
-And an idle shard could no longer make a checkpoint after staging something, or after dropping it, since no header named that state.
-A member that needed one would have waited for the next payment. So a leader whose staging has had no block for 3 s seals an empty
+And an idle shard can no longer cut its log after staging something, or after dropping it, since no header names that state.
+So a leader whose staging has had no block for 3 s seals an empty
 one. In an ordinary move the adoption comes sooner: in seeds 118,000 to 121,999 there were 144 such blocks, in 63 runs.
 
 ## Main blocks
@@ -46,11 +50,26 @@ one. In an ordinary move the adoption comes sooner: in seeds 118,000 to 121,999 
 | Keep the candidates, and check them again | No invalid header. But a liar could still leave one out, and have a rival main block signed. |
 | Make checkpoints only when every block is certified | A busy main shard may never be in that state. |
 | Do not sign blocks that came in a checkpoint | If the member is needed for a majority, they are never certified. |
-| **Place the checkpoint before the first uncertified block** | It holds one certified block. The member makes the rest itself, from the log. |
+| **Place the checkpoint at the entry that made the last certified block** | It holds one certified block. The member makes the rest itself, from the log. |
 
 That is what a shard's checkpoint had always done, and it took code away: nothing now checks that one block follows another.
 
-## What an independent review then found
+## The position
+
+| | |
+|---|---|
+| Say in the guarantees that it is trusted | It makes "may lie about a checkpoint" mean nothing. |
+| Stop at the first anchor of a block that the member lacks | Built, and kept. But it answers wrongly until then, which on an idle shard is until the next payment. |
+| Have a second colleague confirm it | Catching up would need two colleagues who remember the same position. |
+| **The header commits to the position of its seal, and a main block to that of its entry** | The same 32 bytes in a header, and 32 more in a main block. |
+
+An idle member used to make its checkpoint at the last entry that it had applied. Now it is always at the seal. We had thought the later one
+was needed, so that a member that has diverged can get past its false entry. It is not: that entry is at or before the seal of the
+block that differs, so any checkpoint after the block before will do.
+
+A colleague can now send an old checkpoint, which is refused as too old, but no false one.
+
+## What the review found besides
 
 It asked the same of every message and every entry. No lie made money or got an invalid block anchored. These are mended, each with a test that failed before.
 
@@ -59,13 +78,22 @@ It asked the same of every message and every entry. No lie made money or got an 
 | A main leader proposes the signatures of a later block first | All five took themselves for diverged, on every replay. | No effect. |
 | A shard's leader has 33 blocks anchored, and proposes none of the anchors | The main shard keeps 32, so nothing more was ever final there. | No member endorses the 33rd. |
 | A verifier rejects proofs unasked, or a member replays rejections | Every proof was dropped. | It takes two, at first hand. |
-| A checkpoint holds an older anchored state | If it was over 32 blocks old, the member never noticed. | It rebuilds at the next anchor in the log, and can answer wrongly until then. |
+| Any member offers a bucket that it has invented, and sends parcels without end | Ten parcels of 200 KB took 300 MiB in each member of another shard, and again at every start. | `limits.staged_accounts` bounds it. |
+| An archived block has its changes out of order | The index panicked. | It is refused. |
 | A main checkpoint dates a header by a later main block | That member's archive gave no cuts. | The pointer is followed back. |
 
-## What is still trusted
+## Not mended
 
-A checkpoint's position in the log. A false one amounts to a false log, which Raft has to trust members not to send.
-[guarantees.md](../docs/guarantees.md#the-limits) says what that can do.
+None of these gives a wrong answer. The first was shown in the simulator, and the rest by reading.
+
+- A source's follower that names itself leader, and answers every pull with nothing, holds up that channel.
+- A checkpoint's source can send it as slowly as it likes.
+- A destination's member can claim to have credited everything, which lifts that channel's limit for the term.
+- A liar can fill `limits.staged_accounts` again and again, and honest moves to that shard then start afresh.
+- That limit is the leader's to keep. One that does not can fill its colleagues' memory, and the log repeats it at every start. A bound that every
+  member applies would have to be in the genesis, and would cap a bucket's size for good.
+
+A proof with each parcel would find a liar out at once. It would need the offer to be signed, which today it is not.
 
 ## What we learned about the tests
 
@@ -73,7 +101,9 @@ Random damage finds a field that nothing covers only if it lands there, in a run
 byte of one checkpoint finds it in a second: before the fix it listed 104 bytes, all among the staged accounts. Forgeries that
 hang together need a reader, or a forger that redoes the hashes, as `kedge-lab tamper` does for proofs.
 
-- `no_byte_of_a_checkpoint_but_its_position_can_be_changed_unnoticed`
+- `no_byte_of_a_checkpoint_can_be_changed_unnoticed`
+- `an_old_state_is_not_taken_for_the_one_at_a_later_position`
+- `an_old_main_block_is_not_taken_for_the_newest_at_a_later_position`
 - `a_checkpoint_that_leaves_out_staged_accounts_is_refused`
 - `an_idle_shard_still_makes_checkpoints_when_accounts_are_staged_or_dropped`
 - `a_checkpoint_gives_a_member_nothing_to_sign_and_leaves_those_blocks_to_the_log`
