@@ -13,14 +13,12 @@ use kedge_service::{Answer, Failure, Opened, Overload, Refusal, Reply, RequestId
 use rustc_hash::FxHashMap;
 
 use super::{
-    Log,
+    Log, PIECE_BYTES,
     early::{Early, Gap, Submission},
     room::Room,
 };
 use crate::{Action, Chain, Recall, chain::Lookup, context::Context, settings::millis};
 
-/// A draft of this size is proposed without waiting for more.
-const PIECE_BYTES: u64 = 512 << 10;
 /// When to try again if too many orders are pending. They are usually gone in milliseconds.
 const QUEUE_RETRY: Duration = millis(50);
 
@@ -309,44 +307,44 @@ impl Asked {
 impl Waiter {
     /// Answers from the state alone, so the first answer and every later one are the same.
     fn answer(self, context: &mut Context, chain: &Chain) {
-        let account = |id| chain.account(id).ok().flatten();
         let action = match self.asked {
-            Asked::Orders(orders) => {
-                let look_up = |order: Order| {
-                    let payer = match chain.account(order.id().payer) {
-                        Err(Refusal::Elsewhere(home)) => {
-                            return Some((order, Some(Answer::Elsewhere(home))));
-                        }
-                        payer => payer.ok()??,
-                    };
-                    match chain.order(order.id(), &payer) {
-                        Lookup::NotYet => None,
-                        Lookup::Found(it) => Some((order, Some(Answer::to(&order, it)))),
-                        Lookup::Archived => Some((order, None)),
-                    }
-                };
-                orders.into_iter().map(look_up).collect::<Option<Vec<_>>>().map(|found| match found
-                    .iter()
-                    .map(|&(_, answer)| answer)
-                    .collect()
-                {
-                    Some(answers) => Action::Answer(self.id, Ok(Reply::Orders(answers))),
-                    None => Action::Recall(self.id, Recall::Orders(found)),
-                })
-            }
-            Asked::Openings(openings) => {
-                let result = |opening: &Opening| {
-                    let same_owner = account(opening.account)?.owner == opening.owner;
-                    Some(if same_owner { Opened::Open } else { Opened::Taken })
-                };
-                let is_open = chain.open_size().operations > 0;
-                let height = if is_open { chain.closed().next() } else { chain.closed() };
-                let results = openings.iter().map(result).collect::<Option<_>>();
-                results
-                    .map(|results| Action::Answer(self.id, Ok(Reply::Openings { results, height })))
-            }
+            Asked::Orders(orders) => answer_orders(chain, self.id, orders),
+            Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
         };
         // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.
         context.act(action.unwrap_or(Action::Answer(self.id, Err(Failure::Unknown))));
     }
+}
+
+/// Gives nothing unless every nonce is taken, or its payer lives elsewhere. Outcomes that have left
+/// memory are recalled from the archive.
+fn answer_orders(chain: &Chain, id: RequestId, orders: Vec<Order>) -> Option<Action> {
+    let mut found = Vec::with_capacity(orders.len());
+    for order in orders {
+        let answer = match chain.account(order.id().payer) {
+            Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
+            payer => match chain.order(order.id(), &payer.ok()??) {
+                Lookup::NotYet => return None,
+                Lookup::Found(recorded) => Some(Answer::to(&order, recorded)),
+                Lookup::Archived => None,
+            },
+        };
+        found.push((order, answer));
+    }
+    Some(match found.iter().map(|&(_, answer)| answer).collect() {
+        Some(answers) => Action::Answer(id, Ok(Reply::Orders(answers))),
+        None => Action::Recall(id, Recall::Orders(found)),
+    })
+}
+
+/// Gives nothing unless every account is open here.
+fn answer_openings(chain: &Chain, id: RequestId, openings: &[Opening]) -> Option<Action> {
+    let result = |opening: &Opening| {
+        let account = chain.account(opening.account).ok()??;
+        Some(if account.owner == opening.owner { Opened::Open } else { Opened::Taken })
+    };
+    let results = openings.iter().map(result).collect::<Option<_>>()?;
+    let is_open = chain.open_size().operations > 0;
+    let height = if is_open { chain.closed().next() } else { chain.closed() };
+    Some(Action::Answer(id, Ok(Reply::Openings { results, height })))
 }

@@ -9,7 +9,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size, check_inputs};
 use kedge_wire::{Pull, Receipts, ToShard};
 
-use super::{Log, arrivals::Arrivals, room::Room};
+use super::{Log, PIECE_BYTES, arrivals::Arrivals, room::Room};
 use crate::{
     Action, Chain,
     context::Context,
@@ -25,8 +25,6 @@ const QUIET_AFTER: u32 = 4;
 const RETRY: Duration = millis(20);
 /// How often a source is shown what it may forget.
 const SETTLE_INTERVAL: Duration = millis(2000);
-/// The size at which a piece of credits is full.
-const PIECE_BYTES: u64 = 512 << 10;
 
 struct Source {
     shard: ShardId,

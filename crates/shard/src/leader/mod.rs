@@ -31,6 +31,9 @@ use self::{
 pub(crate) use self::{copies::Copies, homes::Homes};
 use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
 
+/// A piece of this size is full, and is proposed without waiting for more.
+const PIECE_BYTES: u64 = 512 << 10;
+
 /// The leader's way into the log.
 pub(crate) struct Log<'a> {
     pub(crate) committee: &'a mut Committee,
@@ -112,16 +115,18 @@ impl Leader {
         context: &mut Context,
         chain: &Chain,
         id: RequestId,
-        it: Checked,
+        input: Checked,
     ) {
         // What it proposed now could only end as unknown. A refusal is certain, and comes at once.
         if !self.has_majority {
             context.counters.count("refused_no_majority");
             return context.fail(id, Refusal::NoMajority);
         }
-        match it.sound() {
-            Ok(Input::Move(order)) => self.departures.submit(context, chain, id, order.clone(), it),
-            _ => self.admission.submit(context, chain, &self.room, id, it),
+        match input.sound() {
+            Ok(Input::Move(order)) => {
+                self.departures.submit(context, chain, id, order.clone(), input)
+            }
+            _ => self.admission.submit(context, chain, &self.room, id, input),
         }
     }
 
