@@ -79,6 +79,7 @@ It asked the same of every message and every entry. No lie made money or got an 
 | A shard's leader has 33 blocks anchored, and proposes none of the anchors | The main shard keeps 32, so nothing more was ever final there. | No member endorses the 33rd. |
 | A verifier rejects proofs unasked, or a member replays rejections | Every proof was dropped. | It takes two, at first hand. |
 | Any member offers a bucket that it has invented, and sends parcels without end | Ten parcels of 200 KB took 300 MiB in each member of another shard, and again at every start. | `limits.staged_accounts` bounds it. |
+| Any member sends an idle shard parcels that are found out at once | No block was sealed, so the log was never cut. Placing checkpoints at seals had brought this in. | It seals an empty block after 64 entries. |
 | An archived block has its changes out of order | The index panicked. | It is refused. |
 | A main checkpoint dates a header by a later main block | That member's archive gave no cuts. | The pointer is followed back. |
 
@@ -90,6 +91,7 @@ None of these gives a wrong answer. The first was shown in the simulator, and th
 - A checkpoint's source can send it as slowly as it likes.
 - A destination's member can claim to have credited everything, which lifts that channel's limit for the term.
 - A liar can fill `limits.staged_accounts` again and again, and honest moves to that shard then start afresh.
+- Honest hand-overs that pass that limit only together start afresh in step, and none arrives until it is raised. The simulator showed this too.
 - That limit is the leader's to keep. One that does not can fill its colleagues' memory, and the log repeats it at every start. A bound that every
   member applies would have to be in the genesis, and would cap a bucket's size for good.
 

@@ -8,6 +8,9 @@ use kedge_ledger::{Hash, Height, Snapshot};
 use super::Chain;
 use crate::{Action, Checkpoint, checkpoint::Seal, context::Context};
 
+/// Another shard's member can have entries proposed that change nothing, such as false parcels.
+const MAX_IDLE_ENTRIES: u64 = 64;
+
 #[derive(Debug)]
 pub(super) struct Checkpointing {
     last_seal: Seal,
@@ -45,12 +48,14 @@ impl Chain {
         }
     }
 
-    /// Whether the log has parcels, or their dropping, that no block on its way will take into a
-    /// checkpoint.
+    /// Whether the log has a change to what is staged, or many entries of any kind, that no block on
+    /// its way will take into a checkpoint.
     pub(crate) fn needs_block(&self) -> bool {
+        let Seal { position, staging } = &self.checkpointing.last_seal;
         self.open_size().operations == 0
             && self.finality().height == self.closed()
-            && self.checkpointing.last_seal.staging.hash() != self.executor.staging().hash()
+            && (self.applied.index.0 - position.index.0 > MAX_IDLE_ENTRIES
+                || staging.hash() != self.executor.staging().hash())
     }
 
     /// Takes note of the block that has just been closed, and gives what its header must commit to.

@@ -159,7 +159,7 @@ impl Arrivals {
     }
 
     /// The log is cut only at seals, so even a shard with nothing else to do seals a block after
-    /// its staged accounts have changed.
+    /// its staged accounts have changed, or its log has grown long.
     pub(crate) fn begin_block(
         &mut self,
         context: &mut Context,

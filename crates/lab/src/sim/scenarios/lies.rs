@@ -88,6 +88,24 @@ fn rejections_that_are_unasked_or_second_hand_stop_nothing() -> Check {
     run.finish()
 }
 
+/// The first parcel of a hand-over that never was.
+fn invented(slots: impl Iterator<Item = u32>) -> Parcel {
+    let summary = BucketSummary { root: Hash([1; 32]), total: Amount(0) };
+    let hand_over = HandOver { bucket: account(0).bucket(), epoch: Epoch(1), summary };
+    let accounts = slots.map(|slot| (slot, Account::new(PublicKey([1; 32]), Amount(0)))).collect();
+    Parcel { hand_over, first: 0, accounts, is_last: false }
+}
+
+impl Run {
+    fn invent(&mut self, (from, victim): (NodeId, NodeId), parcel: Parcel) -> Check {
+        for lie in [Moving::Offer(vec![parcel.hand_over]), Moving::Accounts(vec![parcel])] {
+            self.world.tell(victim, Event::Message { from, message: ToShard::Moving(lie).into() });
+            self.run_for(millis(50))?;
+        }
+        Ok(())
+    }
+}
+
 /// Each account is on a page of its own, which is the most memory for the fewest bytes.
 #[test]
 fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move() -> Check {
@@ -99,18 +117,10 @@ fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move(
     let victim = run.leader(committee(1))?;
     run.world.network.separate(&[from], &[victim], run.world.now + seconds(2));
 
-    let summary = BucketSummary { root: Hash([1; 32]), total: Amount(0) };
-    let hand_over = HandOver { bucket: account(0).bucket(), epoch: Epoch(1), summary };
-    let invented = Account::new(PublicKey([1; 32]), Amount(0));
     let mut most = 0;
     for first in (0..10).map(|nth| nth * PARCEL_SLOTS) {
         let slots = (first..first + PARCEL_SLOTS).skip(127).step_by(128);
-        let accounts = slots.map(|slot| (slot, invented)).collect();
-        let parcel = Parcel { hand_over, first, accounts, is_last: false };
-        for lie in [Moving::Offer(vec![hand_over]), Moving::Accounts(vec![parcel])] {
-            run.world.tell(victim, Event::Message { from, message: ToShard::Moving(lie).into() });
-            run.run_for(millis(50))?;
-        }
+        run.invent((from, victim), Parcel { first, ..invented(slots) })?;
         let gauges = run.world.status(victim).expect("it is up").gauges;
         most = gauges.get("limits.staged_accounts").expect("it leads").used.max(most);
     }
@@ -118,6 +128,28 @@ fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move(
 
     run.begin_move(1);
     assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.finish()
+}
+
+/// Each parcel is found out as it is applied, so what is staged never changes.
+#[test]
+fn parcels_that_come_to_nothing_do_not_pile_up_in_the_log_of_an_idle_shard() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1500;
+    let mut run = Run::started(plan)?;
+    let (_, [from, ..]) = run.leader_and_followers(committee(0))?;
+    let (victim, [follower, ..]) = run.leader_and_followers(committee(1))?;
+    run.pay(1, 3)?;
+    run.world.network.separate(&[from], &[victim], run.world.now + seconds(100));
+    for _ in 0..1000 {
+        run.invent((from, victim), Parcel { is_last: true, ..invented(0..1) })?;
+    }
+
+    run.restart_empty(follower)?;
+    run.wait_for(|run| (!run.world.is_healthy(follower)).then(|| "it is not back".into()))?;
+    let [sent, replayed] = [victim, follower]
+        .map(|node| run.world.status(node).expect("it is up").counters.get("buckets_spoiled"));
+    assert!(sent > 400 && replayed < 200, "{replayed} of {sent} are still in the log");
     run.finish()
 }
 
