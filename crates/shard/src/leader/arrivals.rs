@@ -25,6 +25,8 @@ const OFFER_LIFE: Duration = millis(5000);
 const ABANDONED: Duration = millis(30_000);
 /// How long staged accounts wait for a block. In an ordinary move the adoption brings one sooner.
 const UNSEALED: Duration = millis(3000);
+/// The least and the most that one source's fresh start is put behind another's.
+const STAGGER: (Duration, Duration) = (millis(250), millis(60_000));
 
 pub(crate) struct Arrivals {
     expected: BTreeMap<BucketId, Expected>,
@@ -34,6 +36,8 @@ pub(crate) struct Arrivals {
     last_unstage: LogIndex,
     /// When to make a block of nothing, if the chain needs one until then.
     block_at: Moment,
+    /// It doubles each time that there is no room, so that buckets which fit only apart come apart.
+    stagger: Duration,
 }
 
 struct Expected {
@@ -63,7 +67,7 @@ impl Arrivals {
     pub(crate) fn new(context: &Context) -> Self {
         let (expected, fetches, last_unstage) = Default::default();
         let (unstage_at, block_at) = (context.now + ABANDONED, context.now + UNSEALED);
-        Self { expected, fetches, unstage_at, last_unstage, block_at }
+        Self { expected, fetches, unstage_at, last_unstage, block_at, stagger: STAGGER.0 }
     }
 
     pub(crate) fn handle_offer(
@@ -188,13 +192,20 @@ impl Arrivals {
     fn drop_excess(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
         let has_more = self.fetches.values().any(|it| matches!(it.stage, Stage::Fetched(_)));
         if has_more
+            && self.last_unstage <= chain.applied().index
             && chain.staged_capacity() > context.settings.limits.staged_accounts
             && let Some(index) = log.propose(Entry::Unstage)
         {
             tracing::error!("more accounts have come than limits.staged_accounts; dropping them");
             context.counters.count("stagings_overflowed");
             self.last_unstage = index;
-            self.fetches.values_mut().for_each(|fetch| fetch.stage = Stage::Proposed(index));
+            for (nth, fetch) in (0..).zip(self.fetches.values_mut()) {
+                let start = context.now + RETRY + self.stagger * nth;
+                (fetch.seat, fetch.stage) = (fetch.seat.next(), Stage::Resting(start));
+            }
+            self.stagger = (self.stagger * 2).min(STAGGER.1);
+        } else if self.expected.is_empty() {
+            self.stagger = STAGGER.0;
         }
     }
 

@@ -293,3 +293,23 @@ fn a_copy_whose_move_never_comes_is_dropped_and_made_again_when_it_does() -> Che
     assert_eq!(run.await_epoch(1, 1)?, 1);
     run.finish()
 }
+
+#[test]
+fn two_buckets_that_can_be_staged_only_one_at_a_time_both_arrive() -> Check {
+    let mut plan = Plan::quiet(3);
+    let residents = |slot: u64| [0, 2].map(|bucket| (account(slot * 4096 + bucket), Amount(1)));
+    plan.setup.balances.extend((1..17_000).flat_map(residents));
+    plan.settings.limits.staged_accounts = 20_000;
+    let mut run = Run::started(plan)?;
+    run.begin_move(1);
+    run.clients.move_buckets(&run.world, &[account(2).bucket()], shard(1));
+    run.run_for(seconds(30))?;
+
+    let leader = run.leader(committee(1))?;
+    let Reply::Map { map, .. } = run.insist(leader, Request::Query(Query::Map(None)))? else {
+        panic!("that is no map");
+    };
+    assert_eq!([0, 2].map(|it| map.shard_of(account(it))), [shard(1); 2]);
+    assert!(run.count("stagings_overflowed") > 0);
+    run.finish()
+}
