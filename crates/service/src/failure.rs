@@ -10,7 +10,7 @@ use crate::Cursor;
 /// Why a request has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    /// This attempt was never proposed, so it has had no effect and never will.
+    /// This attempt was never proposed, or was void. It has had no effect and never will.
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// The submission may have been proposed, and may yet take effect. Only the use of its nonces

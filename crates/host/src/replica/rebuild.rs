@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{Height, NodeId, Seat};
-use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
+use kedge_service::{Failure, Readiness, Refusal, Request, RequestId, Status};
 use kedge_store::Checkpoints;
 use kedge_wire::{CatchUp, Message};
 
@@ -19,7 +19,7 @@ use super::{
     fetch::{Fetch, Received},
     unless_full,
 };
-use crate::{Halt, effect::Outlet, host::Role, job::Outcome};
+use crate::{Effect, Halt, effect::Outlet, host::Role, job::Outcome};
 
 /// With no checkpoint on its way for this long, the member tries its own log once more. That is
 /// enough if the fault was in its memory, and its committee may be unable to go on without it.
@@ -82,7 +82,8 @@ impl Role for Rebuild {
                 }
                 self.fetch.finish(false);
             }
-            Outcome::Queried(id, _) => outlet.refuse(id, Refusal::CatchingUp),
+            // It may be the answer to orders that have been executed.
+            Outcome::Queried(id, _) => outlet.emit(Effect::Answer(id, Err(Failure::Unknown))),
             _ => {}
         }
     }
