@@ -12,26 +12,32 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from copy import copy
 from pathlib import Path
 
-from . import doctor, subjects
+from . import doctor, runbook, subjects
 from .api import Api, Record, until
 from .attacks import Attacks
-from .checker import Checker, load, summary, verifier
+from .checker import Checker, Verifier, load, summary
 from .clients import Clients
 from .faults import Faults
+from .historians import Historians
 from .ledger import DevLedger, NetworkedLedger
+from .moves import Moves
+
+#: Blocks that a pruned ledger keeps: twenty seconds of them or more, so its feeds can be saved.
+RETENTION = 80
 
 
 def record(flags):
     api = Api(flags.cluster, Record(flags.dir / "clients.jsonl"))
-    Clients(api, flags.kedge, flags.dir).run()
+    (Historians if flags.pruned else Clients)(api, flags.kedge, flags.dir, flags.crowd).run()
     return True
 
 
 def check(flags):
     gc.set_threshold(10**6)  # A record is millions of small objects.
-    lines, verify = load(flags.dir), verifier(flags.kedge, flags.genesis)
+    lines, verify = load(flags.dir), Verifier(flags.kedge, flags.genesis)
     checker = Checker([json.loads(it) for it in lines], verify).run()
     for it in checker.violations[:20]:
         print("VIOLATION", str(it)[:1500])
@@ -42,12 +48,14 @@ def check(flags):
 
 def torment(flags, faults):
     """Rounds of faults for as long as was asked, with each of the rarer events between them."""
-    ledger, backup = faults.ledger, flags.dir / "backup"
+    ledger, backup, moves = faults.ledger, flags.dir / "backup", Moves(faults, flags.crowd)
 
     def grow():
         faults.note("grow")
         ledger.grow(3)
         faults.api.reload()
+        # Until the rebalance, the new shard has nothing else to do.
+        moves.back_and_forth(2, 4 if flags.pruned else 8)
         with ThreadPoolExecutor(1) as thread:
             rebalance = thread.submit(ledger.insist, "rebalance")
             faults.round()
@@ -67,27 +75,39 @@ def torment(flags, faults):
         )
 
     events = [lambda: faults.outage(random.randrange(2)), lambda: faults.outage("main")]
-    if not flags.quick:
+    if flags.pruned:
+        runbook.retain(faults, RETENTION)
+        events = [events[0], faults.blackout, *([] if flags.dev else [grow, restore])]
+    elif not flags.quick:
         events += [grow, faults.blackout, *([] if flags.dev else [relocate, restore])]
     for event in events:
         end = time.monotonic() + flags.seconds / len(events)
         while time.monotonic() < end:
             faults.round()
         event()
+    moves.back_and_forth(1, 1 if flags.quick else 4)
+    runbook.vouch(faults, random.randrange(2))
+    if not (flags.quick or flags.pruned):
+        runbook.vouch(faults, "main")
+        for committee in (random.randrange(2), "main"):
+            runbook.lost_majority(faults, committee)
 
 
 def exercise(flags, ledger):
     api = Api(ledger.cluster_file, Record(flags.dir / "faults.jsonl"))
     faults, over = Faults(ledger, api), threading.Event()
     command = [sys.executable, "-m", "review", "record", "--kedge", flags.kedge, "--dir", flags.dir]
+    command += ["--crowd", str(flags.crowd), *["--pruned"] * flags.pruned]
+    payouts = subjects.one_payout_file if flags.pruned else subjects.payout_files
     recorder = subprocess.Popen([*command, "--cluster", ledger.cluster_file])
     ledger.children.append(recorder)
     until((flags.dir / "started").exists, "the clients")
     with ThreadPoolExecutor(3) as threads:
         shipped = [threads.submit(it, ledger, api.record, over)
-                   for it in (subjects.python_client, subjects.payout_files)]  # fmt: skip
+                   for it in (subjects.python_client, payouts)]  # fmt: skip
         try:
-            Attacks(faults).run(forgeries=30 if flags.quick else 2000)
+            if not flags.pruned:
+                Attacks(faults).run(forgeries=30 if flags.quick else 2000)
             torment(flags, faults)
         finally:
             over.set()
@@ -103,10 +123,19 @@ def exercise(flags, ledger):
 
 def run(flags):
     flags.dev, flags.doctor = flags.dev or flags.quick, flags.doctor or flags.quick
-    flags.seconds = flags.seconds or (16 if flags.quick else 300)
     if not flags.dev and "REVIEW_NAMESPACE" not in os.environ:
         os.environ["REVIEW_NAMESPACE"] = "1"
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])
+    is_sound = run_ledger(copy(flags))
+    if not (flags.quick or flags.pruned):
+        # Pruning would hide what the first run looks at, so it has a ledger of its own.
+        flags.pruned, flags.dir = True, flags.dir and Path(f"{flags.dir}-pruned")
+        is_sound &= run_ledger(flags)
+    return is_sound
+
+
+def run_ledger(flags):
+    flags.seconds = flags.seconds or (16 if flags.quick else 80 if flags.pruned else 300)
     flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-review-"))
     flags.dir.mkdir(exist_ok=True)
     print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
@@ -114,6 +143,8 @@ def run(flags):
     ledger = (
         DevLedger(flags.kedge, folder) if flags.dev else NetworkedLedger(flags.kedge, folder, 1)
     )
+    if flags.pruned:
+        ledger.settings["store"], flags.doctor = {"archive_segment_heights": 8}, False
     try:
         ledger.open(2)
         exercise(flags, ledger)
@@ -137,11 +168,14 @@ def main():
     add("--seconds", type=float, help="run: how long the rounds of faults go on")
     add("--dev", action="store_true", help="run: under `kedge dev`, with no namespaces or cuts")
     add("--quick", action="store_true", help="run: a short --dev --doctor, with no growth")
+    add("--pruned", action="store_true", help="run, record: only the ledger with a retention")
+    add("--crowd", type=int, help="run, record: how many accounts the large bucket has")
     add("--keep", action="store_true", help="run: keep the record even if nothing is wrong")
     add("--doctor", action="store_true", help="also falsify the record, to see the checker fail")
     add("--cluster", type=path, help="record: the operator's cluster file, of an unused ledger")
     add("--genesis", type=path, help="check: the ledger's genesis file")
     flags = parser.parse_args()
+    flags.crowd = flags.crowd or (10_000 if flags.quick else 70_000)
     is_sound = {"run": run, "record": record, "check": check}[flags.task](flags)
     print(f"{flags.task}: {'ok' if is_sound else 'FAILED'}")
     sys.exit(not is_sound)

@@ -8,12 +8,14 @@ import socket
 import ssl
 import struct
 from contextlib import closing, suppress
+from copy import copy
 
 from . import impostor
 from .api import BROKEN, cancellation, key_of, public, sign, transfer, until
-from .checker import EXCUSES, verifier
+from .checker import EXCUSES, Verifier
 from .clients import ATTACKED, BANK, NOBODY
 from .ledger import Ledger, shell, topology
+from .rpc import Rpc
 
 #: The order of Ed25519's group. A signature with this added is the same number, spelt wrongly.
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -31,12 +33,19 @@ class Attacks:
         self.api.settle(self.key, self.honest)
 
     def run(self, forgeries):
-        self.tokens()
-        self.signatures()
-        self.revoked_stream()
+        self.front_door(stream_token=4)
+        over_grpc = copy(self)
+        over_grpc.api = Rpc(self.api.cluster_file, self.api.record)
+        over_grpc.front_door(stream_token=5)
+        over_grpc.scopes()
         self.evidence(forgeries)
         self.peers_port()
         self.large_and_slow()
+
+    def front_door(self, stream_token):
+        self.tokens()
+        self.signatures()
+        self.revoked_stream(stream_token)
 
     def signed(self, items, key=None, name="orders"):
         return sign(self.api.ledger_id, key or self.key, name, items)
@@ -86,6 +95,39 @@ class Attacks:
                 "an altered token", "token_malformed token_not_issued", "/ledger", None, altered
             )
 
+    def scopes(self):
+        """What only gRPC has: the stream of payments, and the `Node` service."""
+        signed = self.signed([transfer(ATTACKED, 1, BANK, 1)])
+        opening = [{"account": NOBODY, "owner": public(self.key)}]
+        openings = self.signed(opening, self.api.operator_key(), "openings")
+        exchange = {"submissions": [{"id": 1, "orders": signed}]}
+        instructions = {"vouch": {}, "hand_over": {}, "set_proof_cost": {}}
+        calls = [
+            ("read", "Node/Ask", {"account": BANK}),
+            ("read", "Node/Download", {"snapshot_at": 1}),
+            ("pay", "PayStream", {"orders": signed}),
+            ("pay", "Node/Submit", {"orders": signed}),
+            ("pay", "Node/Exchange", exchange),
+            ("pay", "Node/Relay", exchange),
+            ("operate", "Node/Submit", {"openings": openings}),
+            *(("operate", "Node/Ask", dict([it])) for it in instructions.items()),
+        ]
+        read, pay = self.token("read", 1), self.token("pay", 2)
+        too_small = {"read": [], "pay": [read], "operate": [read, pay]}
+        false = {"token_missing": "", "token_revoked": self.token("operate", 3)}
+        for scope, method, request in calls:
+            for reason, token in [*false.items(), *(("forbidden", it) for it in too_small[scope])]:
+                self.refused(f"a call that needs `{scope}`", reason, method, request, token)
+        # The bytes of a move and of an amendment are not documented, so the commands make them.
+        file = self.ledger.cluster_file.with_name("payer.toml")
+        file.write_text(
+            self.ledger.cluster_file.read_text().replace(self.api.cluster["token"], pay)
+        )
+        for words in (["move", 3000, "--to", 1], ["revoke", 6]):
+            done = self.ledger.cli(*words, "--cluster", file)
+            is_refused = done.returncode and "operate" in done.stderr
+            self.expect(is_refused, "attack", f"a token to pay must not {words[0]}", done.stderr)
+
     def signatures(self):
         order, thief = transfer(ATTACKED, 1, BANK, 1), key_of("thief")
         good, old = self.signed([order]), self.signed(self.honest)
@@ -114,7 +156,8 @@ class Attacks:
             self.refused(what, "bad_signature not_owner weak_key", "/payments", body)
         nothing, too_much = order | {"amount": "0"}, order | {"amount": str(2**64)}
         self.refused("no money", "zero_amount", "/payments", self.signed([nothing]))
-        self.refused("too much", "malformed", "/payments", good | {"orders": [too_much]})
+        if not isinstance(self.api, Rpc):  # It cannot be spelt there.
+            self.refused("too much", "malformed", "/payments", good | {"orders": [too_much]})
         many = self.signed([order | {"nonce": it} for it in range(1, 4098)])
         self.refused("4,097 orders", "batch_size malformed too_large", "/payments", many)
         for what, reasons, owner, key in [
@@ -126,15 +169,15 @@ class Attacks:
         # A true replay is answered, and the checker sees that it is applied once.
         self.api.settle(self.key, self.honest)
 
-    def revoked_stream(self):
-        token, count = self.token("read", 4), 0
+    def revoked_stream(self, number):
+        token, count = self.token("read", number), 0
 
         def opened():
-            stream = self.api.events(0, "0.0", token, token_id=4)
+            stream = self.api.events(0, "0.0", token, token_id=number)
             return next(stream, None) and stream
 
         stream = until(opened, "a stream")
-        self.ledger.insist("revoke", 4)
+        self.ledger.insist("revoke", number)
         shard = self.ledger.status()[0]
         for count, cursor in enumerate(stream):
             if int(cursor.split(".")[0]) > shard["sealed"] + 8:
@@ -142,17 +185,23 @@ class Attacks:
         return self.expect(True, "token", "a revocation must end open streams", count)
 
     def evidence(self, count):
-        verify = verifier(self.ledger.kedge, self.ledger.genesis)
+        own, other = (Verifier(it.kedge, it.genesis) for it in (self.ledger, self.other))
+
+        def verify(verifier, data):
+            return [bool(it(data.hex())) for it in (verifier.by_command, verifier.by_document)]
+
         for path in (f"/payments/{ATTACKED}/0/evidence", f"/accounts/{ATTACKED}/evidence"):
             true = bytes.fromhex(self.api.read(None, path)["evidence"])
-            self.expect(verify(true.hex()), "evidence", "true evidence must pass")
+            self.expect(
+                all(found := verify(own, true)), "evidence", "true evidence must pass", found
+            )
             forgeries = [true[:-1], true + b"\0", b""]
             for it in random.sample(range(len(true)), min(count, len(true))):
                 forgeries.append(true[:it] + impostor.flip(true[it : it + 1]) + true[it + 1 :])
             for it in forgeries:
-                self.expect(not (found := verify(it.hex())), "attack", "forged evidence", found)
-            found = verifier(self.ledger.kedge, self.other.genesis)(true.hex())
-            self.expect(not found, "attack", "evidence of another ledger", found)
+                self.expect(not any(found := verify(own, it)), "attack", "forged evidence", found)
+            found = verify(other, true)
+            self.expect(not any(found), "attack", "evidence of another ledger", found)
 
     def peers_port(self):
         """A node greets only its own ledger's nodes, and hangs up on a false hello or frame."""

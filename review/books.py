@@ -39,6 +39,10 @@ class Fact:
     def height(self):
         return self.record["anchored_height"]
 
+    @property
+    def block(self):
+        return place(self.record["place"])[1]
+
 
 @dataclass(slots=True)
 class Step:
@@ -63,10 +67,12 @@ class Books:
         self.require = require
         self.feeds = {shard: [Fact(it) for it in feed] for shard, feed in feeds.items()}
         self.places = {shard: [place(it["place"]) for it in feed] for shard, feed in feeds.items()}
-        genesis = Fact({"anchored_height": 0, "kind": "genesis"}, -inf)
+        genesis = Fact({"anchored_height": 0, "shard": 0, "place": "0.0"}, -inf)
         self.histories = {0: [Step(genesis, (0, 0, 0), supply, 0)]}
         #: Each bucket's shard, which is None on the way, and its epoch.
         self.homes = {it: (it % first_shards, 0) for it in range(BUCKETS)}
+        #: Each bucket's shard in each epoch.
+        self.stays = {bucket: [shard] for bucket, (shard, _) in self.homes.items()}
         self.orders, self.receipts = {}, {}
         self.given, self.taken = Counter(), Counter()
         self.residents = defaultdict(list, {0: [0]})
@@ -214,3 +220,4 @@ class Books:
     def adopted(self, fact, record):
         self.arrive(fact, "bucket", "epoch", "root", "total")
         self.homes[record["bucket"]] = record["shard"], record["epoch"]
+        self.stays[record["bucket"]].append(record["shard"])

@@ -9,11 +9,14 @@ import subprocess
 import tempfile
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from functools import cache
 from itertools import accumulate
 from math import inf
 
+from . import evidence
 from .api import encode, payments
 from .books import Books, order_of, place
+from .pruning import REASONS, Pruning
 
 #: What an honest call may be told while there are faults. Any other refusal is a wrong answer.
 EXCUSES = {
@@ -21,6 +24,8 @@ EXCUSES = {
     "queue_full", "block_full", "proving_behind", "disk_full", "nonce_gap", "not_yet", "moving",
 }  # fmt: skip
 MAX_VERIFIED = 300
+#: The fields of a record that are not in its claim.
+UNPROVED = ("shard", "place", "time_us", "anchored_height")
 
 
 def load(folder):
@@ -64,6 +69,7 @@ class Checker:
         self.open_books()
         self.learn()
         self.check_orders()
+        self.pruning = Pruning(self)
         self.check_refusals()
         self.check_outages()
         self.check_revocations()
@@ -121,6 +127,10 @@ class Checker:
         self.final_times = [it[0] for it in finals]
         self.final_heights = [0, *accumulate((it[1] for it in finals), max)]
 
+    def final_height(self, when):
+        """The highest that anybody had been told of."""
+        return self.final_heights[bisect_left(self.final_times, when)]
+
     def matches(self, entry):
         reply = entry["reply"]
         return self.moments[entry["account"]].get((int(reply["balance"]), reply["nonce"]), [])
@@ -150,6 +160,8 @@ class Checker:
                 reason = entry["reply"].get("reason")
                 if reason == "no_such_record" and "nonce" in entry:
                     self.on_payment(entry, {"state": "unused"})
+                elif reason in REASONS:
+                    self.pruning.judge_refusal(entry)
                 elif reason != "token_revoked" or "token_id" not in entry:
                     self.require(reason in EXCUSES, "refusal", "turned away for good", entry)
 
@@ -178,7 +190,9 @@ class Checker:
         told = payments(entry)
         self.require(len(told) == len(entry["orders"]), "P6", "not one answer an order", entry)
         for order, payment in zip(entry["orders"], told):
-            if payment["state"] == "unknown":
+            if payment["state"] == "not_kept":
+                self.pruning.judge_outcome(entry, order)
+            if payment["state"] in ("unknown", "not_kept"):
                 continue
             fact = self.books.orders.get((order["payer"], order["nonce"]))
             won = fact and order_of(fact.record) == order
@@ -204,7 +218,9 @@ class Checker:
 
     def on_payment(self, entry, reply):
         fact = self.books.orders.get((entry["payer"], entry["nonce"]))
-        if reply["state"] != "unused":
+        if reply["state"] == "not_kept":
+            self.pruning.judge_outcome(entry, entry)
+        elif reply["state"] != "unused":
             self.judge_payment(entry, reply, fact, True)
         missed = {"unused": fact, "in_flight": fact and fact.delivery}.get(reply["state"])
         self.require(not missed or missed.known > entry["began"], "P7", "a stale payment", entry)
@@ -213,21 +229,25 @@ class Checker:
         fact = self.books.orders.get((entry["payer"], entry["nonce"]))
         self.require(self.fact(reply) is fact, "P3", "not the nonce's record", entry)
 
-    def on_account(self, entry, _):
+    def on_account(self, entry, reply):
         history, indexes = self.books.histories.get(entry["account"], []), self.matches(entry)
         if self.require(indexes, "P7", "an account never stood so", entry):
             known = bisect_left(history, entry["began"], key=lambda it: it.fact.known)
             self.require(indexes[-1] >= known - 1, "P7", "a stale account", entry)
+            owner = history[0].fact.record.get("owner", reply["owner"])
+            self.require(reply["owner"] == owner, "owner", "an account changed hands", entry)
 
     def on_open(self, entry, reply):
-        is_open = reply["results"] == ["open"] and entry["account"] in self.books.histories
-        self.require(is_open, "P3", "an opening was lost", entry)
+        accounts = entry["accounts"]
+        is_open = reply["results"] == ["open"] * len(accounts)
+        is_kept = all(it in self.books.histories for it in accounts)
+        self.require(is_open and is_kept, "P3", "an opening was lost", entry)
 
     def on_balances(self, entry, reply):
         height, asked = reply["anchored_height"], entry["anchored_height"]
         self.require(asked in (None, height), "P8", "another height was read", entry)
         if asked is None:
-            known = self.final_heights[bisect_left(self.final_times, entry["began"])]
+            known = self.final_height(entry["began"])
             self.require(height >= known, "P2", f"height {known} was final, and is not", entry)
         steps = [self.books.at(it, height) for it in entry["accounts"]]
         due = [(True, it.balance, it.nonce) if it else (False, 0, 0) for it in steps]
@@ -267,6 +287,10 @@ class Checker:
             why = f" ({fact.record['reason'].replace('_', ' ')})" if "reason" in fact.record else ""
             claim = order_of(fact.record) | {"what": fact.record["kind"] + why}
             self.judge_evidence(entry, claim, fact.height)
+            said = {name: it for name, it in fact.record.items() if name not in UNPROVED}
+            _, block, index = place(fact.record["place"])
+            where = {"shard": fact.record["shard"], "block": block, "index": index}
+            self.judge_bytes(entry, claim=said, height=fact.height, **where)
 
     def on_balance_evidence(self, entry, reply):
         step, shown = self.books.at(entry["account"], reply["anchored_height"]), reply["account"]
@@ -274,10 +298,19 @@ class Checker:
         if self.require(is_right, "P8", "evidence of a false balance", entry):
             claim = {"account": entry["account"], "balance": step.balance, "nonce": step.nonce}
             self.judge_evidence(entry, claim, reply["anchored_height"])
+            said = {"account": entry["account"], **shown}
+            self.judge_bytes(entry, claim=said, height=reply["anchored_height"], newest=True)
+
+    def judge_bytes(self, entry, **due):
+        found = self.verify.by_document(entry["reply"]["evidence"])
+        self.require(found and found | due == found, "bytes", "false evidence", due, found)
 
     def judge_evidence(self, entry, claim, height):
         if self.counts["evidence"] < MAX_VERIFIED:
-            found = self.verify(entry["reply"]["evidence"]) or {"claim": {}, "height": None}
+            found = self.verify.by_command(entry["reply"]["evidence"]) or {
+                "claim": {},
+                "height": None,
+            }
             shared = (set(claim) - {"kind"}) if found["claim"] else ()
             is_same = all(str(claim[it]) == str(found["claim"].get(it)) for it in shared)
             self.require(is_same and found["height"] == height, "evidence", "false", claim, found)
@@ -305,24 +338,28 @@ class Checker:
         found = [state_of(it) for it in self.by_reference[entry["payer"], entry["reference"]]]
         paid = found.count("credited")
         allowed = {"credited": [1], "unknown": [0, 1], "pending": [0, 1]}.get(told, [0])
+        if told == "not_kept" and self.calls["retention"]:
+            allowed = [0, 1]
         is_right = paid in allowed and not (told == "refused" and found)
         self.require(is_right, "clients", f"it said {told}, and the books say {found}", entry)
 
 
-def verifier(kedge, genesis):
-    """Checks evidence offline. Its bytes are not documented, so this has to ask `kedge verify`."""
-    verdicts = {}
+class Verifier:
+    """Checks evidence offline, in two ways that share no code."""
 
-    def verify(evidence):
-        if evidence not in verdicts:
-            with tempfile.NamedTemporaryFile(buffering=0) as file:
-                file.write(bytes.fromhex(evidence))
-                command = [kedge, "verify", file.name, "--genesis", genesis, "--json"]
-                done = subprocess.run(command, capture_output=True)
-            verdicts[evidence] = done.returncode == 0 and json.loads(done.stdout)
-        return verdicts[evidence]
+    def __init__(self, kedge, genesis):
+        self.kedge, self.genesis = kedge, genesis
+        self.by_command, self.by_document = cache(self.by_command), cache(self.by_document)
 
-    return verify
+    def by_command(self, digits):
+        with tempfile.NamedTemporaryFile(buffering=0) as file:
+            file.write(bytes.fromhex(digits))
+            command = [self.kedge, "verify", file.name, "--genesis", self.genesis, "--json"]
+            done = subprocess.run(command, capture_output=True)
+        return done.returncode == 0 and json.loads(done.stdout)
+
+    def by_document(self, digits):
+        return evidence.check(self.genesis.read_bytes(), bytes.fromhex(digits))
 
 
 def summary(checker):
@@ -335,6 +372,7 @@ def summary(checker):
     return {
         "calls": len(calls),
         "by_kind": Counter(it["call"] for it in calls),
+        "over_grpc": Counter(it["call"] for it in calls if "over" in it),
         "outcomes": Counter(it["outcome"] for it in calls),
         "reasons": Counter(failures),
         "records": Counter(" ".join(filter(None, it)) for it in kinds),

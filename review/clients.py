@@ -8,11 +8,14 @@ import json
 import random
 import subprocess
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
 from .api import cancellation, key_of, public, sign, states, transfer, until
+from .books import BUCKETS
+from .rpc import Rpc
 
 TREASURY, BANK, ATTACKED, LIBRARY, PAYROLL = range(5)
 MERCHANT, FLOODERS = 7, [8, 9]
@@ -24,24 +27,36 @@ RINGS = [[500, 501, 503], [510, 511, 512, 514]]
 COIN = 777
 #: Accounts from here on are opened while they are being paid, and those from NOBODY on never are.
 NEWCOMERS, NOBODY = 5000, 1_000_000
-RICH = [ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
+#: A large bucket, and its first account. Some of its accounts pay and are paid, and most lie still.
+CROWD = 4000
+#: These pay over gRPC, and trade with the crowd.
+CALLERS, STREAMER = [120, 121, 122], 123
+RICH = [STREAMER, CROWD, ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
 FUNDS = {
     **dict.fromkeys(RICH, 10**7),
-    **dict.fromkeys(WALLETS + CUSTODY, 3000),
+    **dict.fromkeys(WALLETS + CUSTODY + CALLERS, 3000),
     **{ring[0]: COIN for ring in RINGS},
 }
-ACCOUNTS = [BANK, MERCHANT, *RICH, *WALLETS, *CUSTODY, *sum(RINGS, [])]
+ACCOUNTS = [BANK, MERCHANT, *RICH, *WALLETS, *CUSTODY, *CALLERS, *sum(RINGS, [])]
 
 
 def owner_of(account):
+    if account % BUCKETS == CROWD:
+        return key_of(f"crowd {account % 3}")
     return key_of(CUSTODY[0] if account in CUSTODY else account)
 
 
 class Clients:
-    def __init__(self, api, kedge, folder):
+    def __init__(self, api, kedge, folder, crowd):
         self.api, self.kedge, self.folder = api, kedge, folder
-        self.accounts = list(ACCOUNTS)
-        self.nonces = dict.fromkeys(ACCOUNTS, 0)
+        self.rpc = Rpc(api.cluster_file, api.record)
+        self.accounts, self.nonces = list(ACCOUNTS), defaultdict(int)
+        self.founders = range(CROWD, CROWD + crowd * BUCKETS, BUCKETS)
+        self.crowd = list(self.founders)
+        self.busy = [self.crowd[(crowd - 1) * it // 60] for it in range(1, 61)]
+        #: The busy ones that also pay: two of each owner's.
+        self.traders = [[it for it in self.busy if it % 3 == owner] for owner in range(3)]
+        self.traders = [[it[0], it[-1]] for it in self.traders if len(it) > 1]
         self.shards = api.read("ledger", "/ledger")["shards"]
         self.height, self.newcomer = 0, NEWCOMERS
         self.pool = ThreadPoolExecutor(16)
@@ -50,16 +65,14 @@ class Clients:
         """Goes on until the folder has a file named `stop`."""
         self.open_and_fund()
         (self.folder / "started").touch()
-        roles = [partial(self.payer, [it]) for it in WALLETS]
-        roles += [partial(self.payer, CUSTODY), self.opener, self.haunter, self.follower]
-        roles += [partial(self.flooder, it) for it in FLOODERS]
-        roles += [partial(self.ring, it) for it in RINGS] + [self.reader] * 4
+        roles = self.roles()
         try:
             with ThreadPoolExecutor(len(roles)) as threads:
                 for role in [threads.submit(it) for it in roles]:
                     role.result()
             self.pool.shutdown()
             self.spend_everything()
+            self.look_back()
         except TimeoutError as error:
             self.api.record.write("expect", holds=False, rule="heals", what=str(error), got=None)
         ledger = self.api.read("ledger", "/ledger")
@@ -68,14 +81,26 @@ class Clients:
             self.copy_feed(shard)
         self.api.record.write("closed", supply=int(ledger["supply"]))
 
+    def roles(self):
+        api, rpc, payees = self.api, self.rpc, WALLETS + CUSTODY
+        roles = [partial(self.payer, api, it, payees) for it in [CUSTODY, *zip(WALLETS)]]
+        roles += [self.opener, self.haunter, partial(self.follower, api)]
+        roles += [partial(self.flooder, it) for it in FLOODERS]
+        roles += [partial(self.ring, it) for it in RINGS] + [self.reader] * 4
+        payees = self.busy + CALLERS * 10
+        roles += [partial(self.payer, api, it, payees, 0.1) for it in self.traders]
+        roles += [partial(self.payer, rpc, [it], payees) for it in CALLERS]
+        return [*roles, self.streamer, self.crowd_opener, self.crowd_reader,
+                partial(self.follower, rpc)]  # fmt: skip
+
     def going(self, pause_s=0.0):
         time.sleep(random.uniform(0, 2 * pause_s))
         return not (self.folder / "stop").exists()
 
-    def open(self, account):
-        opening = {"account": account, "owner": public(owner_of(account))}
-        body = sign(self.api.ledger_id, self.api.operator_key(), "openings", [opening])
-        self.api.read("open", "/accounts", body, account=account)
+    def open(self, *accounts, api=None):
+        openings = [{"account": it, "owner": public(owner_of(it))} for it in accounts]
+        body = sign(self.api.ledger_id, self.api.operator_key(), "openings", openings)
+        (api or self.api).read("open", "/accounts", body, accounts=accounts)
 
     def open_and_fund(self):
         list(self.pool.map(self.open, ACCOUNTS))
@@ -85,48 +110,53 @@ class Clients:
         until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the treasury")
         orders = [transfer(BANK, nonce, *it) for nonce, it in enumerate(FUNDS.items())]
         self.see_through(orders)
+        for it in batches(self.crowd):
+            self.open(*it)
+        traders = enumerate(sum(self.traders, []))
+        self.see_through([transfer(CROWD, *it, FUNDS[CROWD] // 6) for it in traders])
+        until(lambda: self.standings(self.crowd[-1:])[0]["exists"], "the crowd to be final")
 
     def see_through(self, orders, **about):
         key = owner_of(orders[0]["payer"])
         return self.api.settle(key, orders, ("unknown", "in_flight"), "credited", **about)
 
-    def draft(self, payer, nonce):
+    def draft(self, payees, payer, nonce):
         if random.random() < 0.04:
             return cancellation(payer, nonce)
         if random.random() < 0.15:
             stranger = random.choice([self.newcomer, NOBODY]) + random.randrange(-1, 4)
             return transfer(payer, nonce, random.choice([stranger] * 4 + [LIBRARY, PAYROLL]), 1)
         amount = random.choice([1, 20, 300, 1500])
-        return transfer(payer, nonce, random.choice(WALLETS + CUSTODY), amount)
+        return transfer(payer, nonce, random.choice(payees), amount)
 
-    def payer(self, accounts):
-        key, old = owner_of(accounts[0]), []
-        while self.going(0.04):
+    def payer(self, api, accounts, payees, pause_s=0.04):
+        key, old, draft = owner_of(accounts[0]), [], partial(self.draft, payees)
+        while self.going(pause_s):
             count = random.choice([1, 1, 1, 3])
             slots = [(it, self.nonces[it] + step) for it in accounts for step in range(count)]
-            orders = [self.draft(*it) for it in slots]
+            orders = [draft(*it) for it in slots]
             # Beside it may go a rival for the same nonce, one that is early, or an old one again.
-            rival, early = [self.draft(*slots[0])], [self.draft(slots[-1][0], slots[-1][1] + 1)]
+            rival, early = [draft(*slots[0])], [draft(slots[-1][0], slots[-1][1] + 1)]
             if random.random() < 0.25:
-                self.pool.submit(self.api.pay, key, random.choice([rival, early, *old[-2:]]))
+                self.pool.submit(api.pay, key, random.choice([rival, early, *old[-2:]]))
             if old and random.random() < 0.1:
-                self.api.pay(key, random.choice(old))
-            if self.pursue(key, orders):
+                api.pay(key, random.choice(old))
+            if self.pursue(api, key, orders):
                 self.nonces |= {payer: nonce + 1 for payer, nonce in slots}
                 old.append(orders)
         # A stray order must not land after the books are closed.
         for it in accounts:
-            self.api.settle(key, [cancellation(it, self.nonces[it] + step) for step in range(4)])
+            api.settle(key, [cancellation(it, self.nonces[it] + step) for step in range(4)])
 
-    def pursue(self, key, orders):
+    def pursue(self, api, key, orders):
         """Whether the nonces were used. Orders that were only ever refused may be abandoned."""
         only_refused = True
         while self.going():
             stage = random.choices(["acknowledged", "final", "credited"], [14, 1, 1])[0]
             if len(orders) == 1 and orders[0]["kind"] == "cancel":
-                entry = self.api.cancel(key, orders[0])
+                entry = api.cancel(key, orders[0])
             else:
-                entry = self.api.pay(key, orders, stage, random.choice([1, 50, *[2000] * 8]))
+                entry = api.pay(key, orders, stage, random.choice([1, 50, *[2000] * 8]))
             if states(entry) and "unknown" not in states(entry):
                 return True
             only_refused &= entry["outcome"] in ("refused", "unsent")
@@ -145,14 +175,35 @@ class Clients:
             self.api.settle(key_of(account), orders)
             self.nonces[account] = nonces.stop
 
+    def streamer(self):
+        """Many orders on one stream, and then the same again until all their nonces are used."""
+        while self.going(0.3):
+            nonces = range(self.nonces[STREAMER], self.nonces[STREAMER] + 20)
+            orders = [transfer(STREAMER, it, random.choice(self.busy), 1) for it in nonces]
+            self.rpc.pay_stream(key_of(STREAMER), orders)
+            self.rpc.settle(key_of(STREAMER), orders)
+            self.nonces[STREAMER] = nonces.stop
+
     def ring(self, ring):
         holder = ring[0]
         while self.going():
             payee = random.choice([it for it in ring if it != holder] * 3 + [NOBODY])
             order = transfer(holder, self.nonces[holder], payee, COIN)
             self.nonces[holder] += 1
-            if self.see_through([order], affordable=True) == ["credited"]:
+            if (state := self.see_through([order], affordable=True)[0]) == "not_kept":
+                holder = until(lambda: [it for it in ring if self.balance(it)], "the coin")[0]
+            elif state == "credited":
                 holder = payee
+
+    def present(self, account):
+        return self.api.read("account", f"/accounts/{account}", account=account)
+
+    def standings(self, accounts):
+        body = {"accounts": accounts, "anchored_height": None}
+        return self.api.read("balances", "/balances", body, **body)["standings"]
+
+    def balance(self, account):
+        return int(self.present(account)["balance"])
 
     def opener(self):
         while self.going(0.7):
@@ -160,22 +211,35 @@ class Clients:
             self.accounts.append(self.newcomer)
             self.newcomer += 1
 
+    def crowd_opener(self):
+        """The bucket also grows while it is copied, with gaps."""
+        while self.going(0.2):
+            account = self.crowd[-1] + BUCKETS * random.choice([1, 1, 1, 200])
+            self.open(account, api=self.rpc)
+            self.crowd.append(account)
+
     def reader(self):
         while self.going(0.02):
-            self.read_something()
+            self.read_something(self.api.call)
+
+    def crowd_reader(self):
+        while self.going(0.02):
+            ask, still = random.choice([self.api, self.rpc]).call, random.choice(self.founders)
+            accounts = [*CALLERS, *sum(self.traders, []), *random.sample(self.busy, 2), still]
+            self.read_something(ask, accounts, accounts + self.crowd[-9:])
 
     def haunter(self):
         """Asks nodes that have fallen silent, so as to get their very first answers."""
         while self.going():
             with suppress(OSError, ValueError):  # It may be half written.
                 self.api.reload()
+                self.rpc.reload()
             node, end = random.choice([*self.api.silent, None]), time.monotonic() + 2
             while time.monotonic() < end and self.going(0.01):
-                self.read_something(node=node, timeout=0.5)
+                self.read_something(partial(self.api.call, node=node, timeout=0.5))
 
-    def read_something(self, **options):
-        ask = partial(self.api.call, **options)
-        account = random.choice(WALLETS + CUSTODY + RINGS[0])
+    def read_something(self, ask, subjects=WALLETS + CUSTODY + RINGS[0], among=None):
+        account = random.choice(subjects)
         nonce = max(0, self.nonces[account] - random.choice([0, 1, 1, 2, 20, 300]))
         order, path = {"payer": account, "nonce": nonce}, f"/payments/{account}/{nonce}"
         roll = random.random()
@@ -191,7 +255,8 @@ class Clients:
             ask("balance evidence", f"/accounts/{account}/evidence", account=account)
         elif roll < 0.9:
             height = random.choice([None, random.randint(0, self.height)])
-            accounts = random.sample([*self.accounts, TREASURY, NOBODY], random.choice([2, 12]))
+            among = among or [*self.accounts, TREASURY, NOBODY]
+            accounts = random.sample(among, random.choice([2, 12]))
             body = {"accounts": accounts, "anchored_height": height}
             if (entry := ask("balances", "/balances", body, **body))["outcome"] == "answered":
                 self.height = max(self.height, entry["reply"]["anchored_height"])
@@ -203,17 +268,20 @@ class Clients:
         cursors = vars(self.api.local).setdefault((call, subject), ["0.0"])
         cursor = random.choice([cursors[-1]] * 6 + [random.choice(cursors)])
         entry = page(ask, call, subject, cursor, random.choice([3, 100, 100]))
-        if entry["outcome"] == "answered" and cursor == cursors[-1]:
-            cursors.append(entry["reply"]["next"])
+        reply = entry["reply"] or {}
+        if cursor == cursors[-1] and (onward := reply.get("next") or reply.get("from")):
+            cursors.append(onward)
 
-    def follower(self):
+    def follower(self, api):
         """One stream for each of the first shards, taken up again at any node."""
 
         def follow(shard):
             cursor = "0.0"
             while self.going(0.05):
                 self.turn_page("feed", shard, self.api.call)
-                for cursor in self.api.events(shard, cursor):
+                reply = page(self.api.call, "feed", shard, cursor, 100)["reply"] or {}
+                cursor = reply.get("from") or cursor
+                for cursor in api.events(shard, cursor):
                     if not self.going():
                         return
 
@@ -222,18 +290,11 @@ class Clients:
 
     def spend_everything(self):
         """Every account spends all that it is said to have, and then cannot spend one more."""
-        api, everyone = self.api, [TREASURY, *self.accounts]
+        api, present, everyone = self.api, self.present, [TREASURY, *self.accounts, *self.busy]
         ledger = api.read("ledger", "/ledger")
 
-        def standings():
-            body = {"accounts": everyone, "anchored_height": None}
-            return api.read("balances", "/balances", body, **body)["standings"]
-
-        def present(account):
-            return api.read("account", f"/accounts/{account}", account=account)
-
         def is_at_rest():
-            final = standings()
+            final = self.standings(everyone)
             is_whole = sum(int(it["balance"]) for it in final) == int(ledger["supply"])
             return is_whole and [it["nonce"] for it in final] == [
                 present(it)["nonce"] for it in everyone
@@ -246,11 +307,16 @@ class Clients:
             self.see_through([transfer(account, now["nonce"], TREASURY, 1)])
 
         until(is_at_rest, "all money to arrive and be final")
+        for it in batches(self.crowd):
+            self.standings(it)
         with ThreadPoolExecutor(16) as threads:
-            list(threads.map(spend, self.accounts))
+            list(threads.map(spend, everyone[1:]))
         until(is_at_rest, "the last payments to be final")
-        api.read("evidence", f"/payments/{BANK}/0/evidence", payer=BANK, nonce=0)
-        api.read("statement", f"/accounts/{BANK}/statement", account=BANK, cursor="0.0")
+
+    def look_back(self):
+        self.api.read("evidence", f"/payments/{BANK}/0/evidence", payer=BANK, nonce=0)
+        self.api.read("balance evidence", f"/accounts/{BANK}/evidence", account=BANK)
+        self.api.read("statement", f"/accounts/{BANK}/statement", account=BANK, cursor="0.0")
 
     def copy_feed(self, shard):
         """The whole feed as each member tells it. The first is kept, and the others' digests."""
@@ -264,10 +330,20 @@ class Clients:
     def final_feed(self, shard, node):
         records, reply = [], {"next": "0.0", "more": True}
         while reply["more"]:
-            path = f"/shards/{shard}/feed?from={reply['next']}&limit=4096"
-            reply = self.api.read(None, path, node=node)
+            reply = self.feed_page(shard, node, reply["next"])
             records += reply["records"]
         return all(it.get("anchored_height") for it in records) and [records]
+
+    def feed_page(self, shard, node, cursor):
+        return self.api.read(None, feed_path(shard, cursor), node=node)
+
+
+def feed_path(shard, cursor):
+    return f"/shards/{shard}/feed?from={cursor}&limit=4096"
+
+
+def batches(items):
+    return [items[it : it + 4096] for it in range(0, len(items), 4096)]
 
 
 def page(ask, call, subject, cursor, limit):

@@ -157,6 +157,12 @@ def evidence_does_not_verify(entries):
         it["reply"]["evidence"] = "00"
 
 
+@breaks("bytes")
+def evidence_is_true_of_something_else(entries):
+    other = answers(entries, "balance evidence")[-1]["reply"]["evidence"]
+    answers(entries, "evidence")[-1]["reply"]["evidence"] = other
+
+
 @breaks("token")
 def a_revoked_token_works(entries):
     last_read(entries)["token_id"] = 0
@@ -169,6 +175,72 @@ def a_client_calls_a_payment_refused(entries):
     entries.append(
         {"call": "claim", "payer": BANK, "reference": order["reference"], "reply": "refused"}
     )
+
+
+@breaks("owner")
+def an_account_changes_hands(entries):
+    last_read(entries)["reply"]["owner"] = "00" * 32
+
+
+@breaks("P8")
+def a_large_move_loses_an_account(entries):
+    census = [it for it in answers(entries, "balances") if len(it["accounts"]) == 4096][-1]
+    census["reply"]["standings"][1] = {"exists": False, "balance": "0", "nonce": 0}
+
+
+@breaks("P3")
+def grpc_tells_another_story(entries):
+    calls = [it for it in answers(entries, "events") if "over" in it and it["reply"]["records"]]
+    calls[0]["reply"]["records"][0]["time_us"] += 1
+
+
+@breaks("P6")
+def an_old_nonce_is_applied_again(entries):
+    record, feed = first(entries, "paid")
+    feed.append(record | {"place": "999999.0", "anchored_height": 999999})
+
+
+def forget(entries, blocks, call, reply, **about):
+    """Just after the bank has paid, a ledger with that retention says that something is gone."""
+    outcome = "answered" if "state" in reply else "refused"
+    entries.append({"call": "retention", "blocks": blocks, "ended": 0})
+    entries.append(funding(entries) | {"call": call, "outcome": outcome, "reply": reply, **about})
+
+
+@breaks("retention")
+def an_unused_nonce_is_called_used(entries):
+    forget(entries, 0, "payment", {"state": "not_kept"}, payer=BANK, nonce=10**6)
+
+
+@breaks("retention")
+def an_outcome_is_pruned_too_soon(entries):
+    forget(entries, 10**4, "record", {"reason": "not_kept"}, payer=BANK, nonce=0)
+
+
+@breaks("retention")
+def an_outcome_is_pruned_with_no_retention(entries):
+    funding(entries)["reply"]["payments"][0] = {"state": "not_kept"}
+
+
+@breaks("retention")
+def a_height_is_pruned_too_soon(entries):
+    forget(entries, 10**4, "balances", {"reason": "pruned"}, anchored_height=1)
+
+
+@breaks("retention")
+def a_cursor_passes_over_what_is_kept(entries):
+    forget(entries, 0, "feed", {"reason": "pruned", "from": "9999.0"}, shard=0, cursor="0.0")
+
+
+@breaks("retention")
+def a_new_account_has_no_whole_statement(entries):
+    reply = {"reason": "pruned", "from": "0.1"}
+    forget(entries, 10**4, "statement", reply, account=BANK, cursor="0.0")
+
+
+@breaks("statement")
+def a_statement_begins_late_in_silence(entries):
+    del answers(entries, "statement")[-1]["reply"]["lines"][0]
 
 
 def abridged(lines):

@@ -11,6 +11,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from . import clients, impostor
 from .api import until
@@ -39,21 +40,29 @@ class Faults:
         self.record.write("expect", holds=bool(holds), rule=rule, what=what, got=got)
 
     def round(self):
-        status, over = self.ledger.status(), threading.Event()
+        status = self.ledger.status()
         self.cards = self.cards + random.sample(self.deck, len(self.deck)) * (len(self.cards) < 6)
-        with ThreadPoolExecutor(len(status) + 2) as threads:
-            operator = threads.submit(self.operate, len(status) - 1, over)
+        with self.operating(), ThreadPoolExecutor(len(status) + 1) as threads:
             jobs = [threads.submit(self.strike, self.cards.pop(0), *it) for it in status.items()]
             jobs += [
                 threads.submit(self.empty_disks, [it]) for it in self.ledger.members("verifier")
             ]
+            for it in jobs:
+                it.result()
+        self.heal()
+
+    @contextmanager
+    def operating(self):
+        """Meanwhile one operator makes small moves, revokes and audits. Another moves the crowd."""
+        shards, over = len(self.ledger.status()) - 1, threading.Event()
+        with ThreadPoolExecutor(2) as threads:
+            operators = [threads.submit(it, shards, over) for it in (self.operate, self.herd)]
             try:
-                for it in jobs:
-                    it.result()
+                yield
             finally:
                 over.set()
-            operator.result()
-        self.heal()
+            for it in operators:
+                it.result()
 
     def strike(self, fault, committee, status):
         """The fault gets the members in a random order, in which the leader is mostly first."""
@@ -96,6 +105,15 @@ class Faults:
             self.note("move", account)
             to = (home + random.randrange(1, shards)) % shards
             self.ledger.cli("move", account, "--to", to, "--timeout", 2)
+
+    def herd(self, shards, over):
+        while not over.wait(random.uniform(0.1, 4)):
+            to = (self.home(clients.CROWD) + random.randrange(1, shards)) % shards
+            self.note("large move", to)
+            self.ledger.cli("move", clients.CROWD, "--to", to, "--timeout", 4)
+
+    def home(self, account):
+        return self.api.read(None, "/ledger")["bucket_shards"][account % BUCKETS]
 
     def revoke(self):
         number = random.randrange(1, 2**31)

@@ -14,12 +14,12 @@ from pathlib import Path
 
 from .api import PATIENCE_S, until
 
-#: Small limits, so that a light load reaches checkpoints and full channels.
+#: Small limits, so that a light load reaches checkpoints, full channels and copying ahead.
 SETTINGS = {
     "proof": {"cpu_ms": 30},
     "block": {"interval_ms": 250},
     "disk": {"checkpoint_log_bytes": 65536},
-    "limits": {"channel_receipts": 400},
+    "limits": {"channel_receipts": 400, "uncopied_accounts": 8192},
 }
 
 
@@ -45,11 +45,11 @@ def is_running(pid):
 
 class Ledger:
     def __init__(self, kedge, folder):
-        self.kedge, self.folder = kedge, folder
+        self.kedge, self.folder, self.settings = kedge, folder, dict(SETTINGS)
         self.cluster_file, self.genesis = folder / "cluster.toml", folder / "operator/genesis.bin"
         #: How to start each node, and the process of each that should be running.
         self.argv, self.pids = {}, {}
-        self.children = []
+        self.children, self.shard_flags = [], []
 
     def command(self, *words):
         return [self.kedge, *map(str, words)]
@@ -92,6 +92,7 @@ class Ledger:
         return child.pid
 
     def start(self, node, *flags):
+        flags = [*flags, *self.shard_flags] if node.startswith("shard") else flags
         self.pids[node] = self.spawn([*self.argv[node], *flags], node)
 
     def send(self, node, number):
@@ -117,7 +118,7 @@ class DevLedger(Ledger):
     """What `kedge dev` runs. It needs no privileges, and its network cannot be cut."""
 
     def open(self, shards):
-        flags = [f"--set={table}.{name}={value}" for table, settings in SETTINGS.items()
+        flags = [f"--set={table}.{name}={value}" for table, settings in self.settings.items()
                  for name, value in settings.items()]  # fmt: skip
         command = self.command("dev", "--dir", self.folder, "--shards", shards, "--accounts", 0)
         log = self.folder.with_suffix(".log")
@@ -178,7 +179,7 @@ class NetworkedLedger(Ledger):
     def open(self, shards, make=("init",)):
         committees = [[self.new_machine() for _ in range(5)] for _ in range(shards + 1)]
         path = self.folder.with_suffix(".toml")
-        path.write_text(topology(committees))
+        path.write_text(topology(committees, self.settings))
         shell(self.kedge, *make, path, "--dir", self.folder)
         names = ["main", *(f"shard-{it}" for it in range(shards))]
         for name, hosts in zip(names, committees):
@@ -226,8 +227,8 @@ class NetworkedLedger(Ledger):
         shell(*self.on(self.hosts[node]), "ip", "neigh", "flush", "dev", "eth0", "nud", "permanent")
 
 
-def topology(committees):
+def topology(committees, tables=SETTINGS):
     lines = [f"main = {json.dumps(committees[0])}", f"shards = {json.dumps(committees[1:])}"]
-    for table, settings in SETTINGS.items():
+    for table, settings in tables.items():
         lines += [f"[settings.{table}]", *(f"{name} = {it}" for name, it in settings.items())]
     return "\n".join(lines) + "\n"

@@ -36,14 +36,29 @@ def python_client(ledger, record, over):
             record.write("claim", payer=LIBRARY, reference=reference.hex(), reply=str(told))
 
 
+def new_payouts(ledger):
+    """The command that pays a new file, and its references."""
+    path, key = ledger.folder / "payouts.csv", key_file(ledger, PAYROLL)
+    references = [random.randbytes(16).hex() for _ in range(40)]
+    lines = [f"{PAYROLL},{random.choice([*WALLETS, MERCHANT])},1,{it}\n" for it in references]
+    path.write_text("payer,payee,amount,reference\n" + "".join(lines))
+    return ["pay", "--file", path, "--key", key, "--cluster", ledger.cluster_file], references
+
+
+def one_payout_file(ledger, record, over):
+    """It is paid, and then run again and again while the ledger forgets that."""
+    words, references = new_payouts(ledger)
+    ledger.insist(*words)
+    while not over.wait(1):
+        ledger.cli(*words)
+    for it in references:
+        record.write("claim", payer=PAYROLL, reference=it, reply="credited")
+
+
 def payout_files(ledger, record, over):
     """Each file is run twice at once, killed, and run again until it says that all is paid."""
-    path, key = ledger.folder / "payouts.csv", key_file(ledger, PAYROLL)
-    words = ["pay", "--file", path, "--key", key, "--cluster", ledger.cluster_file]
     while not over.is_set():
-        references = [random.randbytes(16).hex() for _ in range(40)]
-        lines = [f"{PAYROLL},{random.choice([*WALLETS, MERCHANT])},1,{it}\n" for it in references]
-        path.write_text("payer,payee,amount,reference\n" + "".join(lines))
+        words, references = new_payouts(ledger)
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         for run in [subprocess.Popen(ledger.command(*words), **quiet) for _ in range(2)]:
             with suppress(subprocess.TimeoutExpired):

@@ -1,0 +1,143 @@
+"""A checker of evidence, written from docs/evidence.md alone. It spells a claim as HTTP does."""
+
+from contextlib import suppress
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .books import BUCKETS
+
+VERSION = b"\1"
+KINDS = "opened cancelled declined paid sent received handed_over adopted".split()
+
+
+def require(holds):
+    if not holds:
+        raise ValueError("this is not evidence")
+
+
+def digest(name, data):
+    return blake3(data, key=name.ljust(32, b"\0")).digest()
+
+
+def leaf(name, fields):
+    encoded = VERSION + fields
+    if len(encoded) < 64:
+        return digest(name, encoded.ljust(63, b"\0") + bytes([len(encoded)]))
+    return digest(name, encoded + b"\0")
+
+
+def root(path, top):
+    position, siblings = path
+    for level, sibling in enumerate(siblings):
+        pair = sibling + top if position >> level & 1 else top + sibling
+        top = digest(b"\xff" * 32, pair) if any(pair) else top
+    return digest(b"\xfe" * 32, bytes([len(siblings)]) + top)
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.offset = data, 0
+
+    def take(self, count):
+        self.offset += count
+        require(self.offset <= len(self.data))
+        return self.data[self.offset - count : self.offset]
+
+    def number(self, size=8, below=None):
+        number = int.from_bytes(self.take(size), "little")
+        require(below is None or number < below)
+        return number
+
+    def choice(self, names):
+        return names[self.number(1, len(names))]
+
+    def account(self):
+        return self.number(8, 2**40)
+
+    def path(self):
+        position, depth = self.number(4), self.number(4, 33)
+        require(position < 2**depth)
+        return position, [self.take(32) for _ in range(depth)]
+
+    def ticket(self):
+        shards = {it: self.number(2, 1024) for it in ("source", "destination")}
+        return shards | {"sequence": self.number()}
+
+    def transfer(self):
+        order = {"payer": self.account(), "nonce": self.number(), "payee": self.account()}
+        return order | {"amount": str(self.number()), "reference": self.take(16).hex()}
+
+    def record(self):
+        record = {"kind": (kind := self.choice(KINDS))}
+        if kind == "opened":
+            return record | {"account": self.account(), "owner": self.take(32).hex()}
+        if kind == "cancelled":
+            return record | {"payer": self.account(), "nonce": self.number()}
+        if kind in ("handed_over", "adopted"):
+            record |= {"bucket": self.number(2, BUCKETS), "epoch": self.number()}
+            record |= {"root": self.take(32).hex(), "total": str(self.number())}
+            return record | {"ticket": self.ticket()}
+        if kind == "received":
+            record["is_return"] = self.choice([False, True])
+        record["transfer"] = self.transfer()
+        if kind == "declined":
+            record["reason"] = self.choice(
+                ["insufficient_funds", "no_such_payee", "destination_busy"]
+            )
+        if kind in ("sent", "received"):
+            record["ticket"] = self.ticket()
+        if kind == "received":
+            record["delivery"] = self.choice(["credited", "returned", "refunded", "forwarded"])
+            if record["delivery"] in ("returned", "forwarded"):
+                record["onward"] = self.ticket()
+        return record
+
+    def record_claim(self):
+        """The claim, its position, and the header's `records` that it makes."""
+        claim, fields, path = self.record(), self.data[1 : self.offset], self.path()
+        return claim, path[0], root(path, leaf(b"kedge/record", fields))
+
+    def balance_claim(self):
+        """The same, and the header's `buckets`."""
+        account, holding = self.account(), self.take(48)
+        account_path, total, path = self.path(), self.take(8), self.path()
+        require((account_path[0], path[0]) == divmod(account, BUCKETS))
+        bucket = root(account_path, leaf(b"kedge/account", holding)) + total
+        fields = Reader(holding)
+        claim = {"account": account, "owner": fields.take(32).hex()}
+        claim |= {"balance": str(fields.number()), "nonce": fields.number()}
+        return claim, path[0], root(path, leaf(b"kedge/bucket", bucket))
+
+
+def shown(genesis, evidence, is_balance):
+    reader, ledger_id = Reader(evidence), digest(b"kedge/genesis", genesis)
+    require(reader.take(1) == VERSION)
+    claim, index, top = reader.balance_claim() if is_balance else reader.record_claim()
+    header, newest = reader.take(338), reader.number(1, 2)
+    listed_path, main = reader.path(), reader.take(136)
+    require(top == (header[106:138] if is_balance else header[242:274]))
+    require(
+        root(listed_path, leaf(b"kedge/listed-header", header + bytes([newest]))) == main[72:104]
+    )
+    require(main[:32] == ledger_id and reader.number(4) == 3)
+    last = -1
+    for _ in range(3):
+        require(last < (last := reader.number(1, 5)))
+        key = Ed25519PublicKey.from_public_bytes(genesis[65 + 32 * last :][:32])
+        key.verify(reader.take(64), b"kedge/main-block\0" + ledger_id + VERSION + main)
+    require(reader.offset == len(evidence))
+    state = Reader(header[64:])
+    return {
+        "claim": claim, "shard": state.number(2, 1024), "block": state.number(), "index": index,
+        "height": Reader(main[32:]).number(), "newest": newest,
+    }  # fmt: skip
+
+
+def check(genesis, evidence):
+    """What the bytes show, if anything."""
+    for is_balance in (False, True):
+        with suppress(ValueError, InvalidSignature):
+            return shown(genesis, evidence, is_balance)
+    return None

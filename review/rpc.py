@@ -1,0 +1,204 @@
+"""The same client over gRPC. It writes its answers down as HTTP spells them, for the same checker.
+
+The schema comes from the ledger itself, by reflection.
+"""
+
+import os
+import re
+import time
+from contextlib import suppress
+
+# Before the import: this program forks only to run others, and lost connections are no news.
+os.environ |= {"GRPC_ENABLE_FORK_SUPPORT": "0", "GRPC_VERBOSITY": "NONE"}
+
+import grpc
+from google.protobuf.descriptor_pool import DescriptorPool
+from google.protobuf.message_factory import GetMessageClass
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
+    ProtoReflectionDescriptorDatabase,
+)
+from grpc_status import rpc_status
+
+from .api import Api, sign, until
+from .books import place
+
+OPTIONS = {
+    "grpc.enable_http_proxy": 0,
+    "grpc.initial_reconnect_backoff_ms": 100,
+    "grpc.max_reconnect_backoff_ms": 200,
+}
+
+
+def plain(message):
+    """A message as JSON has it."""
+    if message.DESCRIPTOR.name == "Place":
+        return f"{message.epoch}:{message.height}.{message.index}".removeprefix("0:")
+    fields = {}
+    for field in message.DESCRIPTOR.fields:
+        if not field.has_presence or message.HasField(field.name):
+            value = getattr(message, field.name)
+            items = [spell(field, it) for it in (value if field.is_repeated else [value])]
+            fields[field.name] = items if field.is_repeated else items[0]
+    if message.DESCRIPTOR.name == "Record":
+        what = fields.pop(kind := message.WhichOneof("kind"))
+        fields |= {"kind": kind, **({"transfer": what} if kind == "paid" else what)}
+    return fields
+
+
+def spell(field, value):
+    if field.message_type:
+        return plain(value)
+    if field.enum_type:
+        return field.enum_type.values_by_number[value].name.split("_", 1)[1].lower()
+    if field.name in ("amount", "balance", "total", "supply"):
+        return str(value)
+    if field.name == "reference":
+        value = value or bytes(16)
+    return value.hex() if isinstance(value, bytes) else value
+
+
+def fields_of(value, name=None):
+    """The other way, for a request."""
+    if isinstance(value, list):
+        return [fields_of(it) for it in value]
+    if isinstance(value, dict):
+        fields = {key: fields_of(it, key) for key, it in value.items() if key != "kind"}
+        return {value["kind"]: fields} if "kind" in value else fields
+    if name in ("signer", "signature", "reference", "owner"):
+        return bytes.fromhex(value)
+    if name == "from":
+        return dict(zip(("epoch", "height", "index"), place(value)))
+    return int(value) if name == "amount" else value
+
+
+def pay_request(body):
+    signed = {it: body[it] for it in ("orders", "signer", "signature")}
+    stage = "STAGE_" + body.get("wait_for", "acknowledged").upper()
+    return {"orders": signed, "wait_for": stage, "timeout_ms": body.get("timeout_ms")}
+
+
+def translate(path, body):
+    """The method and the request that stand for a call over HTTP, if gRPC has one."""
+    path, _, query = path.partition("?")
+    options = dict(it.split("=") for it in query.split("&") if it)
+    numbers = [int(it) for it in re.findall(r"\d+", path)]
+    order, account = dict(zip(("payer", "nonce"), numbers)), dict(zip(["account"], numbers))
+    page = {"from": options.get("from", "0.0"), "limit": int(options.get("limit", 0))}
+    if path == "/payments":
+        return "Pay", pay_request(body)
+    return {
+        "/ledger": ("Describe", {}),
+        "/accounts": ("OpenAccounts", body),
+        "/accounts/N": ("GetAccount", account),
+        "/accounts/N/statement": ("GetStatement", account | page),
+        "/accounts/N/evidence": ("GetBalanceEvidence", account),
+        "/balances": ("GetBalances", body),
+        "/payments/N/N": ("GetPayment", order),
+        "/payments/N/N/cancel": ("Cancel", {"order": order, **(body or {})}),
+        "/payments/N/N/evidence": ("GetPaymentEvidence", order),
+        "/shards/N/feed/events": ("FollowFeed", dict(zip(["shard"], numbers))),
+    }.get(re.sub(r"\d+", "N", path))
+
+
+def problem(failure):
+    """The outcome and the reply of a call that failed."""
+    if failure["reason"] == "pruned":
+        failure["from"] = f"{failure['epoch']}:{failure['subject']}.0"
+    return "unknown" if failure["reason"] == "unknown" else "refused", failure
+
+
+class Rpc(Api):
+    def __init__(self, cluster_file, record):
+        self.channels, self.schema = {}, None
+        super().__init__(cluster_file, record)
+
+    def channel(self, node):
+        if (key := (node, self.cluster["nodes"][node])) not in self.channels:
+            trust = grpc.ssl_channel_credentials(self.file("authority").read_bytes())
+            options = [*OPTIONS.items(), ("grpc.ssl_target_name_override", node)]
+            self.channels[key] = grpc.secure_channel(key[1], trust, options)
+        return self.channels[key]
+
+    def reflect(self):
+        with suppress(grpc.RpcError):
+            schema = DescriptorPool(
+                ProtoReflectionDescriptorDatabase(self.channel(self.any_node()))
+            )
+            for it in ("Ledger", "Node"):
+                schema.FindServiceByName(f"kedge.v1.{it}")
+            return schema
+
+    def replies(self, method, requests, node, token=None, timeout=4):
+        """Yields each response of one call, which raises `RpcError` if it fails."""
+        self.schema = self.schema or until(self.reflect, "the schema")
+        service, _, name = method.rpartition("/")
+        service = self.schema.FindServiceByName(f"kedge.v1.{service or 'Ledger'}")
+        about = service.methods_by_name[name]
+        request, response = map(GetMessageClass, (about.input_type, about.output_type))
+        # On the wire, every call is a stream each way.
+        call = self.channel(node).stream_stream(
+            f"/{service.full_name}/{name}", request.SerializeToString, response.FromString
+        )
+        metadata = [it for it in self.headers(token).items() if it[0] == "authorization"]
+        stream = call(iter([request(**fields_of(it)) for it in requests]), timeout, metadata)
+        try:
+            yield from map(plain, stream)
+        finally:
+            stream.cancel()
+
+    def failure(self, error):
+        """With no `Failure` among the details, the outcome is unknown."""
+        failure = GetMessageClass(self.schema.FindMessageTypeByName("kedge.v1.Failure"))()
+        status = rpc_status.from_call(error)
+        if status and any(it.Unpack(failure) for it in status.details):
+            return problem(plain(failure))
+        return "unknown", None
+
+    def call(self, call, path, body=None, *, node=None, token=None, timeout=4, **about):
+        """`path` may also be a method's name, and `body` is then its request."""
+        found = translate(path, body) if path.startswith("/") else (path, body)
+        node, began = node or self.any_node(), time.monotonic()
+        if not found:
+            return super().call(call, path, body, node=node, token=token, timeout=timeout, **about)
+        try:
+            replies = self.replies(found[0], [found[1]], node, token, timeout)
+            # An exchange has heartbeats, and its answers are in a list.
+            reply = next(it for each in replies for it in each.get("items", [each]))
+            outcome, reply = (
+                problem(reply["failure"]) if "failure" in reply else ("answered", reply)
+            )
+        except grpc.RpcError as error:
+            outcome, reply = self.failure(error)
+        if not reply:
+            self.silent[node] = time.monotonic()
+        return self.write(call, node, began, outcome, reply, **about)
+
+    def write(self, call, node, began, outcome, reply, **about):
+        return self.record.write(
+            call, node=node, began=began, outcome=outcome, reply=reply, over="grpc", **about
+        )
+
+    def pay_stream(self, key, orders):
+        """Each order is a request of its own. Those that get no response are unknown."""
+        node, began, unanswered = self.any_node(), time.monotonic(), dict(enumerate(orders))
+        requests = [
+            pay_request(sign(self.ledger_id, key, "orders", [it]) | {"timeout_ms": 2000})
+            | {"tag": tag}
+            for tag, it in unanswered.items()
+        ]
+        with suppress(grpc.RpcError):
+            for it in self.replies("PayStream", requests, node):
+                result = problem(it["failure"]) if "failure" in it else ("answered", it)
+                self.write("pay", node, began, *result, orders=[unanswered.pop(it["tag"])])
+        for it in unanswered.values():
+            self.write("pay", node, began, "unknown", None, orders=[it])
+
+    def events(self, shard, cursor, token=None, **about):
+        node, opened = self.any_node(), time.monotonic()
+        with suppress(grpc.RpcError):
+            for it in self.replies(
+                "FollowFeed", [{"shard": shard, "from": cursor}], node, token, 20
+            ):
+                self.write("events", node, opened, "answered", it, shard=shard, cursor=cursor,
+                           **about)  # fmt: skip
+                yield (cursor := it["next"])
