@@ -4,6 +4,7 @@ Each way needs only what every run has, however few calls a busy machine managed
 """
 
 import json
+from collections import Counter
 from contextlib import suppress
 
 from .books import order_of
@@ -245,9 +246,14 @@ def a_statement_begins_late_in_silence(entries):
 
 def abridged(lines):
     """As if most answers had been lost on the way, which is as sound and quicker to judge."""
+    pages = Counter()
     for number, line in enumerate(lines):
         entry = json.loads(line)
         is_banks = BANK in (entry.get("account"), entry.get("orders", [{}])[0].get("payer"))
+        if entry["call"] == "events" and entry["reply"]["records"]:
+            pages[entry.get("over")] += 1
+            if pages[entry.get("over")] > 3:
+                continue
         if entry["call"] in ("pay", "account") and not is_banks and number % 10:
             entry |= {"outcome": "unknown", "reply": None}
         yield json.dumps(entry)

@@ -4,12 +4,12 @@ import random
 import subprocess
 import threading
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from .api import until
 from .clients import CROWD
+from .rpc import Rpc
 
 
 class Moves:
@@ -17,6 +17,7 @@ class Moves:
         self.faults, self.ledger, self.size = faults, faults.ledger, size
         self.deck = [faults.empty_disks, self.earlier_disks, faults.crash_all, faults.old_disks]
         self.deck += [faults.kill, faults.pause]
+        self.rpc = Rpc(self.ledger.cluster_file, faults.record)
         self.cards = {"source": [], "destination": []}
         #: Set when the destination has fetched as much as this move's faults were to wait for.
         self.moment = threading.Event()
@@ -30,6 +31,8 @@ class Moves:
     def move(self, source, destination):
         status, words = self.ledger.status(), ("move", CROWD, "--to", destination)
         self.moment.clear()
+        self.rpc.reload()
+        witness = status[destination]["leader"] or f"shard-{destination}-0"
         with ThreadPoolExecutor(2) as threads:
             jobs = [
                 threads.submit(self.strike, side, shard, status[shard])
@@ -37,11 +40,12 @@ class Moves:
             ]
             time.sleep(1)  # For the earlier disks to be copied.
             command = self.ledger.command(*words, "--cluster", self.ledger.cluster_file)
+            before = self.fetched(witness)
             operator = subprocess.Popen(
                 command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             )
             try:
-                self.await_moment(operator, destination, fetched(status[destination]))
+                self.await_moment(operator, witness, before)
             finally:
                 self.moment.set()
             # An operator who gives up leaves a copy behind, which must keep nobody from healing.
@@ -58,15 +62,19 @@ class Moves:
         until(has_moved, "the crowd to move")
         until(lambda: self.faults.home(CROWD) == destination, "the crowd to arrive")
 
-    def await_moment(self, operator, destination, before):
+    def await_moment(self, operator, witness, before):
         due, count = min(random.uniform(0, 1.4), 1) * self.size, 0
         while count < due and operator.poll() is None:
-            count = max((fetched(self.ledger.status()[destination]) - before).values(), default=0)
+            count = self.fetched(witness) - before
         if due == self.size:
             with suppress(subprocess.TimeoutExpired):
                 operator.wait(random.uniform(0, 0.6))
         stage = "while it is copied" if count < self.size else "once it is copied"
-        self.faults.note(f"large move, struck {stage}", f"{count} accounts at shard {destination}")
+        self.faults.note(f"large move, struck {stage}", f"{count} accounts at {witness}")
+
+    def fetched(self, node):
+        reply = self.rpc.call(None, "Node/Ask", {"status": {}}, node=node)["reply"] or {}
+        return reply.get("status", {}).get("counters", {}).get("accounts_fetched", 0)
 
     def strike(self, side, shard, status):
         cards = self.cards[side] = self.cards[side] or random.sample(self.deck, len(self.deck))
@@ -77,11 +85,3 @@ class Moves:
     def earlier_disks(self, members):
         """In mid-move, two go back to disks from before it."""
         self.faults.old_disks(members, self.moment.wait)
-
-
-def fetched(shard):
-    """How many accounts each member has been sent since it started."""
-    return Counter({
-        it["name"]: it["status"]["counters"].get("accounts_fetched", 0)
-        for it in shard["members"] if it["status"]
-    })  # fmt: skip

@@ -8,8 +8,10 @@ import re
 import time
 from contextlib import suppress
 
-# Before the import: this program forks only to run others, and lost connections are no news.
+# Before the import. This program forks only to run others, lost connections are no news, and names
+# must be looked up as they are for HTTP.
 os.environ |= {"GRPC_ENABLE_FORK_SUPPORT": "0", "GRPC_VERBOSITY": "NONE"}
+os.environ["GRPC_DNS_RESOLVER"] = "native"
 
 import grpc
 from google.protobuf.descriptor_pool import DescriptorPool
@@ -35,7 +37,9 @@ def plain(message):
         return f"{message.epoch}:{message.height}.{message.index}".removeprefix("0:")
     fields = {}
     for field in message.DESCRIPTOR.fields:
-        if not field.has_presence or message.HasField(field.name):
+        if field.message_type and field.message_type.GetOptions().map_entry:
+            fields[field.name] = dict(getattr(message, field.name))
+        elif not field.has_presence or message.HasField(field.name):
             value = getattr(message, field.name)
             items = [spell(field, it) for it in (value if field.is_repeated else [value])]
             fields[field.name] = items if field.is_repeated else items[0]
