@@ -15,11 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from pathlib import Path
 
-from . import doctor, runbook, subjects
-from .api import Api, Record, until
+from . import doctor, report, runbook, subjects
+from .api import Api, Record, load, until
 from .attacks import Attacks
-from .checker import Checker, Verifier, load, summary
+from .checker import Checker
 from .clients import Clients
+from .evidence import Verifier
 from .faults import Faults
 from .historians import Historians
 from .ledger import DevLedger, NetworkedLedger
@@ -35,15 +36,18 @@ def record(flags):
     return True
 
 
-def check(flags):
+def check(flags, floors=None):
     gc.set_threshold(10**6)  # A record is millions of small objects.
     lines, verify = load(flags.dir), Verifier(flags.kedge, flags.genesis)
     checker = Checker([json.loads(it) for it in lines], verify).run()
     for it in checker.violations[:20]:
         print("VIOLATION", str(it)[:1500])
-    for name, value in summary(checker).items():
+    for name, value in (counts := report.summary(checker)).items():
         print(f"{name}: {json.dumps(value, sort_keys=True)}")
-    return not checker.violations and (not flags.doctor or doctor.all_are_caught(lines, verify))
+    if missing := report.missing(counts, floors or {}):
+        print("NOT TRIED, so this run is too short to count:", *missing, sep="\n  ")
+    is_sound = not checker.violations and not missing
+    return is_sound and (not flags.doctor or doctor.all_are_caught(lines, verify))
 
 
 def torment(flags, faults):
@@ -63,7 +67,8 @@ def torment(flags, faults):
 
     def relocate():
         for committee in ("main", 1):
-            faults.note("relocate", node := ledger.status()[committee]["leader"] or "main-0")
+            node = ledger.status()[committee]["leader"] or ledger.members(committee)[0]
+            faults.note("relocate", node)
             ledger.relocate(node)
             faults.api.reload()
             faults.heal()
@@ -97,7 +102,7 @@ def exercise(flags, ledger):
     api = Api(ledger.cluster_file, Record(flags.dir / "faults.jsonl"))
     faults, over = Faults(ledger, api), threading.Event()
     command = [sys.executable, "-m", "review", "record", "--kedge", flags.kedge, "--dir", flags.dir]
-    command += ["--crowd", str(flags.crowd), *["--pruned"] * flags.pruned]
+    command += ["--crowd", str(flags.crowd), *(["--pruned"] if flags.pruned else [])]
     payouts = subjects.one_payout_file if flags.pruned else subjects.payout_files
     recorder = subprocess.Popen([*command, "--cluster", ledger.cluster_file])
     ledger.children.append(recorder)
@@ -114,11 +119,11 @@ def exercise(flags, ledger):
         for it in shipped:
             it.result()
     (flags.dir / "stop").touch()
-    faults.expect(recorder.wait() == 0, "heals", "the clients must finish")
+    faults.record.expect(recorder.wait() == 0, "heals", "the clients must finish")
     faults.heal()
     for log in (ledger.folder / "logs").iterdir():
         found = [it for it in log.open(errors="replace") if "panicked" in it]
-        faults.expect(not found, "heals", f"{log.name} must tell of no panic", found[:3])
+        faults.record.expect(not found, "heals", f"{log.name} must tell of no panic", found[:3])
 
 
 def run(flags):
@@ -140,9 +145,7 @@ def run_ledger(flags):
     flags.dir.mkdir(exist_ok=True)
     print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
     folder = flags.dir / "ledger"
-    ledger = (
-        DevLedger(flags.kedge, folder) if flags.dev else NetworkedLedger(flags.kedge, folder, 1)
-    )
+    ledger = (DevLedger if flags.dev else NetworkedLedger)(flags.kedge, folder)
     if flags.pruned:
         ledger.settings["store"], flags.doctor = {"archive_segment_heights": 8}, False
     try:
@@ -151,7 +154,8 @@ def run_ledger(flags):
     finally:
         ledger.close()
     flags.genesis = ledger.genesis
-    if (is_sound := check(flags)) and not flags.keep:
+    floors = {} if flags.quick else report.PRUNED_FLOORS if flags.pruned else report.FLOORS
+    if (is_sound := check(flags, floors)) and not flags.keep:
         shutil.rmtree(flags.dir)
     return is_sound
 

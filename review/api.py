@@ -81,13 +81,21 @@ class Record:
                 self.file.write(line)
         return entry
 
+    def expect(self, holds, rule, what, got=None):
+        """For what is judged on the spot."""
+        self.write("expect", holds=bool(holds), rule=rule, what=what, got=got)
+
+
+def load(folder):
+    return [line for path in sorted(folder.glob("*.jsonl")) for line in path.open()]
+
 
 class Api:
     def __init__(self, cluster_file, record):
         self.cluster_file, self.record = Path(cluster_file), record
         self.reload()
         self.tls = ssl.create_default_context(cafile=self.file("authority"))
-        self.local = threading.local()
+        self.connections = threading.local()
         #: When each node last failed to answer.
         self.silent = {}
         self.ledger_id = self.read("ledger", "/ledger")["ledger_id"]
@@ -122,11 +130,13 @@ class Api:
 
     def call(self, call, path, body=None, *, node=None, token=None, timeout=4, **about):
         """One attempt. Its outcome is `answered`, `refused`, `unknown`, or `unsent`."""
-        node, connections = node or self.any_node(), vars(self.local)
+        node, connections = node or self.any_node(), vars(self.connections)
         began, outcome, reply, connection = time.monotonic(), "unsent", None, None
         try:
             connection, last_used = connections.pop(node, (None, 0))
             if last_used < began - 5:
+                if connection:
+                    connection.close()
                 connection = self.connect(node, timeout)
             connection.sock.settimeout(timeout)
             outcome, method = "unknown", "POST" if body else "GET"
@@ -176,7 +186,10 @@ class Api:
         return until(attempt, f"the orders of account {orders[0]['payer']}")
 
     def events(self, shard, cursor, token=None, **about):
-        """Follows a feed at one node until the stream ends, and yields each event's id."""
+        """Follows a feed at one node until the stream ends, and yields each event's id.
+
+        It returns the reason that the node gave for ending it, if any.
+        """
         node, opened = self.any_node(), time.monotonic()
         headers = self.headers(token) | {"last-event-id": cursor}
         try:
@@ -187,13 +200,15 @@ class Api:
                     name, _, value = line.decode().rstrip("\n").partition(":")
                     if name:
                         event[name] = value.strip()
+                    elif line == b"\n" and event.get("event") == "problem":
+                        return json.loads(event["data"])["reason"]
                     elif line == b"\n" and event.pop("event", None) == "page":
                         self.record.write("events", node=node, began=opened, outcome="answered",
                                           reply=json.loads(event["data"]), shard=shard,
                                           cursor=cursor, **about)  # fmt: skip
                         yield (cursor := event["id"])
         except BROKEN:
-            return
+            return None
 
 
 def payments(entry):

@@ -3,17 +3,21 @@
 Their orders are left out of the record, so the checker objects to any that takes effect.
 """
 
+import itertools
 import random
 import socket
 import ssl
 import struct
+import time
 from contextlib import closing, suppress
 from copy import copy
 
 from . import impostor
 from .api import BROKEN, cancellation, key_of, public, sign, transfer, until
-from .checker import EXCUSES, Verifier
+from .books import place
+from .checker import EXCUSES
 from .clients import ATTACKED, BANK, NOBODY
+from .evidence import Verifier
 from .ledger import Ledger, shell, topology
 from .rpc import Rpc
 
@@ -23,29 +27,29 @@ GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 
 class Attacks:
     def __init__(self, faults):
-        self.ledger, self.api, self.expect = faults.ledger, faults.api, faults.expect
+        self.ledger, self.api, self.expect = faults.ledger, faults.api, faults.record.expect
         self.other = Ledger(self.ledger.kedge, self.ledger.folder.with_name("other"))
         path = self.other.folder.with_suffix(".toml")
         path.write_text(topology([[f"{it}-{seat}" for seat in range(5)] for it in "ab"]))
         shell(self.other.kedge, "init", path, "--dir", self.other.folder)
-        self.key = key_of(ATTACKED)
+        self.key, self.token_ids = key_of(ATTACKED), itertools.count(4)
         self.honest = [transfer(ATTACKED, 0, BANK, 5)]
         self.api.settle(self.key, self.honest)
 
     def run(self, forgeries):
-        self.front_door(stream_token=4)
+        self.front_door()
         over_grpc = copy(self)
         over_grpc.api = Rpc(self.api.cluster_file, self.api.record)
-        over_grpc.front_door(stream_token=5)
+        over_grpc.front_door()
         over_grpc.scopes()
         self.evidence(forgeries)
         self.peers_port()
         self.large_and_slow()
 
-    def front_door(self, stream_token):
+    def front_door(self):
         self.tokens()
         self.signatures()
-        self.revoked_stream(stream_token)
+        self.revoked_stream()
 
     def signed(self, items, key=None, name="orders"):
         return sign(self.api.ledger_id, key or self.key, name, items)
@@ -123,7 +127,7 @@ class Attacks:
         file.write_text(
             self.ledger.cluster_file.read_text().replace(self.api.cluster["token"], pay)
         )
-        for words in (["move", 3000, "--to", 1], ["revoke", 6]):
+        for words in (["move", 3000, "--to", 1], ["revoke", 2]):
             done = self.ledger.cli(*words, "--cluster", file)
             is_refused = done.returncode and "operate" in done.stderr
             self.expect(is_refused, "attack", f"a token to pay must not {words[0]}", done.stderr)
@@ -169,20 +173,25 @@ class Attacks:
         # A true replay is answered, and the checker sees that it is applied once.
         self.api.settle(self.key, self.honest)
 
-    def revoked_stream(self, number):
-        token, count = self.token("read", number), 0
+    def revoked_stream(self):
+        """No stream may go on. One that breaks by itself shows nothing, so another is opened."""
 
-        def opened():
+        def attempt():
+            token = self.token("read", number := next(self.token_ids))
             stream = self.api.events(0, "0.0", token, token_id=number)
-            return next(stream, None) and stream
+            if not next(stream, None):
+                return None
+            self.ledger.insist("revoke", number)
+            last = self.ledger.status()[0]["sealed"] + 8
+            try:
+                while place(next(stream))[1] <= last:
+                    pass
+            except StopIteration as end:
+                return end.value not in EXCUSES and end.value
+            return "it went on"
 
-        stream = until(opened, "a stream")
-        self.ledger.insist("revoke", number)
-        shard = self.ledger.status()[0]
-        for count, cursor in enumerate(stream):
-            if int(cursor.split(".")[0]) > shard["sealed"] + 8:
-                return self.expect(False, "token", "a revocation must end open streams", cursor)
-        return self.expect(True, "token", "a revocation must end open streams", count)
+        end = until(attempt, "a revocation to end a stream")
+        self.expect(end == "token_revoked", "token", "a revocation must end open streams", end)
 
     def evidence(self, count):
         own, other = (Verifier(it.kedge, it.genesis) for it in (self.ledger, self.other))
@@ -217,7 +226,10 @@ class Attacks:
             ):
                 heard = impostor.receive(stream, impostor.HELLO_BYTES)
                 stream.sendall(then(heard))
-                stream.recv(1)
+                deadline = time.monotonic() + 60
+                while stream.recv(1):
+                    if time.monotonic() > deadline:
+                        raise TimeoutError(f"{victim} did not hang up")
             return heard
 
         for what, tls in {

@@ -4,16 +4,11 @@
 began, that call must show.
 """
 
-import json
-import subprocess
-import tempfile
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from functools import cache
 from itertools import accumulate
 from math import inf
 
-from . import evidence
 from .api import encode, payments
 from .books import Books, order_of, place
 from .pruning import REASONS, Pruning
@@ -23,13 +18,10 @@ EXCUSES = {
     "unknown", "unreachable", "no_majority", "not_leader", "catching_up", "history_incomplete",
     "queue_full", "block_full", "proving_behind", "disk_full", "nonce_gap", "not_yet", "moving",
 }  # fmt: skip
+#: How much evidence `kedge verify` is also run on.
 MAX_VERIFIED = 300
 #: The fields of a record that are not in its claim.
 UNPROVED = ("shard", "place", "time_us", "anchored_height")
-
-
-def load(folder):
-    return [line for path in sorted(folder.glob("*.jsonl")) for line in path.open()]
 
 
 def state_of(fact):
@@ -44,7 +36,7 @@ def state_of(fact):
 def records_in(reply):
     for it in [reply, *reply.get("payments", []), *reply.get("lines", [])]:
         yield from filter(None, [it.get("record"), it.get("delivery")])
-    yield from reply.get("records", [reply] * ("place" in reply))
+    yield from [reply] if "place" in reply else reply.get("records", [])
 
 
 class Checker:
@@ -67,7 +59,9 @@ class Checker:
         if not self.require(self.calls["closed"], "heals", "the books were never closed"):
             return self
         self.open_books()
-        self.learn()
+        self.learn_records()
+        self.learn_accounts()
+        self.learn_what_came_before()
         self.check_orders()
         self.pruning = Pruning(self)
         self.check_refusals()
@@ -75,8 +69,7 @@ class Checker:
         self.check_revocations()
         notes = [it for call in ("audit", "restored", "claim") for it in self.calls[call]]
         for it in self.answers + notes:
-            if judge := getattr(self, "on_" + it["call"].replace(" ", "_"), None):
-                judge(it, it["reply"])
+            getattr(self, "on_" + it["call"].replace(" ", "_"))(it, it["reply"])
         return self
 
     def open_books(self):
@@ -96,7 +89,7 @@ class Checker:
     def fact(self, record):
         return self.facts.get((record["shard"], record["place"]))
 
-    def learn(self):
+    def learn_records(self):
         """Holds every record that anybody was shown against the books, and notes when."""
         finals = []
         for entry in self.answers:
@@ -111,6 +104,12 @@ class Checker:
             for payment in filter(lambda it: it.get("is_final"), payments(entry)):
                 if fact := self.fact(payment["record"]):
                     finals.append((entry["ended"], fact.height))
+        finals.sort()
+        self.final_times = [it[0] for it in finals]
+        self.final_heights = [0, *accumulate((it[1] for it in finals), max)]
+
+    def learn_accounts(self):
+        """An account that was shown makes known the earliest fact that left it so."""
         self.moments = defaultdict(lambda: defaultdict(list))
         for account, history in self.books.histories.items():
             for index, step in enumerate(history):
@@ -119,13 +118,12 @@ class Checker:
             if entry["call"] == "account" and (indexes := self.matches(entry)):
                 fact = self.books.histories[entry["account"]][indexes[0]].fact
                 fact.known = min(fact.known, entry["ended"])
+
+    def learn_what_came_before(self):
         histories = [[it.fact for it in history] for history in self.books.histories.values()]
         for facts in [*self.books.feeds.values(), *histories]:
             for later, earlier in zip(facts[:0:-1], facts[-2::-1]):
                 earlier.known = min(earlier.known, later.known)
-        finals.sort()
-        self.final_times = [it[0] for it in finals]
-        self.final_heights = [0, *accumulate((it[1] for it in finals), max)]
 
     def final_height(self, when):
         """The highest that anybody had been told of."""
@@ -186,6 +184,9 @@ class Checker:
 
     # One method for each kind of answer.
 
+    def on_ledger(self, entry, reply):
+        self.require(int(reply["supply"]) == self.supply, "P4", "another supply", entry["node"])
+
     def on_pay(self, entry, _):
         told = payments(entry)
         self.require(len(told) == len(entry["orders"]), "P6", "not one answer an order", entry)
@@ -209,7 +210,7 @@ class Checker:
         is_kept = fact and payment.get("record") and self.fact(payment["record"]) is fact
         if not self.require(is_kept, "P3", "an outcome is not the nonce's", *about):
             return
-        allowed = [state_of(fact)] + ["in_flight"] * (fact.record["kind"] == "sent")
+        allowed = [state_of(fact), *(["in_flight"] if fact.record["kind"] == "sent" else [])]
         allowed = allowed if is_its_own else ["conflict"]
         self.require(payment["state"] in allowed, "P6", f"the state is not in {allowed}", *about)
         if fact.record["kind"] == "sent" and payment["state"] in ("credited", "returned"):
@@ -342,42 +343,3 @@ class Checker:
             allowed = [0, 1]
         is_right = paid in allowed and not (told == "refused" and found)
         self.require(is_right, "clients", f"it said {told}, and the books say {found}", entry)
-
-
-class Verifier:
-    """Checks evidence offline, in two ways that share no code."""
-
-    def __init__(self, kedge, genesis):
-        self.kedge, self.genesis = kedge, genesis
-        self.by_command, self.by_document = cache(self.by_command), cache(self.by_document)
-
-    def by_command(self, digits):
-        with tempfile.NamedTemporaryFile(buffering=0) as file:
-            file.write(bytes.fromhex(digits))
-            command = [self.kedge, "verify", file.name, "--genesis", self.genesis, "--json"]
-            done = subprocess.run(command, capture_output=True)
-        return done.returncode == 0 and json.loads(done.stdout)
-
-    def by_document(self, digits):
-        return evidence.check(self.genesis.read_bytes(), bytes.fromhex(digits))
-
-
-def summary(checker):
-    calls = [it for it in checker.entries if "outcome" in it]
-    feeds = [it.get("records", []) for it in checker.calls["copy"]]
-    kinds = ((it["kind"], it.get("reason") or it.get("delivery")) for feed in feeds for it in feed)
-    failures = (
-        it["reply"].get("reason") for it in calls if it["outcome"] != "answered" and it["reply"]
-    )
-    return {
-        "calls": len(calls),
-        "by_kind": Counter(it["call"] for it in calls),
-        "over_grpc": Counter(it["call"] for it in calls if "over" in it),
-        "outcomes": Counter(it["outcome"] for it in calls),
-        "reasons": Counter(failures),
-        "records": Counter(" ".join(filter(None, it)) for it in kinds),
-        "claims": Counter(it["reply"] for it in checker.calls["claim"]),
-        "faults": Counter(it["kind"] for it in checker.calls["fault"]),
-        "comparisons": checker.counts,
-        "violations": Counter(f"{it[0]}: {it[1][:60]}" for it in checker.violations),
-    }

@@ -7,6 +7,7 @@ import hashlib
 import json
 import random
 import subprocess
+import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -59,6 +60,7 @@ class Clients:
         self.traders = [[it[0], it[-1]] for it in self.traders if len(it) > 1]
         self.shards = api.read("ledger", "/ledger")["shards"]
         self.height, self.newcomer = 0, NEWCOMERS
+        self.bookmarks = threading.local()
         self.pool = ThreadPoolExecutor(16)
 
     def run(self):
@@ -74,7 +76,7 @@ class Clients:
             self.spend_everything()
             self.look_back()
         except TimeoutError as error:
-            self.api.record.write("expect", holds=False, rule="heals", what=str(error), got=None)
+            self.api.record.expect(False, "heals", str(error))
         ledger = self.api.read("ledger", "/ledger")
         self.api.reload()
         for shard in range(ledger["shards"]):
@@ -104,7 +106,7 @@ class Clients:
 
     def open_and_fund(self):
         list(self.pool.map(self.open, ACCOUNTS))
-        # The documents do not say how the treasury's key follows from its seed.
+        # The treasury's key stays with the operator's command.
         command = [self.kedge, "pay", "--cluster", self.api.cluster_file, "--nonce", "0"]
         command += map(str, [TREASURY, BANK, sum(FUNDS.values())])
         until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the treasury")
@@ -265,7 +267,7 @@ class Clients:
 
     def turn_page(self, call, subject, ask):
         """The next page of a statement or a feed, or now and then an early one again."""
-        cursors = vars(self.api.local).setdefault((call, subject), ["0.0"])
+        cursors = vars(self.bookmarks).setdefault((call, subject), ["0.0"])
         cursor = random.choice([cursors[-1]] * 6 + [random.choice(cursors)])
         entry = page(ask, call, subject, cursor, random.choice([3, 100, 100]))
         reply = entry["reply"] or {}

@@ -3,9 +3,13 @@
 Each way needs only what every run has, however few calls a busy machine managed.
 """
 
+import gc
 import json
+import multiprocessing
+import os
 from collections import Counter
 from contextlib import suppress
+from functools import partial
 
 from .books import order_of
 from .checker import Checker
@@ -178,6 +182,11 @@ def a_client_calls_a_payment_refused(entries):
     )
 
 
+@breaks("P4")
+def another_supply_is_described(entries):
+    answers(entries, "ledger")[0]["reply"]["supply"] = "1"
+
+
 @breaks("owner")
 def an_account_changes_hands(entries):
     last_read(entries)["reply"]["owner"] = "00" * 32
@@ -259,7 +268,12 @@ def abridged(lines):
         yield json.dumps(entry)
 
 
-def is_caught(rule, entries, verify):
+def is_caught(lines, verify, case):
+    gc.collect()
+    gc.disable()  # A record is millions of small objects.
+    rule, falsify = CASES[case]
+    falsify(entries := [json.loads(it) for it in lines])
+
     class Impatient(Checker):
         def require(self, holds, broken, *_):
             if not holds and broken == rule:
@@ -274,13 +288,11 @@ def is_caught(rule, entries, verify):
 
 
 def all_are_caught(lines, verify):
-    lines, missed = list(abridged(lines)), []
+    lines = list(abridged(lines))
     if Checker([json.loads(it) for it in lines], verify).run().violations:
         raise AssertionError("the abridged record must be sound to begin with")
-    for rule, falsify in CASES:
-        entries = [json.loads(it) for it in lines]
-        falsify(entries)
-        if not is_caught(rule, entries, verify):
-            missed.append(falsify.__name__)
+    with multiprocessing.get_context("spawn").Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
+        caught = pool.map(partial(is_caught, lines, verify), range(len(CASES)))
+    missed = [falsify.__name__ for (_, falsify), it in zip(CASES, caught) if not it]
     print(f"doctored: {len(CASES) - len(missed)} of {len(CASES)} were caught", *missed)
     return not missed

@@ -1,6 +1,12 @@
 """A checker of evidence, written from docs/evidence.md alone. It spells a claim as HTTP does."""
 
+import json
+import subprocess
+import tempfile
 from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
@@ -135,9 +141,24 @@ def shown(genesis, evidence, is_balance):
     }  # fmt: skip
 
 
-def check(genesis, evidence):
-    """What the bytes show, if anything."""
-    for is_balance in (False, True):
-        with suppress(ValueError, InvalidSignature):
-            return shown(genesis, evidence, is_balance)
-    return None
+@dataclass(frozen=True)
+class Verifier:
+    """Says what evidence shows, if anything, in two ways that share no code."""
+
+    kedge: Path
+    genesis: Path
+
+    @cache
+    def by_document(self, digits):
+        for is_balance in (False, True):
+            with suppress(ValueError, InvalidSignature):
+                return shown(self.genesis.read_bytes(), bytes.fromhex(digits), is_balance)
+        return None
+
+    @cache
+    def by_command(self, digits):
+        with tempfile.NamedTemporaryFile(buffering=0) as file:
+            file.write(bytes.fromhex(digits))
+            command = [self.kedge, "verify", file.name, "--genesis", self.genesis, "--json"]
+            done = subprocess.run(command, capture_output=True)
+        return done.returncode == 0 and json.loads(done.stdout)

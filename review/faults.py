@@ -36,12 +36,10 @@ class Faults:
         print(" ".join(map(str, [time.strftime("%T"), kind, *about, "\n"])), end="", flush=True)
         self.record.write("fault", kind=kind, about=about)
 
-    def expect(self, holds, rule, what, got=None):
-        self.record.write("expect", holds=bool(holds), rule=rule, what=what, got=got)
-
     def round(self):
         status = self.ledger.status()
-        self.cards = self.cards + random.sample(self.deck, len(self.deck)) * (len(self.cards) < 6)
+        if len(self.cards) < 6:
+            self.cards += random.sample(self.deck, len(self.deck))
         with self.operating(), ThreadPoolExecutor(len(status) + 1) as threads:
             jobs = [threads.submit(self.strike, self.cards.pop(0), *it) for it in status.items()]
             jobs += [
@@ -213,8 +211,8 @@ class Faults:
             for path in random.sample(files, len(files) // 3):
                 with path.open("r+b") as file:
                     if used := file.read(1 << 20).rstrip(b"\0"):
-                        offset = file.seek(random.randrange(len(used)))
-                        file.write(bytes([used[offset] ^ 1 << random.randrange(8)]))
+                        file.seek(0)
+                        file.write(impostor.flip(used))
         self.start(*members[:2])
 
     def rolling_restart(self, members):
@@ -234,6 +232,8 @@ class Faults:
         with impostor.tapped(self.ledger, self.api, members) as forged:
             time.sleep(6)
         self.record.write("forged", counts=forged)
+        unknown = [it for it in forged if it.startswith("other")]
+        self.record.expect(not unknown, "attack", "the tap must know each kind of frame", unknown)
 
     def partition(self, side, other):
         self.ledger.cut(side, other)

@@ -1,13 +1,13 @@
 """Ledgers of real processes on this machine, and the means to hurt them."""
 
 import ctypes
+import itertools
 import json
 import os
 import shutil
 import signal
 import socket
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -110,7 +110,7 @@ class Ledger:
         for child in self.children:
             child.terminate()
             child.wait()
-        time.sleep(0.2)
+        until(lambda: not any(map(is_running, self.pids.values())), "the nodes to stop")
         shutil.rmtree(self.folder / "data", ignore_errors=True)
 
 
@@ -144,8 +144,11 @@ class DevLedger(Ledger):
 class NetworkedLedger(Ledger):
     """Each node in a network namespace of its own, on one bridge. Run it in a namespace too."""
 
-    def __init__(self, kedge, folder, subnet):
+    subnets = itertools.count(1)
+
+    def __init__(self, kedge, folder):
         super().__init__(kedge, folder)
+        subnet = next(self.subnets)
         self.subnet, self.bridge = f"10.99.{subnet}", f"bridge{subnet}"
         #: The process that holds each address's namespace, and each node's address.
         self.machines, self.hosts = {}, {}

@@ -199,10 +199,11 @@ class Rpc(Api):
 
     def events(self, shard, cursor, token=None, **about):
         node, opened = self.any_node(), time.monotonic()
-        with suppress(grpc.RpcError):
-            for it in self.replies(
-                "FollowFeed", [{"shard": shard, "from": cursor}], node, token, 20
-            ):
+        request = {"shard": shard, "from": cursor}
+        try:
+            for it in self.replies("FollowFeed", [request], node, token, 20):
                 self.write("events", node, opened, "answered", it, shard=shard, cursor=cursor,
                            **about)  # fmt: skip
                 yield (cursor := it["next"])
+        except grpc.RpcError as error:
+            return (self.failure(error)[1] or {}).get("reason")

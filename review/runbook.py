@@ -31,7 +31,9 @@ def replace(faults, nodes, *flags):
     for node in nodes:
         words = ["replace", "--dir", ledger.folder, "--node", node]
         is_refused = ledger.cli(*words).returncode
-        faults.expect(is_refused, "replace", "it needs the word that the old machine is off", node)
+        faults.record.expect(
+            is_refused, "replace", "it needs the word that the old machine is off", node
+        )
         if node == nodes[0] and isinstance(ledger, NetworkedLedger):
             host = ledger.new_machine()
             commands.append([*words, "--old-machine-is-off", "--address", host])
@@ -50,13 +52,17 @@ def lost_majority(faults, committee):
     ledger = faults.ledger
     node = random.choice(ledger.members(committee))
     done = ledger.cli("replace", "--dir", ledger.folder, "--node", node, "--old-machine-is-off")
-    faults.expect(done.returncode, "replace", "a node that still answers is not replaced", node)
+    faults.record.expect(
+        done.returncode, "replace", "a node that still answers is not replaced", node
+    )
     with faults.operating():
         gone, _ = lose(faults, committee, 3)
         # The main shard cannot announce a new address until it works again.
-        commands = replace(faults, gone, *["--files-only"] * (committee == "main"))
-        for it in commands * (committee == "main"):
-            ledger.insist(*it)
+        if committee == "main":
+            for it in replace(faults, gone, "--files-only"):
+                ledger.insist(*it)
+        else:
+            replace(faults, gone)
     faults.heal()
 
 

@@ -72,7 +72,7 @@ def payout_files(ledger, record, over):
 
 def restore(faults, backup, height):
     """A backup that was taken under load becomes a ledger of one shard, whose money is spent."""
-    old, new = faults.ledger, NetworkedLedger(faults.ledger.kedge, backup.with_name("restored"), 2)
+    old, new = faults.ledger, NetworkedLedger(faults.ledger.kedge, backup.with_name("restored"))
     try:
         new.open(1, make=["restore", "--genesis", old.genesis, backup])
         rows = [map(int, it.split(",")) for it in new.insist("export").split()[1:]]
@@ -95,10 +95,12 @@ def restore(faults, backup, height):
             ),
         ]:
             reply = api.call(None, "/payments", body, token=token, timeout=60)["reply"]
-            faults.expect(
+            faults.record.expect(
                 reply.get("reason") == reason, "restore", f"an old {what} must fail", reply
             )
         found = api.settle(key_of(PAYROLL), orders)
-        faults.expect(found == ["credited"], "restore", "restored money must be spendable", found)
+        faults.record.expect(
+            found == ["credited"], "restore", "restored money must be spendable", found
+        )
     finally:
         new.close()

@@ -1,0 +1,57 @@
+"""What a run did, in numbers, and whether that was enough to mean anything."""
+
+from collections import Counter
+
+from .clients import CROWD
+
+#: What a whole run must have had at least once. Without it, some rule has judged nothing.
+FLOORS = {
+    "records": ["adopted", "received forwarded", "received returned", "declined destination_busy"],
+    "comparisons": [
+        "P1",
+        "bytes",
+        "clients",
+        "evidence",
+        "feed",
+        "spendable",
+        "statement",
+        "token",
+    ],
+    "over_grpc": ["account", "balances", "cancel", "events", "open", "pay", "payment"],
+    "operator": ["audit", "revoked", "large bucket adopted"],
+    "forged": ["shard, altered", "main, altered", "verifier, altered", "committee, from outside"],
+}
+PRUNED_FLOORS = {"records": ["adopted"], "reasons": ["not_kept", "pruned"]}
+
+
+def summary(checker):
+    calls = [it for it in checker.entries if "outcome" in it]
+    feeds = [it.get("records", []) for it in checker.calls["copy"]]
+    kinds = ((it["kind"], it.get("reason") or it.get("delivery")) for feed in feeds for it in feed)
+    failures = (
+        it["reply"].get("reason") for it in calls if it["outcome"] != "answered" and it["reply"]
+    )
+    adoptions = (it for feed in feeds for it in feed if it["kind"] == "adopted")
+    return {
+        "calls": len(calls),
+        "by_kind": Counter(it["call"] for it in calls),
+        "over_grpc": Counter(
+            it["call"] for it in calls if "over" in it and it["outcome"] == "answered"
+        ),
+        "outcomes": Counter(it["outcome"] for it in calls),
+        "reasons": Counter(failures),
+        "records": Counter(" ".join(filter(None, it)) for it in kinds),
+        "claims": Counter(it["reply"] for it in checker.calls["claim"]),
+        "faults": Counter(it["kind"] for it in checker.calls["fault"]),
+        "operator": Counter(
+            {it: len(checker.calls[it]) for it in ("audit", "revoked")}
+            | {"large bucket adopted": sum(it.get("bucket") == CROWD for it in adoptions)}
+        ),
+        "forged": sum((Counter(it["counts"]) for it in checker.calls["forged"]), Counter()),
+        "comparisons": checker.counts,
+        "violations": Counter(f"{it[0]}: {it[1][:60]}" for it in checker.violations),
+    }
+
+
+def missing(counts, floors):
+    return [f"{table}: {it}" for table in floors for it in floors[table] if not counts[table][it]]
