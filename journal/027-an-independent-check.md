@@ -4,6 +4,7 @@ The simulator and the fault runner were written beside the ledger, share its cli
 misunderstandings. Neither had put the HTTP API through faults. So a reviewer who had written none of the code
 listed what the documents promise, and wrote [a client and a checker](../review/README.md) from them, the
 schemas and `--help`. Of the code, only the messages between nodes and their framing were read first, to forge them.
+A second such reviewer made the list again, and added the rows from `retention` on.
 
 ## What is promised, and how each is tried
 
@@ -29,14 +30,20 @@ The first column is the name that a violation is reported under. "The books" are
 | feed, statement | Nothing is missed or repeated, across failovers and moves. A cursor stays valid. | Each page and event is exactly the books between its cursors, with the balances. |
 | evidence | It checks offline, against the genesis alone. | `kedge verify` accepts it, and shows what the books do. |
 | token | A revoked token stops working, for good, and its streams end. | It is tried on nodes as they come back, also with empty disks. |
-| restore | A backup keeps balances and nonces, and settles receipts. Old signatures and tokens fail. | Each account equals the books at that height, and money is spent. |
+| restore | A backup keeps balances and nonces, and settles receipts. Old signatures and tokens fail. | Each account equals the books at that height, an old nonce is not applied again, and money is spent. |
 | clients | The Python client tells refused from unknown. `pay --file` pays a reference once, even twice at once or killed. | What each says of a reference is held against the books. |
 | attack | Only a token of the right scope is heard, only an owner moves money, and requests are bounded. | Below. |
+| retention | What is pruned is refused by name, and never answered wrongly or in part. Its nonces stay used. The newest blocks are kept, and so is a new account's whole statement. | All five members prune. Clients try old nonces, heights and cursors, and one payout file is run again and again. An answer must be the books', and a refusal must speak of a block that is old enough. |
+| replace | Two lost machines can be replaced, also in the main shard, and three current disks can be vouched for. Until then nothing is done. `kedge replace` refuses a node that answers. | The runbook's steps, under P1 to P3. The three must go on by themselves. |
+| owner | A bucket of any size up to two million arrives whole, though it is in use while it is copied. | One of 70,000 accounts is moved, also to an idle shard. At a chosen parcel, members of both sides are killed, paused, or given empty or old disks, and the operator may give up. Owners must stay, and in the end every account is read, under P8. |
+| bytes | [Evidence](../docs/evidence.md) can be checked without Kedge's code. | A checker written from that page must find the books' record or balance in each piece, at its place and height, and reject each forgery. |
 
-All of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address.
+All of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address. Some clients
+use gRPC, with its two streams, and their answers are held to the same rules.
 
 **The attacks.** Every call with no token, a short one, another ledger's and a revoked one; each write with too
-small a scope; a token altered in each byte. Fourteen forged or replayed signatures, and false openings. Evidence
+small a scope; a token altered in each byte. Fourteen forged or replayed signatures, and false openings. All those
+over gRPC too, and the scopes of the `Node` service. Evidence
 with a bit flipped in each byte, cut, extended, or of another ledger. The peers' port with no certificate, another
 ledger's or the node's own, a false hello, and huge or senseless frames. Raft's messages from the same seat of
 another committee. Bodies and headers that are huge, endless or stalled.
@@ -47,7 +54,7 @@ A general checker searches for an order that explains the answers. That is expon
 heights, tickets or cursors. Kedge publishes its order, so this checker takes the feeds as a claim, holds them to
 the rules and to what was signed, and then holds every answer to them. It was not built both ways.
 
-**It can fail.** `--doctor` falsifies a sound record in 22 ways, and each must be caught by the rule that it is
+**It can fail.** `--doctor` falsifies a sound record in 35 ways (22 in the runs up to 5fb9e67), and each must be caught by the rule that it is
 meant for. Once, by a temporary edit, all five members of a shard were given disks that were 0.15 s old, which no
 promise covers. It reported 50 records taken back, and four other rules broken.
 
@@ -111,11 +118,18 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 
 **Nothing new at 5fb9e67.**
 
+**Two false refusals,** once the check was widened. Neither was a wrong answer about money.
+
+- With a retention, a new account's statement was refused as pruned, if its bucket had moved before it was opened and that
+  block had gone. The cursor passed over none of its lines. That was seen 35 times in one run at a249855, and mended in 0ed808a.
+- An opening whose bucket was between shards for the call's whole ten seconds was refused as `ELSEWHERE`, which the front
+  door should never say, in place of `MOVING`. That was seen once in 87,819 calls at cf182d7.
+
 **Where the documents fell short:**
 
-- The bytes of evidence and of the genesis are not described. So nobody can check evidence without Kedge's own
-  code, and this check could not either. `api.md` now says so.
-- Nor is the way from `accounts.seed` to the treasury's key, so the first payment is made with `kedge pay`.
+- The bytes of evidence and of the genesis were not described. So nobody could check evidence without Kedge's own
+  code, and this check could not either. [They are now](../docs/evidence.md), and a checker was written from that page alone.
+- Nor was the way from `accounts.seed` to the treasury's key, so the first payment is made with `kedge pay`.
 - `Pay` can say `is_final` of a record with no `anchored_height`, and `/record` answers an unused nonce with an
   error. The checker first reported both as violations. Neither breaks a promise, and `api.md` now has them.
 
@@ -123,13 +137,17 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 
 - Torn sectors, disks that lie about a sync, and clocks that differ within a committee. Power was cut at random, which
   [says little about `fsync`](009-what-the-fault-runner-found.md#power-loss-alone-did-not-catch-an-early-acknowledgement).
-- On separate machines: admissions, changes of address, flipped bits, liars and restoring.
-- Moves of large buckets. Each of these held a few accounts.
-- gRPC, the Rust client except through the command line, the console and metrics.
-- Retention, certificates' expiry, `replace` and `vouch`.
+- On separate machines: admissions, changes of address, flipped bits, liars, restoring, retention, `replace`, `vouch`,
+  and a move to an idle shard.
+- Buckets of more than about 70,000 accounts, and the refusal of one that is too large.
+- Members with different retentions. A refusal is held only to the least age, so pruning too little would pass.
+- The `Node` service, but for its tokens and scopes. The Rust client, except through the command line. The console and metrics.
+- Evidence of an arrival, and a hand-over's root, which is only compared between its two ends.
+- Certificates' expiry and renewal, a data folder or peer of another version, the lock on a folder, and the alarm for twins.
+- That a rebalance ends even and moves the fewest buckets, that an amendment cannot be replayed, and that no payment fails on SIGTERM.
 - Liars who sign. The tap has certificates and no signing keys, so it never makes a *signed* false verdict, and
-  P9 is judged only by its effect on the books. `kedge-lab tamper` and the simulator have such liars.
+  P9 is judged only by its effect on the books. Nor does it forge a colleague's checkpoint. `kedge-lab tamper` and the simulator have such liars.
 - That `destination_busy` is said only when the channel is full, and any other limit, rate or wait.
-- Size. The load is some hundreds of orders a second, on some hundreds of accounts.
+- Size. The load is some hundreds of orders a second, on some hundreds of busy accounts.
 
 After these runs, the simulator found [a flaw](033-what-vouches-for-a-checkpoint.md) that takes a lying member, and so was beyond them. The check must be run again once that is mended.

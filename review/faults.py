@@ -105,10 +105,14 @@ class Faults:
             self.ledger.cli("move", account, "--to", to, "--timeout", 2)
 
     def herd(self, shards, over):
+        """No round waits for this: the command is killed when the round is over."""
         while not over.wait(random.uniform(0.1, 4)):
             to = (self.home(clients.CROWD) + random.randrange(1, shards)) % shards
             self.note("large move", to)
-            self.ledger.cli("move", clients.CROWD, "--to", to, "--timeout", 4)
+            with self.ledger.begin("move", clients.CROWD, "--to", to) as command:
+                while command.poll() is None:
+                    if over.wait(0.1):
+                        command.kill()
 
     def home(self, account):
         return self.api.read(None, "/ledger")["bucket_shards"][account % BUCKETS]

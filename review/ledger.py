@@ -58,6 +58,11 @@ class Ledger:
         environment = os.environ | {"KEDGE_CLUSTER": str(self.cluster_file)}
         return subprocess.run(self.command(*words), env=environment, capture_output=True, text=True)
 
+    def begin(self, *words):
+        """Starts a command, and does not look at what it prints."""
+        command = self.command(*words, "--cluster", self.cluster_file)
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
     def insist(self, *words):
         """What a command prints, once it succeeds. Each failure goes to a log."""
 

@@ -39,11 +39,7 @@ class Moves:
                 for side, shard in zip(self.cards, (source, destination))
             ]
             time.sleep(1)  # For the earlier disks to be copied.
-            command = self.ledger.command(*words, "--cluster", self.ledger.cluster_file)
-            before = self.fetched(witness)
-            operator = subprocess.Popen(
-                command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-            )
+            before, operator = self.fetched(witness), self.ledger.begin(*words)
             try:
                 self.await_moment(operator, witness, before)
             finally:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .api import Api, Record, key_of, sign, transfer
-from .clients import LIBRARY, MERCHANT, NOBODY, PAYROLL, WALLETS
+from .clients import BANK, LIBRARY, MERCHANT, NOBODY, PAYROLL, WALLETS
 from .ledger import NetworkedLedger
 
 
@@ -42,7 +42,7 @@ def new_payouts(ledger):
     references = [random.randbytes(16).hex() for _ in range(40)]
     lines = [f"{PAYROLL},{random.choice([*WALLETS, MERCHANT])},1,{it}\n" for it in references]
     path.write_text("payer,payee,amount,reference\n" + "".join(lines))
-    return ["pay", "--file", path, "--key", key, "--cluster", ledger.cluster_file], references
+    return ["pay", "--file", path, "--key", key], references
 
 
 def one_payout_file(ledger, record, over):
@@ -59,8 +59,7 @@ def payout_files(ledger, record, over):
     """Each file is run twice at once, killed, and run again until it says that all is paid."""
     while not over.is_set():
         words, references = new_payouts(ledger)
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        for run in [subprocess.Popen(ledger.command(*words), **quiet) for _ in range(2)]:
+        for run in [ledger.begin(*words) for _ in range(2)]:
             with suppress(subprocess.TimeoutExpired):
                 run.wait(random.uniform(0.05, 1))
             run.kill()
@@ -98,6 +97,8 @@ def restore(faults, backup, height):
             faults.record.expect(
                 reply.get("reason") == reason, "restore", f"an old {what} must fail", reply
             )
+        found = api.settle(key_of(BANK), [transfer(BANK, 0, PAYROLL, 1)])
+        faults.record.expect(found == ["not_kept"], "restore", "a nonce must stay used", found)
         found = api.settle(key_of(PAYROLL), orders)
         faults.record.expect(
             found == ["credited"], "restore", "restored money must be spendable", found
