@@ -122,7 +122,7 @@ def shown(genesis, evidence, is_balance):
     require(reader.take(1) == VERSION)
     claim, index, top = reader.balance_claim() if is_balance else reader.record_claim()
     header, newest = reader.take(338), reader.number(1, 2)
-    listed_path, main = reader.path(), reader.take(136)
+    listed_path, main = reader.path(), reader.take(168)
     require(top == (header[106:138] if is_balance else header[242:274]))
     require(
         root(listed_path, leaf(b"kedge/listed-header", header + bytes([newest]))) == main[72:104]

@@ -69,7 +69,9 @@ class Pruning:
             self.require(not is_whole, "a new account's statement is not whole", entry)
         else:
             passed, shard = [], entry["shard"]
-        blocks = [(shard, given[1] - 1), *((it.record["shard"], it.block) for it in passed)]
+        blocks = [(it.record["shard"], it.block) for it in passed]
+        if given[1] > 1:  # No block comes before the first.
+            blocks.append((shard, given[1] - 1))
         is_right = asked < given and all(self.is_old(*it, entry) for it in blocks)
         self.require(is_right, "the cursor passes over what is kept", entry)
 
