@@ -35,7 +35,7 @@ The first column is the name that a violation is reported under. "The books" are
 | attack | Only a token of the right scope is heard, only an owner moves money, and requests are bounded. | Below. |
 | retention | What is pruned is refused by name, and never answered wrongly or in part. Its nonces stay used. The newest blocks are kept, and so is a new account's whole statement. | All five members prune. Clients try old nonces, heights and cursors, and one payout file is run again and again. An answer must be the books', and a refusal must speak of a block that is old enough. |
 | replace | Two lost machines can be replaced, also in the main shard, and three current disks can be vouched for. Until then nothing is done. `kedge replace` refuses a node that answers. | The runbook's steps, under P1 to P3. The three must go on by themselves. |
-| owner | A bucket of any size up to two million arrives whole, though it is in use while it is copied. | One of 70,000 accounts is moved, also to an idle shard. At a chosen parcel, members of both sides are killed, paused, or given empty or old disks, and the operator may give up. Owners must stay, and in the end every account is read, under P8. |
+| owner | A large bucket arrives whole, though it is in use while it is copied. | One of 70,000 accounts is moved, also to an idle shard. At a chosen parcel, members of both sides are killed, paused, or given empty or old disks, and the operator may give up. Owners must stay, and in the end every account is read, under P8. |
 | bytes | [Evidence](../docs/evidence.md) can be checked without Kedge's code. | A checker written from that page must find the books' record or balance in each piece, at its place and height, and reject each forgery. |
 
 All of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address. Some clients
@@ -123,7 +123,7 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 - With a retention, a new account's statement was refused as pruned, if its bucket had moved before it was opened and that
   block had gone. The cursor passed over none of its lines. That was seen 35 times in one run at a249855, and mended in 0ed808a.
 - An opening whose bucket was between shards for the call's whole ten seconds was refused as `ELSEWHERE`, which the front
-  door should never say, in place of `MOVING`. That was seen once in 87,819 calls at cf182d7.
+  door should never say, in place of `MOVING`. That was seen at cf182d7 and at 0ed808a, once in each run, and mended in ea3908f.
 
 **Where the documents fell short:**
 
@@ -139,7 +139,7 @@ the election after the restart, and the slowest member stopped in 2.4 s.
   [says little about `fsync`](009-what-the-fault-runner-found.md#power-loss-alone-did-not-catch-an-early-acknowledgement).
 - On separate machines: admissions, changes of address, flipped bits, liars, restoring, retention, `replace`, `vouch`,
   and a move to an idle shard.
-- Buckets of more than about 70,000 accounts, and the refusal of one that is too large.
+- Buckets of more than about 70,000 accounts.
 - Members with different retentions. A refusal is held only to the least age, so pruning too little would pass.
 - The `Node` service, but for its tokens and scopes. The Rust client, except through the command line. The console and metrics.
 - Evidence of an arrival, and a hand-over's root, which is only compared between its two ends.
