@@ -96,6 +96,9 @@ def torment(flags, faults):
         runbook.vouch(faults, "main")
         for committee in (random.randrange(2), "main"):
             runbook.lost_majority(faults, committee)
+            # The rounds leave it to chance which kind of committee meets the liars.
+            faults.strike(faults.liars, committee, ledger.status()[committee])
+            faults.heal()
 
 
 def exercise(flags, ledger):

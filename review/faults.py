@@ -73,7 +73,8 @@ class Faults:
     def heal(self):
         for node, pid in self.ledger.pids.items():
             if not is_running(pid):
-                raise RuntimeError(f"{node} ended by itself")
+                status = [it.poll() for it in self.ledger.children if it.pid == pid]
+                raise RuntimeError(f"{node} ended by itself, with the status {status}")
         self.ledger.wait()
 
     def start(self, *nodes):

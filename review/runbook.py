@@ -26,7 +26,7 @@ def lose(faults, committee, stopped):
 
 
 def replace(faults, nodes, *flags):
-    """The first gets a new address, where there are any. The second's machine takes over the old."""
+    """The first gets a new address, where there are any. The second keeps its old one."""
     ledger, commands = faults.ledger, []
     for node in nodes:
         words = ["replace", "--dir", ledger.folder, "--node", node]
