@@ -83,6 +83,9 @@ It asked the same of every message and every entry. No lie made money or got an 
 | An archived block has its changes out of order | The index panicked. | It is refused. |
 | A main checkpoint dates a header by a later main block | That member's archive gave no cuts. | The pointer is followed back. |
 
+A second review broke that bound with no liar at all. Two buckets that fitted only apart were dropped together and began again in step, 803 times
+in 30 s, with their accounts frozen. Now each source begins later than the one before, by a pause that doubles.
+
 ## Not mended
 
 None of these gives a wrong answer. The first was shown in the simulator, and the rest by reading.
@@ -91,7 +94,6 @@ None of these gives a wrong answer. The first was shown in the simulator, and th
 - A checkpoint's source can send it as slowly as it likes.
 - A destination's member can claim to have credited everything, which lifts that channel's limit for the term.
 - A liar can fill `limits.staged_accounts` again and again, and honest moves to that shard then start afresh.
-- Honest hand-overs that pass that limit only together start afresh in step, and none arrives until it is raised. The simulator showed this too.
 - That limit is the leader's to keep. One that does not can fill its colleagues' memory, and the log repeats it at every start. A bound that every
   member applies would have to be in the genesis, and would cap a bucket's size for good.
 
