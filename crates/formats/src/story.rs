@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use kedge_ledger::{
     Accounts, Amount, Block, BucketSummary, Busy, Candidate, Charter, Clause, Decline, Delivery,
-    Format, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Sealed, Seat,
-    Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
+    Format, Guide, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Run, Sealed,
+    Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
 use kedge_proof::{Proof, Trace};
@@ -126,6 +126,7 @@ impl Story {
         let trace = Trace { pieces: pieces.clone(), witness: witness.clone() };
         self.keep(&Proof { header: *header, endorsements, enrolment, trace });
         self.keep(block);
+        self.samples.extend([Guide::NAME, Run::NAME].into_iter().zip(block.parts()));
         self.keep(header);
         self.keep(&header.state);
         self.keep(witness);

@@ -52,6 +52,8 @@ pub struct DiskSettings {
     pub reserve_bytes: u64,
     /// How often the free space is looked at, and one record of the archive is checked.
     pub upkeep_ms: u32,
+    /// An answer to a colleague who is filling its archive stops growing past this size.
+    pub answer_bytes: u32,
     /// A shard's member keeps at least this many of its newest blocks, and prunes older ones a file
     /// at a time. With 0 it keeps them all.
     pub retention_blocks: u64,
@@ -63,6 +65,7 @@ impl Default for DiskSettings {
             checkpoint_log_bytes: 16 << 20,
             reserve_bytes: 512 << 20,
             upkeep_ms: 1000,
+            answer_bytes: 2 << 20,
             retention_blocks: 0,
         }
     }

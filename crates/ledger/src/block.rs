@@ -97,7 +97,8 @@ pub struct Block {
     pub prior_balances: Amount,
     /// What it did to the map, in order of bucket.
     pub shifts: Vec<Shift>,
-    /// The accounts of each bucket that it handed over, in the order of its first records.
+    /// The accounts of each bucket that it handed over, in the order of its first records. They have
+    /// no limit, so they are no part of its encoding: see [`parts`](Self::parts).
     pub departed: Vec<Residents>,
 }
 
@@ -128,13 +129,18 @@ impl Block {
         hand_overs(&self.records).zip(&self.departed).map(with_accounts)
     }
 
+    /// Whether it has accounts for each hand-over. It has none when it is decoded.
+    pub fn has_departed(&self) -> bool {
+        hand_overs(&self.records).count() == self.departed.len()
+    }
+
     /// Whether the inputs, the records and the departed are the ones that the header commits to.
     /// It does not cover the changes, but readers count on their order.
     pub fn matches_header(&self) -> bool {
         list(&self.pieces).root() == self.header.inputs
             && list(&self.records).root() == self.header.records
             && self.changes.is_sorted_by(|left, right| left.id.tree_order() < right.id.tree_order())
-            && hand_overs(&self.records).count() == self.departed.len()
+            && self.has_departed()
             && self.hand_overs().all(|(hand_over, _, accounts)| accounts.make(hand_over.summary))
     }
 }

@@ -70,13 +70,13 @@ impl BorshSerialize for Block {
             prior_channels,
             prior_balances,
             shifts,
-            departed,
+            departed: _,
         } = self;
         (header, pieces, records.len() as u32).serialize(writer)?;
         let mut orders = orders_of(pieces);
         records.iter().try_for_each(|&record| orders.shorten(record).serialize(writer))?;
         (stamps, changes, prior_buckets, prior_channels, prior_balances).serialize(writer)?;
-        (shifts, departed).serialize(writer)
+        shifts.serialize(writer)
     }
 }
 
@@ -94,7 +94,7 @@ impl BorshDeserialize for Block {
             prior_channels: at_most::<MAX_SHARDS, _>(reader)?,
             prior_balances: Amount::deserialize_reader(reader)?,
             shifts: at_most::<BUCKETS, _>(reader)?,
-            departed: at_most::<BUCKETS, _>(reader)?,
+            departed: Vec::new(),
         })
     }
 }

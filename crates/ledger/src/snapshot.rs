@@ -59,10 +59,12 @@ impl Snapshot {
         self.books.summary(self.bucket_tree().root())
     }
 
-    /// Steps back to the state before `block`, which must be the last that this includes.
+    /// Steps back to the state before `block`, which must be the last that this includes, and
+    /// [have its departed](Block::has_departed).
     pub fn undo(&mut self, block: &Block) -> Result<(), WrongBlock> {
         let header = &block.header;
-        if (header.shard(), header.height()) != (self.books.shard, self.books.height) {
+        let is_last = (header.shard(), header.height()) == (self.books.shard, self.books.height);
+        if !is_last || !block.has_departed() {
             return Err(WrongBlock);
         }
         self.books.height.0 = self.books.height.0.checked_sub(1).ok_or(WrongBlock)?;

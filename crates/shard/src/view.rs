@@ -1,14 +1,15 @@
 //! What a member hands to other threads: blocks for the archive, and its state for queries.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Anchor, Block, BucketId, BucketMap, Height, MainHeight, Record, Residents, Snapshot, Stamp,
-    formats,
+    Anchor, Block, BucketId, BucketMap, Format, Height, MainHeight, Record, Residents, Snapshot,
+    Stamp, formats,
 };
 
-/// A final block: one record of the archive. It is the same, byte for byte, in every member.
+/// A final block: the first part of a record of the archive. The [others](Block::parts) follow it.
+/// All are the same, byte for byte, in every member.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct AnchoredBlock {
     /// Shows that it is final.
@@ -18,6 +19,19 @@ pub struct AnchoredBlock {
 }
 
 formats!(AnchoredBlock = "anchored-block");
+
+impl AnchoredBlock {
+    /// The whole record.
+    pub fn parts(&self) -> impl Iterator<Item = Vec<u8>> {
+        iter::once(self.encode()).chain(self.block.parts())
+    }
+
+    /// Reads a whole record back, unless it is malformed.
+    pub fn from_parts(mut parts: impl Iterator<Item: AsRef<[u8]>>) -> Option<Self> {
+        let Self { anchor, block } = Self::decode(parts.next()?.as_ref()).ok()?;
+        Some(Self { anchor, block: Arc::unwrap_or_clone(block).with_parts(parts)?.into() })
+    }
+}
 
 /// A block that may not be final yet.
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use kedge_committee::{Entry, LogIndex, Position, Term, Write, WriteId};
 use kedge_store::{
-    Archive, Checkpoints, Disk, FjallIndex, FolderDisk, Index, Log, Result, Rows, Settings,
+    Archive, Checkpoints, Disk, FjallIndex, FolderDisk, Index, Log, Result, Rows, Settings, Spot,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -101,13 +101,14 @@ fn archive(settings: &Settings) -> Result<()> {
     let heights = || 1..=u64::from(RECORDS);
 
     let start = Instant::now();
-    heights().try_for_each(|height| archive.put(height, &record).and_then(|()| archive.sync()))?;
+    heights()
+        .try_for_each(|height| archive.put(height, [&record]).and_then(|()| archive.sync()))?;
     let put = start.elapsed() / RECORDS;
     let start = Instant::now();
     let archive = Archive::open(disk, settings)?;
     let open = start.elapsed();
     let start = Instant::now();
-    heights().try_for_each(|height| archive.get(height).map(drop))?;
+    heights().try_for_each(|height| archive.get(Spot::start_of(height)).map(drop))?;
     let get = start.elapsed() / RECORDS;
     println!("archive, 200 KB records: put and sync {put:.0?}, get {get:.0?}, open {open:.0?}");
     Ok(())

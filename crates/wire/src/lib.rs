@@ -254,21 +254,25 @@ pub enum CatchUp {
         /// Whether that is all.
         last: bool,
     },
-    /// Asks for the archive's records at these heights, or as many of the first as is convenient.
+    /// Asks for the archive's records at these heights, or as many of their parts as is convenient.
     WantArchive {
         /// The first height.
         first: u64,
-        /// The last.
+        /// How many parts of that one have come already.
+        skipped: u32,
+        /// The last height.
         last: u64,
     },
-    /// Consecutive records of the archive. There are none if the sender lacks the first.
+    /// Consecutive parts of the archive's records. There are none if the sender lacks the first.
     Archive {
         /// The first one's height.
         first: u64,
-        /// The records.
-        #[debug("{} records", records.len())]
+        /// How many parts of its record come before it.
+        skipped: u32,
+        /// Each with whether its record ends there.
+        #[debug("{} parts", parts.len())]
         #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
-        records: Vec<Bytes>,
+        parts: Vec<(Bytes, bool)>,
     },
     /// The first record that was asked for is pruned, with all up to this height.
     Pruned(u64),

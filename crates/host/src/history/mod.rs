@@ -11,6 +11,7 @@ mod rows;
 mod visits;
 
 use std::{
+    iter,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -18,10 +19,10 @@ use std::{
     },
 };
 
-use kedge_ledger::{Block, Format, Genesis, Height};
+use kedge_ledger::{Account, AccountId, Block, Format, Genesis, Guide, Height, Run};
 use kedge_service::Refusal;
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Archive, Index, Result, StoreError};
+use kedge_store::{Archive, Index, Part, Result, Spot, StoreError};
 use parking_lot::RwLock;
 pub(crate) use query::answer;
 
@@ -71,9 +72,14 @@ impl History {
         })
     }
 
-    /// The record in `slot`. One that cannot be read is as good as missing: a colleague has it.
+    /// A part of a record. One that cannot be read is as good as missing: a colleague has it.
+    pub(crate) fn part(&self, spot: Spot) -> Option<Part> {
+        self.archive.get(spot).inspect_err(|error| tracing::error!(%error, ?spot)).ok()?
+    }
+
+    /// The first part of the record in `slot`.
     pub(crate) fn record(&self, slot: u64) -> Option<Vec<u8>> {
-        self.archive.get(slot).inspect_err(|error| tracing::error!(%error, slot)).ok()?
+        Some(self.part(Spot::start_of(slot))?.bytes)
     }
 
     pub(crate) fn first_gap(&self, through: u64) -> Option<RangeInclusive<u64>> {
@@ -85,17 +91,15 @@ impl History {
     }
 
     pub(crate) fn put(&self, record: &Record) -> Result<()> {
-        if !self.archive.contains(record.slot()) {
-            self.archive.put(record.slot(), &record.encode())?;
+        match record {
+            _ if self.archive.contains(record.slot()) => {}
+            Record::Shard(anchored) => self.archive.put(record.slot(), anchored.parts())?,
+            Record::Main(round) => self.archive.put(record.slot(), [round.encode()])?,
         }
         match record {
             Record::Shard(anchored) => self.index_block(&anchored.block),
             Record::Main(_) => Ok(()),
         }
-    }
-
-    pub(crate) fn put_encoded(&self, slot: u64, bytes: &[u8]) -> Result<()> {
-        self.archive.put(slot, bytes)
     }
 
     /// Whether the index is behind, and the archive has the block that it needs next.
@@ -127,8 +131,8 @@ impl History {
         Ok(self.indexed.load(Ordering::Acquire) - before)
     }
 
-    /// Checks one record, so that damage is found while colleagues can still mend it.
-    pub(crate) fn scrub(&self, cursor: u64) -> Result<u64> {
+    /// Checks some of one record, so that damage is found while colleagues can still mend it.
+    pub(crate) fn scrub(&self, cursor: Spot) -> Result<Spot> {
         Ok(self.archive.scrub_step(cursor)?.next)
     }
 
@@ -142,10 +146,34 @@ impl History {
         self.index.as_ref().map_or(Ok(()), |index| self.unless_damaged(index.sync()))
     }
 
+    /// A block without the accounts that it handed over.
     fn block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
+        self.decoded(height, 0)
+    }
+
+    /// The same with them.
+    fn whole_block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
         self.has_kept(height)?;
-        let block = self.record(height.0).and_then(|bytes| AnchoredBlock::decode(&bytes).ok());
-        block.ok_or(Refusal::HistoryIncomplete)
+        let mut next = Spot::start_of(height.0);
+        let parts = iter::from_fn(|| {
+            let part = self.part(Some(next).filter(|it| it.height == height.0)?)?;
+            next = next.next(part.is_last);
+            Some(part.bytes)
+        });
+        let anchored = AnchoredBlock::from_parts(parts);
+        anchored.filter(|_| next.height > height.0).ok_or(Refusal::HistoryIncomplete)
+    }
+
+    /// One of the accounts that a block handed over.
+    fn departed(&self, height: Height, account: AccountId) -> Result<Option<Account>, Refusal> {
+        let Some(run) = self.decoded::<Guide>(height, 1)?.run_for(account) else { return Ok(None) };
+        Ok(self.decoded::<Run>(height, 2 + run)?.get(account))
+    }
+
+    fn decoded<T: Format>(&self, height: Height, part: u32) -> Result<T, Refusal> {
+        self.has_kept(height)?;
+        let part = self.part(Spot { height: height.0, part });
+        part.and_then(|part| T::decode(&part.bytes).ok()).ok_or(Refusal::HistoryIncomplete)
     }
 
     /// Looks something up in an index that reaches at least to `through`.

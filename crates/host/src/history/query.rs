@@ -2,7 +2,7 @@
 
 mod moves;
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use kedge_ledger::{
     AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Place,
@@ -26,7 +26,7 @@ pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Re
 }
 
 fn answer_once(history: &History, view: &View, query: &Query) -> Result<Reply> {
-    let past = Past { history, view, departures: Default::default() };
+    let past = Past { history, view };
     Ok(match *query {
         Query::Statement { account, from, limit } => {
             let at_this_home = |refusal| match refusal {
@@ -122,8 +122,6 @@ impl<'a> Records<'a> {
 struct Past<'a> {
     history: &'a History,
     view: &'a View,
-    /// The blocks that were read for the accounts that they handed over.
-    departures: RefCell<BTreeMap<Height, SealedBlock>>,
 }
 
 impl Past<'_> {
@@ -261,9 +259,11 @@ impl Past<'_> {
     fn snapshot(&self, height: Height) -> Result<Snapshot> {
         let mut snapshot = self.view.snapshot.clone();
         for undone in (self.sealed(height)?.0 + 1..=self.top().0).rev() {
-            snapshot
-                .undo(&self.block(Height(undone))?.block)
-                .or(Err(Refusal::HistoryIncomplete))?;
+            let block = match self.in_memory(Height(undone))? {
+                Some(sealed) => sealed.block.clone(),
+                None => self.history.whole_block(Height(undone))?.block,
+            };
+            snapshot.undo(&block).or(Err(Refusal::HistoryIncomplete))?;
         }
         Ok(snapshot)
     }
@@ -304,10 +304,16 @@ impl Past<'_> {
     }
 
     fn block(&self, height: Height) -> Result<SealedBlock> {
-        match self.sealed(height)?.0.checked_sub(self.view.archived.0 + 1) {
-            Some(offset) => Ok(self.view.blocks[offset as usize].clone()),
+        match self.in_memory(height)? {
+            Some(sealed) => Ok(sealed.clone()),
             None => self.history.block(height).map(SealedBlock::from),
         }
+    }
+
+    /// A block, unless it is the archive's business.
+    fn in_memory(&self, height: Height) -> Result<Option<&SealedBlock>> {
+        let offset = self.sealed(height)?.0.checked_sub(self.view.archived.0 + 1);
+        Ok(offset.map(|offset| &self.view.blocks[offset as usize]))
     }
 
     fn open(&self) -> Records<'_> {

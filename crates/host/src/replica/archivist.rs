@@ -6,27 +6,24 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{MAJORITY, SEATS, Seat};
-use kedge_store::{Disk, Result, Spares};
-use kedge_wire::CatchUp;
+use kedge_store::{Disk, Result, Spares, Spot};
 
-use super::{DiskOutcome, Kind, Record, tell};
+use super::{
+    DiskOutcome, Kind, Record,
+    refill::{RETRY, Records, Refill},
+    tell,
+};
 use crate::{DiskSettings, Lane, effect::Outlet, history::History};
-
-/// How long a colleague gets to send records before the next is asked.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// The pause after a colleague had none, or the disk had no room.
-const RETRY: Duration = Duration::from_millis(200);
 
 /// What a round of upkeep found.
 pub(crate) struct Upkeep {
     pub(super) free_bytes: u64,
-    pub(super) scrub_cursor: u64,
+    pub(super) scrub_cursor: Spot,
 }
 
 /// At most one of its jobs is under way at a time.
 pub(super) struct Archivist {
     kind: Kind,
-    seat: Seat,
     history: Arc<History>,
     disk: Arc<dyn Disk>,
     spares: Arc<Spares>,
@@ -38,13 +35,14 @@ pub(super) struct Archivist {
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
     queue: Vec<Record>,
-    fetched: Option<(u64, Vec<Bytes>)>,
+    refill: Refill,
+    fetched: Option<Records>,
+    /// Whether fetched records are being checked and stored. No more are asked for meanwhile.
+    is_storing: bool,
     is_busy: bool,
     paused_until: Moment,
     upkeep_at: Moment,
-    scrub_cursor: u64,
-    source: Seat,
-    ask_at: Moment,
+    scrub_cursor: Spot,
 }
 
 impl Archivist {
@@ -56,7 +54,6 @@ impl Archivist {
     ) -> Self {
         Self {
             kind,
-            seat,
             history,
             disk,
             spares,
@@ -65,13 +62,13 @@ impl Archivist {
             released: 0,
             pruned_by: [0; SEATS],
             queue: Vec::new(),
+            refill: Refill::new(seat),
             fetched: None,
+            is_storing: false,
             is_busy: false,
             paused_until: Moment::default(),
             upkeep_at: Moment::default(),
-            scrub_cursor: 0,
-            source: seat,
-            ask_at: Moment::default(),
+            scrub_cursor: Spot::default(),
         }
     }
 
@@ -83,26 +80,21 @@ impl Archivist {
         self.history.first_gap(self.top)
     }
 
-    pub(super) fn handle_records(
+    pub(super) fn handle_parts(
         &mut self,
         now: Moment,
         from: Seat,
-        first: u64,
-        records: Vec<Bytes>,
+        spot: Spot,
+        parts: Vec<(Bytes, bool)>,
     ) {
-        if records.is_empty() {
-            if from == self.source {
-                self.ask_at = self.ask_at.min(now + RETRY);
-            }
-        } else if self.gap().is_some_and(|gap| *gap.start() == first) {
-            self.source = from;
-            self.fetched = Some((first, records));
+        if !self.has_fetched() {
+            self.fetched = self.refill.handle_parts(now, self.gap(), (from, spot), parts);
         }
     }
 
     pub(super) fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
         self.pruned_by[from.index()] = through;
-        self.handle_records(now, from, through, Vec::new());
+        self.refill.handle_lack(now, from);
     }
 
     /// The records that were not written go first in the queue again.
@@ -118,12 +110,13 @@ impl Archivist {
 
     pub(super) fn handle_mended(&mut self, outlet: &mut Outlet, progressed: bool) {
         self.is_busy = false;
+        let (now, was_storing) = (outlet.now.moment, std::mem::take(&mut self.is_storing));
         if !progressed {
-            self.paused_until = outlet.now.moment + RETRY;
-        } else if let Some(gap) =
-            self.gap().filter(|_| self.source != self.seat && self.fetched.is_none())
+            self.paused_until = now + RETRY;
+        } else if was_storing
+            && let Some((to, request)) = self.refill.handle_stored(now, self.gap())
         {
-            self.ask(outlet, gap);
+            tell(outlet, to, request);
         }
     }
 
@@ -134,13 +127,10 @@ impl Archivist {
 
     pub(super) fn advance(&mut self, outlet: &mut Outlet) {
         let now = outlet.now.moment;
-        if now >= self.ask_at {
-            self.ask_at = now + RETRY;
-            if let Some(gap) = self.gap().filter(|_| self.fetched.is_none()) {
-                self.source =
-                    self.source.others().find(|&it| it != self.seat).unwrap_or(self.source);
-                self.ask(outlet, gap);
-            }
+        if !self.has_fetched()
+            && let Some((to, request)) = self.refill.poll(now, || self.history.first_gap(self.top))
+        {
+            tell(outlet, to, request);
         }
         if self.is_busy {
             return;
@@ -167,9 +157,8 @@ impl Archivist {
         lost.max(self.history.file_end_through(self.released))
     }
 
-    fn ask(&mut self, outlet: &mut Outlet, gap: RangeInclusive<u64>) {
-        self.ask_at = outlet.now.moment + PATIENCE;
-        tell(outlet, self.source, CatchUp::WantArchive { first: *gap.start(), last: *gap.end() });
+    fn has_fetched(&self) -> bool {
+        self.fetched.is_some() || self.is_storing
     }
 
     fn start_archiving(&mut self, outlet: &mut Outlet) {
@@ -189,17 +178,17 @@ impl Archivist {
 
     /// Stores what a colleague sent, as far as it is genuine, and indexes what that has joined up.
     fn start_mending(&mut self, outlet: &mut Outlet) {
-        self.is_busy = true;
+        (self.is_busy, self.is_storing) = (true, self.fetched.is_some());
         let (first, records) = self.fetched.take().unwrap_or_default();
         let (kind, history, top) = (self.kind.clone(), self.history.clone(), self.top);
         let mend = move || -> Result<u64> {
             let mut mended = 0;
-            for (slot, bytes) in (first..=top).zip(records) {
-                if !kind.is_record(slot, &bytes) {
+            for (slot, parts) in (first..=top).zip(records) {
+                let Some(record) = kind.check(slot, parts) else {
                     tracing::error!(slot, "a colleague sent a record that is not the anchored one");
                     break;
-                }
-                history.put_encoded(slot, &bytes)?;
+                };
+                history.put(&record)?;
                 mended += 1;
             }
             history.sync_archive()?;

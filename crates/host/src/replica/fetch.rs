@@ -14,8 +14,8 @@ use crate::{Lane, effect::Outlet};
 /// How long a colleague gets for each chunk, and how often one is asked for.
 const PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS: u32 = 3;
-/// A checkpoint is held in memory until it has been checked, so its size must be bounded.
-const MAX_BYTES: usize = 16 << 30;
+/// What a colleague sends is held in memory until it has been checked, so its size must be bounded.
+pub(super) const MAX_BYTES: usize = 16 << 30;
 
 #[derive(Default)]
 pub(super) enum Fetch {

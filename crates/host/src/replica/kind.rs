@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use kedge_anchor::ArchivedRound;
 use kedge_committee::Position;
 use kedge_ledger::{Format, Genesis, MainHeight, ShardId};
@@ -56,26 +57,28 @@ impl Kind {
         Ok(loaded)
     }
 
-    /// Whether a colleague's `bytes` are the anchored record for `slot`.
-    pub(crate) fn is_record(&self, slot: u64, bytes: &[u8]) -> bool {
-        match self.shard {
+    /// The anchored record for `slot`, if that is what a colleague's `parts` are. Only what is
+    /// checked here is stored, and not the parts themselves.
+    pub(crate) fn check(&self, slot: u64, parts: Vec<Bytes>) -> Option<Record> {
+        let (is_sound, record) = match self.shard {
             Some(shard) => {
-                AnchoredBlock::decode(bytes).is_ok_and(|AnchoredBlock { anchor, block }| {
-                    (block.header.shard(), block.header.height().0) == (shard, slot)
-                        && anchor.header == block.header
-                        && block.matches_header()
-                        && anchor.check(&self.genesis).is_ok()
-                })
+                let anchored = AnchoredBlock::from_parts(parts.into_iter())?;
+                let AnchoredBlock { anchor, block } = &anchored;
+                let is_sound = block.header.shard() == shard
+                    && anchor.header == block.header
+                    && anchor.check(&self.genesis).is_ok()
+                    && block.matches_header();
+                (is_sound, Record::Shard(anchored))
             }
             // Its headers are checked against the main block whenever a cut is made from them.
-            None => ArchivedRound::decode(bytes).is_ok_and(
-                |ArchivedRound { main, amendment, .. }| {
-                    slot_of(main.block.height) == slot
-                        && main.check(&self.genesis).is_ok()
-                        && amendment.is_none_or(|it| it.check_operator(&self.genesis).is_ok())
-                },
-            ),
-        }
+            None => {
+                let round = ArchivedRound::decode(parts.first()?).ok()?;
+                let is_sound = round.main.check(&self.genesis).is_ok()
+                    && round.amendment.iter().all(|it| it.check_operator(&self.genesis).is_ok());
+                (is_sound, Record::Main(round.into()))
+            }
+        };
+        (is_sound && record.slot() == slot).then_some(record)
     }
 }
 
@@ -125,13 +128,6 @@ impl Record {
         match self {
             Self::Shard(anchored) => anchored.block.header.height().0,
             Self::Main(round) => slot_of(round.main.block.height),
-        }
-    }
-
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        match self {
-            Self::Shard(anchored) => anchored.encode(),
-            Self::Main(round) => round.encode(),
         }
     }
 }

@@ -16,6 +16,7 @@ mod kind;
 mod lookout;
 mod reads;
 mod rebuild;
+mod refill;
 mod serve;
 mod writer;
 
@@ -26,7 +27,7 @@ use kedge_committee::{
 };
 use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::{Readiness, Refusal, Reply, Request, RequestId, Status};
-use kedge_store::{Archive, Checkpoints, Log, Result, StoreError};
+use kedge_store::{Archive, Checkpoints, Log, Result, Spot, StoreError};
 use kedge_wire::{CatchUp, Message};
 
 use self::{
@@ -102,6 +103,7 @@ pub(crate) struct Replica {
     archivist: Archivist,
     fetch: Fetch,
     serving: [u8; SEATS],
+    answer_bytes: u64,
     reserve_bytes: u64,
     disk_low: bool,
     free_bytes: Option<u64>,
@@ -147,6 +149,7 @@ impl Replica {
             writer: Writer::new(log),
             fetch: Fetch::default(),
             serving: [0; SEATS],
+            answer_bytes: settings.disk.answer_bytes.into(),
             reserve_bytes: settings.disk.reserve_bytes,
             disk_low: false,
             free_bytes: None,
@@ -181,8 +184,9 @@ impl Replica {
                 let chunk = Received { position, index, bytes, last };
                 self.fetch.handle_chunk(outlet, (&self.kind, &self.checkpoints), seat, chunk);
             }
-            (Some(seat), Message::CatchUp(CatchUp::Archive { first, records })) => {
-                self.archivist.handle_records(now, seat, first, records);
+            (Some(seat), Message::CatchUp(CatchUp::Archive { first, skipped, parts })) => {
+                let spot = Spot { height: first, part: skipped };
+                self.archivist.handle_parts(now, seat, spot, parts);
             }
             (Some(seat), Message::CatchUp(CatchUp::Pruned(through))) => {
                 self.archivist.handle_pruned(now, seat, through);
@@ -388,8 +392,10 @@ impl Replica {
         if self.serving[seat.index()] < MAX_SERVING {
             self.serving[seat.index()] += 1;
             let (checkpoints, history) = (self.checkpoints.clone(), self.history.clone());
+            let answer_bytes = self.answer_bytes;
             outlet.run(Lane::Serve, move |_| {
-                DiskOutcome::Served(seat, serve::serve(&checkpoints, &history, &request)).into()
+                let served = serve::serve(&checkpoints, &history, &request, answer_bytes);
+                DiskOutcome::Served(seat, served).into()
             });
         }
     }

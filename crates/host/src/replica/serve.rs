@@ -4,13 +4,10 @@
 //! receiver checks it.
 
 use kedge_committee::Position;
-use kedge_store::{Checkpoints, Chunk, StoreError};
+use kedge_store::{Checkpoints, Chunk, Part, Spot, StoreError};
 use kedge_wire::{CatchUp, MAX_ITEMS};
 
 use crate::history::History;
-
-/// An answer stops growing at this size.
-const ANSWER_BYTES: usize = 2 << 20;
 
 /// What came of a colleague's request.
 #[derive(Default)]
@@ -20,7 +17,13 @@ pub(crate) struct Served {
     pub(super) lacks_checkpoint: bool,
 }
 
-pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &CatchUp) -> Served {
+/// An answer from the archive stops growing at `answer_bytes`.
+pub(super) fn serve(
+    checkpoints: &Checkpoints,
+    history: &History,
+    request: &CatchUp,
+    answer_bytes: u64,
+) -> Served {
     match *request {
         CatchUp::WantCheckpoint(at_least) => match checkpoints.list().first() {
             Some(&newest) if newest.index >= at_least => chunk(checkpoints, newest, 0),
@@ -30,17 +33,21 @@ pub(super) fn serve(checkpoints: &Checkpoints, history: &History, request: &Catc
         CatchUp::WantArchive { first, .. } if first <= history.pruned().0 => {
             Served { answer: Some(CatchUp::Pruned(history.pruned().0)), lacks_checkpoint: false }
         }
-        CatchUp::WantArchive { first, last } => {
-            let (mut records, mut bytes) = (Vec::new(), 0);
-            for slot in (first..=last).take(MAX_ITEMS) {
-                let Some(record) = history.record(slot) else { break };
-                bytes += record.len();
-                records.push(record.into());
-                if bytes >= ANSWER_BYTES {
-                    break;
-                }
+        CatchUp::WantArchive { first, skipped, last } => {
+            let (mut parts, mut next, mut sum) =
+                (Vec::new(), Spot { height: first, part: skipped }, 0);
+            while next.height <= last
+                && parts.len() < MAX_ITEMS
+                && sum <= answer_bytes
+                && let Some(Part { bytes, is_last }) = history.part(next)
+            {
+                (next, sum) = (next.next(is_last), sum + bytes.len() as u64);
+                parts.push((bytes.into(), is_last));
             }
-            Served { answer: Some(CatchUp::Archive { first, records }), lacks_checkpoint: false }
+            Served {
+                answer: Some(CatchUp::Archive { first, skipped, parts }),
+                lacks_checkpoint: false,
+            }
         }
         CatchUp::Chunk { .. } | CatchUp::Archive { .. } | CatchUp::Pruned(_) => Served::default(),
     }

@@ -108,9 +108,8 @@ impl Liars {
             Message::CatchUp(CatchUp::Chunk { bytes, .. }) if lies(Lie::Checkpoint) => {
                 self.checkpoint(bytes)
             }
-            Message::CatchUp(CatchUp::Archive { records, .. }) if lies(Lie::Archive) => {
-                records.iter_mut().for_each(|record| self.spoil(record, SIGNED_PREFIX_BYTES));
-                "forged_archive"
+            Message::CatchUp(CatchUp::Archive { skipped, parts, .. }) if lies(Lie::Archive) => {
+                self.archive(*skipped > 0, parts)
             }
             Message::Shard(ToShard::Verdict { verdict, .. }) if lies(Lie::Verdict) => {
                 let accepted = !verdict.finding.accepted || self.dice.percent(50);
@@ -250,6 +249,25 @@ impl Liars {
         let within = self.dice.pick(&[50, 500, 2000, usize::MAX]);
         self.spoil(chunk, within);
         "forged_checkpoint"
+    }
+
+    /// A record of one part is spoiled. One of several has that done to its block, or is cut short,
+    /// or never ends, or has other accounts.
+    fn archive(&mut self, mut is_begun: bool, parts: &mut [(Bytes, bool)]) -> &'static str {
+        let mut told = "forged_archive";
+        for (part, is_last) in parts {
+            let is_block = !std::mem::replace(&mut is_begun, !*is_last);
+            if is_block && (*is_last || self.dice.percent(20)) {
+                self.spoil(part, SIGNED_PREFIX_BYTES);
+            } else if !is_block {
+                told = "forged_departed";
+                match self.dice.within(0..4) {
+                    0 => *is_last = !*is_last,
+                    _ => self.spoil(part, usize::MAX),
+                }
+            }
+        }
+        told
     }
 
     fn roster(&mut self, evidence: &mut Arc<RosterEvidence>) -> &'static str {

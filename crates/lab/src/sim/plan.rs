@@ -123,6 +123,9 @@ impl Plan {
         if moves.percent(40) {
             settings.limits.uncopied_accounts = moves.within(0..2);
         }
+        if move_gap.is_some() {
+            settings.disk.answer_bytes = moves.pick(&[0, 2000, settings.disk.answer_bytes]);
+        }
         Self {
             setup,
             settings,
@@ -181,7 +184,7 @@ fn settings(dice: &mut Dice) -> Settings {
             checkpoint_log_bytes: dice.pick(&[1500, 4000, 12_000, 16 << 20]),
             reserve_bytes: RESERVE_BYTES,
             upkeep_ms: dice.pick(&[150, 1000]),
-            retention_blocks: 0,
+            ..DiskSettings::default()
         },
         store: kedge_store::Settings {
             checkpoint_chunk_bytes: dice.pick(&[4 << 10, 16 << 10, 1 << 20]),

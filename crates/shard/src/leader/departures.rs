@@ -14,8 +14,9 @@ use kedge_wire::Moving;
 use super::{Log, copies::Copies, room::Room};
 use crate::{Chain, context::Context, settings::millis};
 
-/// The most accounts that one block hands over. The archive keeps them in that block's record.
-const MAX_ACCOUNTS: u64 = 1 << 21;
+/// The most accounts that one block hands over. Any one bucket fits, and a colleague who lacks that
+/// block's record can fetch so many.
+const MAX_ACCOUNTS: u64 = BucketId::SLOTS as u64;
 /// The most moves that wait for a block to begin. More are refused.
 const MAX_WAITING: usize = 8;
 /// How often a hand-over is offered until it is anchored.

@@ -5,6 +5,9 @@
 //! it is put, and durable after the next sync. A crash may turn any unsynced record into a hole.
 //! So does damage, when a reader or a scrub finds it. [`Archive::first_gap`] says what to fetch.
 //!
+//! A record is a list of *parts*. It is there whole or not at all, but it is written, read and
+//! scrubbed a part at a time, so it can have any size.
+//!
 //! A fixed range of heights shares a file, which starts with a table of slots. A sync makes the
 //! records durable first and writes their slots second, so a slot never points at a torn record,
 //! and opening reads no record at all. It reads the tables of the files that have holes; for the
@@ -33,8 +36,10 @@ use crate::disk::is_damage;
 use crate::error::About;
 use crate::{Disk, DiskFile, Result, Settings, StoreError};
 
-/// The largest record. A larger one is refused.
-pub const MAX_RECORD_BYTES: usize = 256 << 20;
+/// The largest part of a record. A larger one is refused.
+pub const MAX_PART_BYTES: usize = 256 << 20;
+/// The most parts that one step of scrubbing reads.
+const SCRUB_PARTS: usize = 16;
 
 pub(crate) const PREFIX: &str = "archive-";
 /// Low enough that no arithmetic on heights overflows.
@@ -50,11 +55,41 @@ pub struct Archive {
     writer: Mutex<Writer>,
 }
 
+/// One part of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// What was put.
+    pub bytes: Vec<u8>,
+    /// Whether the record ends with it.
+    pub is_last: bool,
+}
+
+/// A place in the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Spot {
+    /// Which record.
+    pub height: u64,
+    /// Which of its parts, counting from 0.
+    pub part: u32,
+}
+
+impl Spot {
+    /// Where the record at `height` begins.
+    pub fn start_of(height: u64) -> Self {
+        Self { height, part: 0 }
+    }
+
+    /// The place after this one, given whether its record ends here.
+    pub fn next(self, is_last: bool) -> Self {
+        if is_last { Self::start_of(self.height + 1) } else { Self { part: self.part + 1, ..self } }
+    }
+}
+
 /// The outcome of [`Archive::scrub_step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scrubbed {
     /// The cursor for the next step.
-    pub next: u64,
+    pub next: Spot,
     /// The height that was checked, if it is now a hole.
     pub damaged: Option<u64>,
 }
@@ -112,16 +147,19 @@ impl Archive {
         Ok(Self { disk, settings: settings.clone(), span, catalog, writer })
     }
 
-    /// The record at `height`, or nothing if that is a hole. A damaged record becomes one.
-    pub fn get(&self, height: u64) -> Result<Option<Vec<u8>>> {
+    /// The part at `spot`, or nothing if its record is a hole or ends sooner. A record with a damaged
+    /// part becomes a hole.
+    pub fn get(&self, spot: Spot) -> Result<Option<Part>> {
+        let height = spot.height;
         loop {
             let Some(lookup) = self.catalog.lock().look_up(height, self.span) else {
                 return Ok(None);
             };
-            let file_is_gone = match self.read(height, &lookup) {
-                Ok(Some(record)) => return Ok(Some(record)),
-                Ok(None) => false,
-                Err(error) if is_damage(&error) => false,
+            let file_is_gone = match self.read(spot, &lookup) {
+                Ok(part) => return Ok(part),
+                Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::InvalidData => {
+                    false
+                }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => true,
                 Err(error) => return Err(StoreError::io(&lookup.segment.name(lookup.fill), error)),
             };
@@ -158,15 +196,22 @@ impl Archive {
         height - height % self.span
     }
 
-    /// Checks one record: the first at or after `cursor`, or else the first of all. Calling this
-    /// now and then finds damage while peers can still mend it.
-    pub fn scrub_step(&self, cursor: u64) -> Result<Scrubbed> {
+    /// Checks some parts of one record: from `cursor` on, or else of the next record, or else of the
+    /// first of all. Calling this now and then finds damage while peers can still mend it.
+    pub fn scrub_step(&self, cursor: Spot) -> Result<Scrubbed> {
         let height = {
             let present = &self.catalog.lock().present;
-            present.first_from(cursor).or_else(|| present.first_from(1))
+            present.first_from(cursor.height).or_else(|| present.first_from(1))
         };
-        let Some(height) = height else { return Ok(Scrubbed { next: 1, damaged: None }) };
-        Ok(Scrubbed { next: height + 1, damaged: self.get(height)?.is_none().then_some(height) })
+        let Some(height) = height else { return Ok(Scrubbed { next: cursor, damaged: None }) };
+        let mut next = if height == cursor.height { cursor } else { Spot::start_of(height) };
+        for _ in 0..SCRUB_PARTS {
+            next = next.next(self.get(next)?.is_none_or(|part| part.is_last));
+            if next.height > height {
+                break;
+            }
+        }
+        Ok(Scrubbed { next, damaged: (!self.contains(height)).then_some(height) })
     }
 
     /// How often a read has found damage since the archive was opened.
@@ -174,7 +219,7 @@ impl Archive {
         self.catalog.lock().damage_found
     }
 
-    fn read(&self, height: u64, lookup: &Lookup) -> io::Result<Option<Vec<u8>>> {
+    fn read(&self, Spot { height, part }: Spot, lookup: &Lookup) -> io::Result<Option<Part>> {
         let file = lookup.file.clone().map_or_else(|| self.open_for_reading(lookup), Ok)?;
         let mut slot = lookup.slot;
         if slot.is_none() {
@@ -182,7 +227,7 @@ impl Archive {
             file.read_at(lookup.segment.slot_offset(height), &mut bytes)?;
             slot = Slot::decode(&bytes, height);
         }
-        slot.map_or(Ok(None), |slot| slot.read(&*file))
+        slot.ok_or(io::ErrorKind::InvalidData)?.read_part(&*file, part as usize)
     }
 
     fn open_for_reading(&self, lookup: &Lookup) -> io::Result<Arc<dyn DiskFile>> {

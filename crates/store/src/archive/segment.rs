@@ -1,16 +1,19 @@
 //! One file of the archive: a table with a slot for each of its heights, and then the records.
 //!
 //! The file is `archive-FIRST-LAST` if every slot is filled, and has `.partial` added otherwise.
-//! A record is an LZ4 block, and they lie in the order in which they came. A slot is the record's
-//! offset (u64), its size as stored and as given (u32 each) and its CRC-32, and then the CRC-32 of
-//! the height (u64) and those four. A slot that fails its check, as a blank one does, is a hole.
+//! The records lie in the order in which they came. Each is its parts and then its *contents*, all of
+//! them LZ4 blocks. An *extent* finds a block: its offset (u64), its size as stored and as given (u32
+//! each) and its CRC-32. The contents are a count (u32) and the extent of each part.
+//!
+//! A slot is the extent of the contents, and then the CRC-32 of the height (u64) and that extent. A
+//! slot that fails its check, as a blank one does, is a hole.
 
 use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MAX_HEIGHT, MAX_RECORD_BYTES, PREFIX};
+use super::{MAX_HEIGHT, MAX_PART_BYTES, PREFIX, Part};
 use crate::settings::MAX_SEGMENT_HEIGHTS;
 use crate::{DiskFile, frame};
 
@@ -67,23 +70,44 @@ impl Segment {
     }
 }
 
-/// Where a record is, and how to check it.
+/// Where some bytes are, and how to check them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Slot {
+pub(super) struct Extent {
     offset: u64,
     stored_bytes: u32,
-    record_bytes: u32,
+    given_bytes: u32,
     checksum: u32,
 }
 
-impl Slot {
-    /// The slot of `record`, which was compressed to `stored` and written at `offset`.
-    pub(super) fn new(offset: u64, record: &[u8], stored: &[u8]) -> Self {
-        let size = |bytes: &[u8]| u32::try_from(bytes.len()).expect("records are limited");
+impl Extent {
+    /// The extent of `given`, which was compressed to `stored` and written at `offset`.
+    pub(super) fn new(offset: u64, given: &[u8], stored: &[u8]) -> Self {
+        let size = |bytes: &[u8]| u32::try_from(bytes.len()).expect("parts are limited");
         let checksum = frame::checksum(&[stored]);
-        Self { offset, stored_bytes: size(stored), record_bytes: size(record), checksum }
+        Self { offset, stored_bytes: size(stored), given_bytes: size(given), checksum }
     }
 
+    fn is_possible(&self) -> bool {
+        let most_bytes = MAX_PART_BYTES.min(self.stored_bytes as usize * MAX_COMPRESSION);
+        self.offset > 0 && self.given_bytes as usize <= most_bytes
+    }
+
+    fn read(&self, file: &(dyn DiskFile + 'static)) -> io::Result<Vec<u8>> {
+        let stored = file.read_up_to(self.offset, self.stored_bytes.into())?;
+        if !self.is_possible() || frame::checksum(&[&stored]) != self.checksum {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let mut given = vec![0; self.given_bytes as usize];
+        let size = lz4_flex::block::decompress_into(&stored, &mut given).ok();
+        (size == Some(given.len())).then_some(given).ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
+
+/// Where a record's contents are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Slot(pub(super) Extent);
+
+impl Slot {
     pub(super) fn encode(&self, height: u64) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(SLOT_BYTES);
         frame::encode(&mut bytes, self);
@@ -95,18 +119,18 @@ impl Slot {
         let (body, checksum) = bytes.split_last_chunk::<4>()?;
         let slot: Self = borsh::from_slice(body).ok()?;
         let sound = frame::checksum(&[&height.to_le_bytes(), body]).to_le_bytes() == *checksum;
-        let most_bytes = MAX_RECORD_BYTES.min(slot.stored_bytes as usize * MAX_COMPRESSION);
-        (sound && slot.offset > 0 && slot.record_bytes as usize <= most_bytes).then_some(slot)
+        (sound && slot.0.is_possible()).then_some(slot)
     }
 
-    /// Reads the record, unless it is damaged.
-    pub(super) fn read(&self, file: &(dyn DiskFile + 'static)) -> io::Result<Option<Vec<u8>>> {
-        let stored = file.read_up_to(self.offset, self.stored_bytes.into())?;
-        if frame::checksum(&[&stored]) != self.checksum {
-            return Ok(None);
-        }
-        let mut record = vec![0; self.record_bytes as usize];
-        let size = lz4_flex::block::decompress_into(&stored, &mut record).ok();
-        Ok((size == Some(record.len())).then_some(record))
+    /// Reads one part, if the record has so many. Damage is an error of the kind `InvalidData`.
+    pub(super) fn read_part(
+        &self,
+        file: &(dyn DiskFile + 'static),
+        index: usize,
+    ) -> io::Result<Option<Part>> {
+        let contents = borsh::from_slice::<Vec<Extent>>(&self.0.read(file)?).ok();
+        let contents = contents.filter(|it| !it.is_empty()).ok_or(io::ErrorKind::InvalidData)?;
+        let Some(extent) = contents.get(index) else { return Ok(None) };
+        Ok(Some(Part { bytes: extent.read(file)?, is_last: index + 1 == contents.len() }))
     }
 }

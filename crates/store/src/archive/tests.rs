@@ -11,12 +11,25 @@ fn open(disk: &MemoryDisk) -> Archive {
     Archive::open(disk.shared(), &Settings::tiny()).unwrap()
 }
 
-fn record(height: u64) -> Vec<u8> {
-    [noise(height, 10), vec![0; height as usize % 50]].concat()
+/// Of one, two or three parts.
+fn record(height: u64) -> Vec<Vec<u8>> {
+    let part = |index| [noise(3 * height + index, 10), vec![0; height as usize % 50]].concat();
+    (0..=height % 3).map(part).collect()
+}
+
+/// All the parts of a record, unless it is or becomes a hole.
+fn get(archive: &Archive, height: u64) -> Option<Vec<Vec<u8>>> {
+    let (mut parts, mut next) = (Vec::new(), Spot::start_of(height));
+    while next.height == height {
+        let Part { bytes, is_last } = archive.get(next).unwrap()?;
+        parts.push(bytes);
+        next = next.next(is_last);
+    }
+    Some(parts)
 }
 
 fn fill(archive: &Archive, heights: RangeInclusive<u64>) {
-    heights.for_each(|height| archive.put(height, &record(height)).unwrap());
+    heights.for_each(|height| archive.put(height, record(height)).unwrap());
     archive.sync().unwrap();
 }
 
@@ -30,7 +43,7 @@ fn filled(heights: RangeInclusive<u64>) -> MemoryDisk {
 /// The heights that can be read, all of which must have the right record.
 fn readable(archive: &Archive, through: u64) -> Vec<u64> {
     let found = |height: &u64| {
-        archive.get(*height).unwrap().inspect(|found| assert_eq!(*found, record(*height))).is_some()
+        get(archive, *height).inspect(|found| assert_eq!(*found, record(*height))).is_some()
     };
     (0..=through).filter(found).collect()
 }
@@ -48,7 +61,7 @@ fn a_member_carries_on_from_a_checkpoint_and_fills_in_behind() {
         let gaps = [6, 10, 30].map(|through| archive.first_gap(through));
         assert_eq!(gaps, [None, Some(7..=10), Some(7..=14)]);
         fill(&archive, 7..=14);
-        archive.put(3, b"a second put changes nothing").unwrap();
+        archive.put(3, [b"a second put changes nothing"]).unwrap();
         assert_eq!(archive.first_gap(30), Some(22..=30));
         assert_eq!(readable(&archive, 30), Vec::from_iter(1..=21));
     }
@@ -74,7 +87,7 @@ fn a_power_loss_at_any_operation_loses_no_synced_record_and_hides_no_hole() {
         let mut synced = vec![1, 2];
         let _ = Archive::open(disk.shared(), &Settings::tiny()).and_then(|archive| {
             for heights in [&[11, 12, 3][..], &[13, 4, 5, 10], &[6, 7, 8, 9]] {
-                heights.iter().try_for_each(|height| archive.put(*height, &record(*height)))?;
+                heights.iter().try_for_each(|height| archive.put(*height, record(*height)))?;
                 archive.sync()?;
                 synced.extend(heights);
             }
@@ -95,7 +108,7 @@ fn a_power_loss_at_any_operation_loses_no_synced_record_and_hides_no_hole() {
 fn a_flipped_bit_anywhere_costs_one_record_which_can_be_put_again() {
     for (disk, name, offset) in each_flip(&filled(1..=8)) {
         let archive = open(&disk);
-        let mut cursor = 1;
+        let mut cursor = Spot::default();
         let damaged = (0..8).filter_map(|_| {
             let step = archive.scrub_step(cursor).unwrap();
             cursor = step.next;
@@ -128,9 +141,9 @@ fn a_file_that_vanishes_or_shrinks_becomes_holes() {
 fn a_put_on_a_full_disk_fails_cleanly_and_works_later() {
     let disk = filled(1..=3);
     let archive = open(&disk);
-    archive.put(4, &record(4)).unwrap();
+    archive.put(4, record(4)).unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 100));
-    assert!(matches!(archive.put(5, &record(5)), Err(StoreError::Full { .. })));
+    assert!(matches!(archive.put(5, record(5)), Err(StoreError::Full { .. })));
     archive.sync().unwrap();
     assert_eq!(readable(&open(&disk.fork()), 5), [1, 2, 3, 4]);
 
@@ -139,15 +152,58 @@ fn a_put_on_a_full_disk_fails_cleanly_and_works_later() {
     assert_eq!(readable(&open(&disk.fork()), 5).len(), 5);
 }
 
+/// Long enough to be synced several times on the way, and scrubbed in three steps.
+fn long_record() -> Vec<Vec<u8>> {
+    (0..40).map(|index| noise(index, 1000)).collect()
+}
+
+#[test]
+fn a_long_record_is_there_whole_or_not_at_all_after_a_power_loss_or_a_full_disk() {
+    let story = |disk: &MemoryDisk| {
+        let archive = Archive::open(disk.shared(), &Settings::tiny());
+        archive.and_then(|it| it.put(3, long_record()).and_then(|()| it.sync())).is_ok()
+    };
+    lose_power_at_every_operation(&filled(1..=2), story, |disk, is_synced| {
+        let archive = open(disk);
+        let expected = (is_synced.to_owned() || archive.contains(3)).then(long_record);
+        assert_eq!((get(&archive, 3), readable(&archive, 2).len()), (expected, 2));
+    });
+
+    let disk = filled(1..=2);
+    let (archive, used_bytes) = (open(&disk), disk.used_bytes());
+    disk.set_capacity(Some(used_bytes + 30_000));
+    assert!(matches!(archive.put(3, long_record()), Err(StoreError::Full { .. })));
+    assert_eq!((archive.contains(3), disk.used_bytes()), (false, used_bytes));
+}
+
+#[test]
+fn a_long_record_is_scrubbed_in_steps_and_a_bad_part_makes_all_of_it_a_hole() {
+    let disk = MemoryDisk::new();
+    let archive = open(&disk);
+    archive.put(1, long_record()).and_then(|()| archive.sync()).unwrap();
+    assert_eq!(archive.get(Spot { height: 1, part: 40 }).unwrap(), None);
+    let file = disk.open("archive-000000000001-000000000004.partial").unwrap();
+    file.write_at(39_000, b"damage").unwrap();
+
+    let mut cursor = Spot::default();
+    let steps = [(); 3].map(|()| {
+        let step = archive.scrub_step(cursor).unwrap();
+        cursor = step.next;
+        (cursor.part, step.damaged)
+    });
+    assert_eq!(steps, [(16, None), (32, None), (0, Some(1))]);
+    assert_eq!(archive.get(Spot::start_of(1)).unwrap(), None);
+}
+
 #[test]
 fn a_failed_sync_stops_changes_and_not_reads() {
     let disk = filled(1..=2);
     let archive = open(&disk);
-    archive.put(3, &record(3)).unwrap();
+    archive.put(3, record(3)).unwrap();
     disk.fail_next_sync();
     assert!(matches!(archive.sync(), Err(StoreError::Io { .. })));
     assert!(matches!(archive.sync(), Err(StoreError::Poisoned { .. })));
-    assert!(matches!(archive.put(4, b""), Err(StoreError::Poisoned { .. })));
+    assert!(matches!(archive.put(4, [b""]), Err(StoreError::Poisoned { .. })));
     assert_eq!(readable(&archive, 4), [1, 2, 3]);
     assert_eq!(open(&disk).first_gap(4), Some(3..=4));
 }
@@ -155,7 +211,7 @@ fn a_failed_sync_stops_changes_and_not_reads() {
 #[test]
 fn a_reader_does_not_wait_for_the_writer() {
     let archive = open(&filled(1..=6));
-    archive.put(7, &record(7)).unwrap();
+    archive.put(7, record(7)).unwrap();
     let _in_a_long_sync = archive.writer.lock();
     assert_eq!(readable(&archive, 7).len(), 7);
 }
@@ -173,7 +229,7 @@ fn readers_never_mistake_the_writers_renames_for_damage() {
             });
         }
         let rounds = (0..3000).try_for_each(|_| {
-            (15..=20).try_for_each(|height| archive.put(height, &record(height)))?;
+            (15..=20).try_for_each(|height| archive.put(height, record(height)))?;
             archive.sync().and_then(|()| archive.forget_from(15))
         });
         done.store(true, Ordering::Relaxed);
@@ -187,20 +243,21 @@ fn a_file_has_its_pinned_name_and_bytes() {
     let disk = MemoryDisk::new();
     let settings = Settings { archive_segment_heights: 2, ..Settings::tiny() };
     let archive = Archive::open(disk.shared(), &settings).unwrap();
-    archive.put(4, b"block").unwrap();
+    archive.put(4, [b"block"]).unwrap();
     archive.sync().unwrap();
     let bytes = contents(&disk, "archive-000000000003-000000000004.partial");
     let pinned = concat!(
         "000000000000000000000000000000000000000000000000", // a blank slot
-        "300000000000000006000000050000006bc975f867f93748", // a slot
-        "50626c6f636b",                                     // its record
+        "36000000000000001600000018000000fd0f36f2e60c3a11", // a slot
+        "50626c6f636b",                                     // its record's one part
+        "620100000030000100c006000000050000006bc975f8",     // and contents
     );
     assert_eq!(hex::encode(bytes), pinned);
 }
 
 #[derive(Clone, Debug)]
 enum Step {
-    Put(u64, Vec<u8>),
+    Put(u64, Vec<Vec<u8>>),
     Sync,
     Forget(u64),
     FailNextSync,
@@ -209,7 +266,7 @@ enum Step {
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let record = prop::collection::vec(0..3u8, 0..40);
+    let record = prop::collection::vec(prop::collection::vec(0..3u8, 0..40), 1..4);
     prop_oneof![
         20 => (1..20u64, record).prop_map(|(height, record)| Step::Put(height, record)),
         4 => Just(Step::Sync),
@@ -249,7 +306,7 @@ proptest! {
             if !runs {
                 power_loss.map_or_else(|| disk.crash(), |seed| disk.power_loss(seed));
                 archive = open(&disk);
-                let get = |height| Some((height, archive.get(height).unwrap()?));
+                let get = |height| Some((height, get(&archive, height)?));
                 let found: BTreeMap<_, _> = (0..22).filter_map(get).collect();
                 prop_assert!(found.iter().all(|(height, bytes)| may_hold.get(height) == Some(bytes)));
                 prop_assert!(must_hold.keys().all(|height| found.contains_key(height)));
@@ -274,7 +331,7 @@ proptest! {
         let disk = MemoryDisk::new();
         plant(&disk, "archive-000000000001-000000000001", &[slot.encode(1), stored].concat());
         let archive = open(&disk);
-        prop_assert_eq!(archive.get(1).unwrap().is_some(), archive.contains(1));
+        prop_assert_eq!(get(&archive, 1).is_some(), archive.contains(1));
     }
 }
 
@@ -284,7 +341,7 @@ fn pruning_removes_whole_files_and_leaves_no_hole_to_fill() {
     let archive = open(&disk);
     assert_eq!(archive.file_end_through(10), 8);
     archive.prune(10).unwrap();
-    archive.put(3, &record(3)).unwrap();
+    archive.put(3, record(3)).unwrap();
     assert_eq!(archive.first_gap(15), Some(15..=15));
     assert_eq!(readable(&open(&disk), 14), Vec::from_iter(9..=14));
 }

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use super::segment::{Fill, SLOT_BYTES, Segment, Slot};
-use super::{Archive, MAX_HEIGHT, MAX_RECORD_BYTES};
+use super::segment::{Extent, Fill, SLOT_BYTES, Segment, Slot};
+use super::{Archive, MAX_HEIGHT, MAX_PART_BYTES};
 use crate::disk::remove_if_present;
 use crate::error::About;
-use crate::{DiskFile, Result, StoreError};
+use crate::{DiskFile, Result, StoreError, frame};
 
 #[derive(Default)]
 pub(super) struct Writer {
@@ -32,16 +32,13 @@ impl Writer {
 }
 
 impl Archive {
-    /// Stores `record` at `height`, unless one is there already or the height is pruned.
+    /// Stores a record with these `parts` at `height`, unless one is there already or the height is pruned.
     ///
     /// If there is no room for the record, the call fails and may be repeated. If a sync fails,
     /// every later change fails too, and reads go on.
-    pub fn put(&self, height: u64, record: &[u8]) -> Result<()> {
+    pub fn put(&self, height: u64, parts: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
         if !(1..=MAX_HEIGHT).contains(&height) {
             return Err(StoreError::Refused { what: "an archive height that is out of range" });
-        }
-        if record.len() > MAX_RECORD_BYTES {
-            return Err(StoreError::Refused { what: "an archive record that is too large" });
         }
         let mut writer = self.writer.lock();
         writer.check()?;
@@ -59,16 +56,18 @@ impl Archive {
             self.sync_as(&mut writer)?;
         }
         let file = writer.or_poison(|| self.check_out(segment).about(&partial_name(segment)))?;
-        let stored = lz4_flex::block::compress(record);
-        let offset = append(&*file, segment, &stored).about(&partial_name(segment))?;
+        let name = partial_name(segment);
+        let size_bytes = file.size_bytes().about(&name)?;
+        let slot = match self.append(&mut writer, (&*file, segment), size_bytes, parts) {
+            Ok(slot) => slot,
+            Err(error) => return file.set_len(size_bytes).about(&name).and(Err(error)),
+        };
 
-        let slot = Slot::new(offset, record, &stored);
         let mut catalog = self.catalog.lock();
         catalog.unsynced.insert(height, Some(slot));
         catalog.present.insert(height..height + 1);
         drop(catalog);
 
-        writer.unsynced_bytes += stored.len() as u64;
         if writer.unsynced_bytes > self.settings.archive_unsynced_bytes {
             self.sync_as(&mut writer)?;
         }
@@ -100,6 +99,45 @@ impl Archive {
         let mut writer = self.writer.lock();
         self.catalog.lock().pruned = through;
         writer.or_poison(|| self.remove_files(|segment| segment.heights().end - 1 <= through))
+    }
+
+    /// Adds a record to a file that ends at `size_bytes`. A new file gets its blank table first, so
+    /// that a sync never needs more room. A long record is synced as it goes, so that the log's syncs
+    /// never queue behind much.
+    fn append(
+        &self,
+        writer: &mut Writer,
+        (file, segment): (&dyn DiskFile, Segment),
+        size_bytes: u64,
+        parts: impl IntoIterator<Item: AsRef<[u8]>>,
+    ) -> Result<Slot> {
+        let (name, mut end) = (partial_name(segment), size_bytes.max(segment.table_bytes()));
+        file.write_at(size_bytes, &vec![0; (end - size_bytes) as usize]).about(&name)?;
+        let mut unsynced_bytes = 0;
+        let mut write = |given: &[u8]| {
+            if given.len() > MAX_PART_BYTES {
+                return Err(StoreError::Refused { what: "a part of a record that is too large" });
+            }
+            if unsynced_bytes > self.settings.archive_unsynced_bytes {
+                writer.or_poison(|| file.sync().about(&name))?;
+                unsynced_bytes = 0;
+            }
+            let stored = lz4_flex::block::compress(given);
+            file.write_at(end, &stored).about(&name)?;
+            let extent = Extent::new(end, given, &stored);
+            let length = stored.len() as u64;
+            end += length;
+            unsynced_bytes += length;
+            writer.unsynced_bytes += length;
+            Ok(extent)
+        };
+        let extents = parts.into_iter().map(|part| write(part.as_ref()));
+        let (extents, mut contents) = (extents.collect::<Result<Vec<_>>>()?, Vec::new());
+        if extents.is_empty() {
+            return Err(StoreError::Refused { what: "a record with no parts" });
+        }
+        frame::encode(&mut contents, &extents);
+        write(&contents).map(Slot)
     }
 
     fn remove_files(&self, is_doomed: impl Fn(Segment) -> bool) -> Result<()> {
@@ -195,20 +233,6 @@ impl Archive {
         catalog.generation += 1;
         Ok(())
     }
-}
-
-/// Adds `stored` to the end of the file and returns its offset. A new file gets its blank table
-/// first, so that a sync never needs more room.
-fn append(file: &dyn DiskFile, segment: Segment, stored: &[u8]) -> io::Result<u64> {
-    let size_bytes = file.size_bytes()?;
-    let offset = size_bytes.max(segment.table_bytes());
-    let written = file
-        .write_at(size_bytes, &vec![0; (offset - size_bytes) as usize])
-        .and_then(|()| file.write_at(offset, stored));
-    if written.is_err() {
-        file.set_len(size_bytes)?;
-    }
-    written.map(|()| offset)
 }
 
 fn partial_name(segment: Segment) -> String {

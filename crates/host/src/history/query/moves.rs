@@ -1,8 +1,6 @@
 //! Where buckets were, by this shard's own past. None of it reads the disk for one that has never
 //! moved.
 
-use std::collections::btree_map::Entry;
-
 use kedge_ledger::{
     Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, ShardId, Shift,
 };
@@ -59,10 +57,8 @@ impl Past<'_> {
 
     /// An account whose bucket was handed over by block `height`.
     pub(super) fn as_it_left(&self, account: AccountId, height: Height) -> Result<Option<Account>> {
-        let mut read = self.departures.borrow_mut();
-        let sealed = match read.entry(height) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(self.block(height)?),
+        let Some(sealed) = self.in_memory(height)? else {
+            return self.history.departed(height, account);
         };
         let departed = sealed.block.hand_overs().find(|it| it.0.bucket == account.bucket());
         Ok(departed.ok_or(Refusal::HistoryIncomplete)?.2.get(account.slot()))

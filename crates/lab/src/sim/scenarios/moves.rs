@@ -1,13 +1,16 @@
 //! Buckets that move while machines fail. The bucket of account 0 starts on shard 0.
 
 use kedge_ledger::{
-    AccountId, Amount, BucketId, Decline, Epoch, Home, Record,
+    AccountId, Amount, BucketId, Decline, Epoch, Height, Home, Record,
     testing::{account, shard},
 };
 use kedge_service::{Query, Reply, Request};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
-use crate::sim::agenda::{millis, seconds};
+use crate::sim::{
+    agenda::{millis, seconds},
+    liars::Lie,
+};
 
 const BUCKET: BucketId = AccountId::TREASURY.bucket();
 
@@ -239,16 +242,16 @@ fn a_move_freezes_its_accounts_for_one_block_and_proof_and_delays_no_other_credi
 }
 
 /// The bucket has three parcels of accounts, and is copied ahead.
-fn with_a_large_bucket() -> Check<Run> {
+fn large_bucket() -> Plan {
     let mut plan = Plan::quiet(2);
     plan.setup.balances.extend((1..9000).map(|slot| (account(slot * 4096), Amount(slot % 3))));
     plan.settings.limits.uncopied_accounts = 4096;
-    Run::started(plan)
+    plan
 }
 
 #[test]
 fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetched() -> Check {
-    let mut run = with_a_large_bucket()?;
+    let mut run = Run::started(large_bucket())?;
     run.cut_power(&committee(1).members())?;
     run.begin_move(1);
     run.run_for(seconds(2))?;
@@ -268,7 +271,7 @@ fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed
     for (side, wait_ms) in
         [0, 1].into_iter().flat_map(|it| [4, 12, 300, 500, 700].map(|ms| (it, ms)))
     {
-        let mut run = with_a_large_bucket()?;
+        let mut run = Run::started(large_bucket())?;
         let victim = run.leader(committee(side))?;
         run.begin_move(1);
         run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
@@ -281,9 +284,38 @@ fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed
     Ok(())
 }
 
+/// Each part of the record takes an answer of its own, and three colleagues in four forge them.
+#[test]
+fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() -> Check {
+    let mut plan = large_bucket();
+    (plan.settings.disk.answer_bytes, plan.settings.disk.checkpoint_log_bytes) = (0, 4000);
+    let mut run = Run::started(plan)?;
+    run.begin_move(1);
+    run.await_epoch(1, 1)?;
+    run.run_loaded(seconds(5))?;
+
+    let (_, [emptied, liars @ ..]) = run.leader_and_followers(committee(0))?;
+    run.world.liars.lies.extend(liars.map(|liar| (liar, Lie::Archive)));
+    run.restart_empty(emptied)?;
+    run.run_for(seconds(10))?;
+    assert!(run.world.faults.get("forged_departed") > 0);
+
+    // The first and the last of each run, and one that never was.
+    let slots = [1, 4095, 4096, 8191, 8192, 8999, 9000];
+    let accounts = slots.map(|slot| account(slot * 4096)).into();
+    let query = Request::Query(Query::AccountsAt { height: Height(0), accounts });
+    let Reply::Standings(found) = run.insist(emptied, query)? else { panic!("no standings") };
+    let found = Vec::from_iter(found.iter().map(|it| it.map(|it| it.balance.0)));
+    assert_eq!(found, slots.map(|slot| (slot < 9000).then_some(slot % 3)));
+    let query = Request::Query(Query::SnapshotAt(Height(0)));
+    let Reply::Snapshot(snapshot) = run.insist(emptied, query)? else { panic!("no snapshot") };
+    assert_eq!(snapshot.population(BUCKET), 9000);
+    run.finish()
+}
+
 #[test]
 fn a_copy_whose_move_never_comes_is_dropped_and_made_again_when_it_does() -> Check {
-    let mut run = with_a_large_bucket()?;
+    let mut run = Run::started(large_bucket())?;
     run.begin_move(1);
     run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
     let [source, destination] = [0, 1].map(|it| committee(it).members());

@@ -1,0 +1,168 @@
+//! Asking colleagues for the records that the archive lacks.
+//!
+//! A long record takes many answers, and can be checked only when it is whole. So all of it comes
+//! from one colleague, who then takes the blame, and who gets only so long: a liar could otherwise go
+//! on for ever.
+
+use std::{mem, ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use kedge_committee::Moment;
+use kedge_ledger::{SEATS, Seat};
+use kedge_store::Spot;
+use kedge_wire::CatchUp;
+
+use super::fetch::MAX_BYTES;
+
+/// How long a colleague gets for an answer.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How often it is asked, in the middle of a record. Otherwise the next is asked at once.
+const ATTEMPTS: u32 = 3;
+/// How long it gets for a whole record. If that was too short, the next gets twice as long.
+const FIRST_TURN: Duration = Duration::from_secs(30);
+/// The pause after a colleague had nothing, or the disk had no room.
+pub(super) const RETRY: Duration = Duration::from_millis(200);
+
+/// The slots that are wanted, if any are.
+pub(super) type Gap = Option<RangeInclusive<u64>>;
+/// The first one's slot, and the parts of each.
+pub(super) type Records = (u64, Vec<Vec<Bytes>>);
+
+pub(super) struct Refill {
+    seat: Seat,
+    source: Seat,
+    /// Who owes an answer. It is taken however late, but nobody can push in unasked.
+    is_asked: [bool; SEATS],
+    ask_at: Moment,
+    turn: Duration,
+    begun: Option<Begun>,
+}
+
+/// A record of which some parts have come.
+struct Begun {
+    slot: u64,
+    parts: Vec<Bytes>,
+    /// What they take in memory.
+    bytes: usize,
+    attempts: u32,
+    until: Moment,
+}
+
+impl Refill {
+    pub(super) fn new(seat: Seat) -> Self {
+        Self {
+            seat,
+            source: seat,
+            is_asked: [false; SEATS],
+            ask_at: Moment::default(),
+            turn: FIRST_TURN,
+            begun: None,
+        }
+    }
+
+    /// Takes an answer, and gives the records that it makes whole. None of them is checked.
+    pub(super) fn handle_parts(
+        &mut self,
+        now: Moment,
+        gap: Gap,
+        (from, spot): (Seat, Spot),
+        parts: Vec<(Bytes, bool)>,
+    ) -> Option<Records> {
+        if parts.is_empty() {
+            self.handle_lack(now, from);
+            return None;
+        }
+        if spot != self.next(*gap?.start())
+            || (self.begun.is_some() && from != self.source)
+            || !mem::take(&mut self.is_asked[from.index()])
+        {
+            return None;
+        }
+        let (mut records, until) = (Vec::new(), now + self.turn);
+        for (part, is_last) in parts {
+            let slot = spot.height + records.len() as u64;
+            let fresh = || Begun { slot, parts: Vec::new(), bytes: 0, attempts: 0, until };
+            let begun = self.begun.get_or_insert_with(fresh);
+            (begun.bytes, begun.attempts) = (begun.bytes + part.len() + size_of::<Bytes>(), 0);
+            begun.parts.push(part);
+            records.extend(self.begun.take_if(|_| is_last).map(|it| it.parts));
+        }
+        self.source = from;
+        if records.is_empty() {
+            self.ask_at = now;
+        }
+        (!records.is_empty()).then_some((spot.height, records))
+    }
+
+    /// A colleague lacks what it was asked for.
+    pub(super) fn handle_lack(&mut self, now: Moment, from: Seat) {
+        if from == self.source {
+            self.ask_at = self.ask_at.min(now + RETRY);
+            self.give_up();
+        }
+    }
+
+    /// The records were sound, so the same colleague is asked for more.
+    pub(super) fn handle_stored(&mut self, now: Moment, gap: Gap) -> Option<(Seat, CatchUp)> {
+        self.turn = FIRST_TURN;
+        Some(self.ask(now, gap.filter(|_| self.source != self.seat)?))
+    }
+
+    /// The request that is due, if one is.
+    pub(super) fn poll(
+        &mut self,
+        now: Moment,
+        gap: impl FnOnce() -> Gap,
+    ) -> Option<(Seat, CatchUp)> {
+        if now < self.ask_at {
+            return None;
+        }
+        self.ask_at = now + RETRY;
+        let Some(gap) = gap() else {
+            self.give_up();
+            return None;
+        };
+        if let Some(it) = &self.begun {
+            if it.until <= now {
+                self.turn *= 2;
+            }
+            if it.until <= now
+                || it.slot != *gap.start()
+                || it.attempts >= ATTEMPTS
+                || it.bytes > MAX_BYTES
+            {
+                self.give_up();
+            }
+        }
+        if self.begun.is_none() {
+            self.source = self.source.others().find(|&it| it != self.seat).unwrap_or(self.source);
+        }
+        Some(self.ask(now, gap))
+    }
+
+    fn ask(&mut self, now: Moment, gap: RangeInclusive<u64>) -> (Seat, CatchUp) {
+        (self.ask_at, self.is_asked[self.source.index()]) = (now + PATIENCE, true);
+        let Spot { height: first, part: skipped } = self.next(*gap.start());
+        self.begun.iter_mut().for_each(|it| it.attempts += 1);
+        (self.source, CatchUp::WantArchive { first, skipped, last: *gap.end() })
+    }
+
+    /// Drops the record that is begun, if one is. Its sender must wait to be asked again.
+    fn give_up(&mut self) {
+        if self.begun.take().is_some() {
+            self.is_asked[self.source.index()] = false;
+        }
+    }
+
+    /// The part that is needed next, if `slot` is the first that the archive lacks.
+    fn next(&mut self, slot: u64) -> Spot {
+        if self.begun.as_ref().is_some_and(|it| it.slot != slot) {
+            self.give_up();
+        }
+        Spot { height: slot, part: self.begun.as_ref().map_or(0, |it| it.parts.len() as u32) }
+    }
+}
+
+#[cfg(test)]
+#[path = "refill_tests.rs"]
+mod tests;

@@ -1,0 +1,68 @@
+use super::*;
+
+const GAP: Gap = Some(7..=9);
+
+/// Seat 0, with a clock.
+struct Asker(Refill, Moment);
+
+impl Asker {
+    fn new() -> Self {
+        Self(Refill::new(Seat::ALL[0]), Moment::default())
+    }
+
+    /// Whom it asks after `pause`, and for which part of the first record.
+    fn asks(&mut self, pause: Duration) -> (usize, u32) {
+        self.1 += pause;
+        match self.0.poll(self.1, || GAP) {
+            Some((to, CatchUp::WantArchive { first: 7, skipped, last: 9 })) => {
+                (to.index(), skipped)
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Gives how many parts each record has that is whole now.
+    fn hears(&mut self, from: usize, part: u32, ends: &[bool]) -> Vec<usize> {
+        let parts = ends.iter().map(|&is_last| (Bytes::new(), is_last)).collect();
+        let whole =
+            self.0.handle_parts(self.1, GAP, (Seat::ALL[from], Spot { height: 7, part }), parts);
+        whole.iter().flat_map(|(_, records)| records).map(Vec::len).collect()
+    }
+}
+
+#[test]
+fn a_long_record_comes_from_one_colleague_through_lost_and_repeated_answers() {
+    let mut asker = Asker::new();
+    assert_eq!([Duration::ZERO, PATIENCE].map(|it| asker.asks(it)), [(1, 0), (2, 0)]);
+    asker.hears(1, 0, &[false; 2]);
+    assert_eq!([Duration::ZERO, PATIENCE].map(|it| asker.asks(it)), [(1, 2), (1, 2)]);
+    asker.hears(1, 0, &[false; 2]);
+    assert!(asker.hears(2, 2, &[true]).is_empty());
+    assert_eq!(asker.hears(1, 2, &[false, true, true, false]), [4, 1]);
+}
+
+#[test]
+fn a_colleague_who_falls_silent_or_loses_the_record_is_left_and_cannot_push_in_again() {
+    let mut asker = Asker::new();
+    asker.asks(Duration::ZERO);
+    asker.hears(1, 0, &[false]);
+    let pauses = [Duration::ZERO, PATIENCE, PATIENCE, PATIENCE];
+    assert_eq!(pauses.map(|it| asker.asks(it)), [(1, 1), (1, 1), (1, 1), (2, 0)]);
+    asker.hears(1, 0, &[false]);
+    asker.hears(2, 0, &[false]);
+    assert_eq!(asker.asks(Duration::ZERO), (2, 1));
+    asker.hears(2, 1, &[]);
+    assert_eq!(asker.asks(RETRY), (3, 0));
+}
+
+#[test]
+fn a_record_that_never_ends_is_given_up_and_the_next_colleague_gets_longer() {
+    let mut asker = Asker::new();
+    let (mut answers, mut asked) = ([0; 3], asker.asks(Duration::ZERO));
+    while let (from @ ..3, part) = asked {
+        asker.hears(from, part, &[false]);
+        answers[from] += 1;
+        asked = asker.asks(PATIENCE);
+    }
+    assert_eq!(answers, [0, 30, 60]);
+}
