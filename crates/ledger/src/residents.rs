@@ -171,6 +171,16 @@ pub struct Spoiled(pub BucketId);
 #[derive(Clone, Debug, Default)]
 pub struct Staging(BTreeMap<BucketId, Arc<Staged>>);
 
+/// What was staged at one instant, cheap to keep. It has no trees: were they shared, the next parcel
+/// would have to copy its bucket's whole.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct StagingSnapshot {
+    buckets: Vec<(HandOver, Residents, u32, Option<Hash>)>,
+    /// The [hash](Staging::hash) of it all, which is not written.
+    #[borsh(skip)]
+    pub hash: Hash,
+}
+
 #[derive(Clone, derive_more::Debug)]
 pub(crate) struct Staged {
     pub(crate) hand_over: HandOver,
@@ -253,6 +263,12 @@ impl Staging {
         const { Tag::new("kedge/staging") }.hash(&bytes)
     }
 
+    /// A copy to write out, which reads back as a `Staging`.
+    pub fn snapshot(&self) -> StagingSnapshot {
+        let each = self.0.values().map(|it| (it.hand_over, it.residents.clone(), it.next, it.base));
+        StagingSnapshot { buckets: each.collect(), hash: self.hash() }
+    }
+
     /// Takes the parcel if it is the one that is wanted. Any other has no effect.
     pub(crate) fn add(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
         let Parcel { hand_over, first, ref accounts, is_last } = *parcel;
@@ -284,8 +300,7 @@ impl Staging {
 /// Every hash is computed afresh, so what is read back counts as whole only if it is.
 impl BorshSerialize for Staging {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let all = self.0.values().map(|it| (it.hand_over, &it.residents, it.next, it.base));
-        Vec::from_iter(all).serialize(writer)
+        self.snapshot().serialize(writer)
     }
 }
 

@@ -13,7 +13,7 @@ use kedge_committee::{Moment, Position};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
     Evidence, Executor, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, ShardId, Size,
-    State, Trees, Witness,
+    Staging, State, Trees, Witness,
 };
 use kedge_service::{Finality, Refusal};
 
@@ -77,7 +77,7 @@ pub(crate) struct Diverged(pub(crate) Height);
 impl Chain {
     /// The chain of a shard that has done nothing yet.
     pub fn origin(state: State) -> Self {
-        Self::resume(state, Seal::default(), None, Default::default())
+        Self::resume(state, Default::default(), None, Default::default())
     }
 
     /// The last entry that has been applied.
@@ -140,14 +140,15 @@ impl Chain {
 
     pub(crate) fn resume(
         state: State,
-        seal: Seal,
+        (applied, staging): (Position, Staging),
         anchor: Option<Arc<Anchor>>,
         (outbox, departed): (Outbox, Departed),
     ) -> Self {
         let (mut executor, trees) = state.split();
-        executor.restage(seal.staging.clone());
+        let seal = Seal::new(applied, &staging);
+        executor.restage(staging);
         Self {
-            applied: seal.position,
+            applied,
             open_directory: Directory::default(),
             recent: VecDeque::new(),
             archived: trees.summary().height,

@@ -9,7 +9,8 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, EvidenceError, Genesis, Hash, Height, Residents, ShardId, Snapshot, Staging, State, Tag,
+    Anchor, EvidenceError, Genesis, Hash, Height, Residents, ShardId, Snapshot, Staging,
+    StagingSnapshot, State, Tag,
 };
 
 use crate::{Chain, departed::Departed, outbox::Outbox};
@@ -17,16 +18,20 @@ use crate::{Chain, departed::Departed, outbox::Outbox};
 const VERSION: u8 = 1;
 
 /// What a block's members agree on at its seal, besides the state. Its header commits to this.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub(crate) struct Seal {
     /// The last entry that was applied before the next block began.
     pub(crate) position: Position,
-    pub(crate) staging: Staging,
+    pub(crate) staging: StagingSnapshot,
 }
 
 impl Seal {
+    pub(crate) fn new(position: Position, staging: &Staging) -> Self {
+        Self { position, staging: staging.snapshot() }
+    }
+
     pub(crate) fn hash(&self) -> Hash {
-        let bytes = borsh::to_vec(&(self.position, self.staging.hash()));
+        let bytes = borsh::to_vec(&(self.position, self.staging.hash));
         const { Tag::new("kedge/seal") }.hash(&bytes.expect("writing to memory cannot fail"))
     }
 }
@@ -92,21 +97,21 @@ impl Checkpoint {
         if version != VERSION {
             return Err(CheckpointError::Version(version));
         }
-        let (seal, anchor, outbox): (Seal, Arc<Anchor>, Outbox) =
+        let (position, staging, anchor, outbox): (Position, Staging, Arc<Anchor>, Outbox) =
             BorshDeserialize::deserialize_reader(&mut reader)?;
         let (departed, state): (_, State) = borsh::from_reader(&mut reader)?;
         anchor.check(genesis)?;
         if anchor.header.shard() != shard || anchor.header.state != *state.summary() {
             return Err(CheckpointError::State);
         }
-        if anchor.header.checkpoint != seal.hash() {
+        if anchor.header.checkpoint != Seal::new(position, &staging).hash() {
             return Err(CheckpointError::Seal);
         }
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
         let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
-        Ok(Chain::resume(state, seal, Some(anchor), (outbox, departed)))
+        Ok(Chain::resume(state, (position, staging), Some(anchor), (outbox, departed)))
     }
 }
 
@@ -128,7 +133,7 @@ mod tests {
         stage(&mut state, &departure);
         let block = ledger.block(&mut state, [ledger.pay(transfer(1, 0, 2, 5))]).block;
         let (executor, _) = state.split();
-        let seal = Seal { position: Position::default(), staging: executor.staging().clone() };
+        let seal = Seal::new(Position::default(), executor.staging());
         let anchor = ledger.anchor_one(Header { checkpoint: seal.hash(), ..block.header });
         let mut outbox = Outbox::default();
         ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle));
@@ -157,7 +162,7 @@ mod tests {
         let (genesis, mut checkpoint) = checkpoint();
         assert!(read(&genesis, &encode(&checkpoint)).unwrap().has_staged());
 
-        checkpoint.seal.staging = Staging::default();
+        checkpoint.seal.staging = Staging::default().snapshot();
         assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
     }
 

@@ -185,6 +185,7 @@ impl Replica {
                 self.fetch.handle_chunk(outlet, (&self.kind, &self.checkpoints), seat, chunk);
             }
             (Some(seat), Message::CatchUp(CatchUp::Archive { first, skipped, parts })) => {
+                outlet.counters.add("records_continued", u64::from(skipped > 0));
                 let spot = Spot { height: first, part: skipped };
                 self.archivist.handle_parts(now, seat, spot, parts);
             }

@@ -55,12 +55,12 @@ impl Chain {
         self.open_size().operations == 0
             && self.finality().height == self.closed()
             && (self.applied.index.0 - position.index.0 > MAX_IDLE_ENTRIES
-                || staging.hash() != self.executor.staging().hash())
+                || staging.hash != self.executor.staging().hash())
     }
 
     /// Takes note of the block that has just been closed, and gives what its header must commit to.
     pub(super) fn note_seal(&mut self, position: Position) -> Hash {
-        let seal = Seal { position, staging: self.executor.staging().clone() };
+        let seal = Seal::new(position, self.executor.staging());
         let (snapshot, own) = (self.executor.closed(), &mut self.checkpointing);
         if matches!(own.stage, Stage::AtNextSeal) {
             own.stage = Stage::AwaitingAnchor(seal.clone(), snapshot.clone());

@@ -4,7 +4,7 @@ use kedge_ledger::{
     AccountId, Amount, BucketId, Decline, Epoch, Height, Home, Record,
     testing::{account, shard},
 };
-use kedge_service::{Query, Reply, Request};
+use kedge_service::{Query, Readiness, Reply, Request};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
 use crate::sim::{
@@ -284,7 +284,7 @@ fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed
     Ok(())
 }
 
-/// Each part of the record takes an answer of its own, and three colleagues in four forge them.
+/// Each part of the record takes an answer of its own. All colleagues forge them, and then all but one.
 #[test]
 fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() -> Check {
     let mut plan = large_bucket();
@@ -292,13 +292,21 @@ fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() 
     let mut run = Run::started(plan)?;
     run.begin_move(1);
     run.await_epoch(1, 1)?;
-    run.run_loaded(seconds(5))?;
+    // The source's log must be cut, or replaying it would make the record again.
+    for _ in 0..20 {
+        run.pay(2, 4)?;
+        run.run_for(millis(300))?;
+    }
 
-    let (_, [emptied, liars @ ..]) = run.leader_and_followers(committee(0))?;
-    run.world.liars.lies.extend(liars.map(|liar| (liar, Lie::Archive)));
+    let (honest, [emptied, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.liars.lies.extend(committee(0).members().map(|liar| (liar, Lie::Archive)));
     run.restart_empty(emptied)?;
     run.run_for(seconds(10))?;
+    let readiness = |run: &Run| run.world.status(emptied).map(|it| it.readiness);
     assert!(run.world.faults.get("forged_departed") > 0);
+    assert_eq!(readiness(&run), Some(Readiness::FillingHistory));
+    run.world.liars.lies.remove(&(honest, Lie::Archive));
+    run.wait_for(|run| (readiness(run) != Some(Readiness::Healthy)).then(|| "holes".into()))?;
 
     // The first and the last of each run, and one that never was.
     let slots = [1, 4095, 4096, 8191, 8192, 8999, 9000];
