@@ -54,7 +54,7 @@ with age. A file for each run of heights would need merging, and a scan of each 
 start. We did not build that. Instead a fixed range of heights shares a file that begins with a slot
 for each, so any order of arrival is the same case, and a hole is a blank slot. Slots are written
 only after their records are synced. That costs a second sync, off the hot path, and means that a
-start reads no record.
+start reads no record. (A record has since become [a list of parts](020-moving-buckets.md#buckets-of-any-size).)
 
 With records of 200 KB: 0.54-0.68 ms to put and sync one, 46-55 us to read one from the page cache,
 and 0.5-0.6 ms to open an archive of 2,000.

@@ -135,7 +135,7 @@ In the same test, run at the same time, no credit on that channel took over 2.3 
 before it: the load average was 115. The move took 15.1 s in place of 12.4. None of the bucket's accounts changed in that run. In the simulator,
 one payment during the copying of 9,000 accounts makes 9,002 fetched.
 
-There is one round of copying, as at most 2,097,152 accounts take seconds. A copy that nobody comes for would stay in
+There is one round of copying, as even millions of accounts take only seconds. A copy that nobody comes for would stay in
 checkpoints for good, so the destination's leader drops it after 30 s, by an entry in the log.
 
 ## What a move costs the others
@@ -175,9 +175,48 @@ has been silent for a second, or waits for a bucket.
 With all this, `kedge-lab sim --seeds 0..2600` adopted 15,558 buckets, hashed 13,304 ahead and dropped copies in 35 runs. Two fifths of
 the seeds copy any move of two accounts ahead. None failed, and none of 100,000 tampered proofs was accepted.
 
+## Buckets of any size
+
+A bucket of over 2,097,152 accounts used to be refused. The source archived it in one record with its block, at 52 bytes an account, and
+a record could have 256 MiB. We went through all that a larger one would meet. Snapshots, exports and checkpoints already travelled in chunks.
+The archive did not.
+
+| | for 20 million accounts |
+|---|---|
+| raise the limits | A message of 1 GB, which a colleague has one second to send. Sizes are u32, so it would end at 82 million anyway. |
+| cut the record's bytes into chunks | It can be stored and sent. But a feed, a statement or a past balance that meets that block decodes 1 GB. |
+| a second archive, for accounts | Its own holes, pruning and scrubbing, and a block that is there while its accounts are not. |
+| **one record in parts: the block, a guide, and runs of 4,096 accounts** | A block reads as if it had moved nothing. One account costs the guide (39 KB), a run (229 KB), and the record's contents (98 KB) for each. |
+
+Only the last was built. A record's slot now points at its contents, which has each part's place and checksum. The slot is still written
+last, so a record is there whole or not at all, and holes, pruning and the order of syncs are as they were. The price is a second small
+read for every record. Scrubbing takes 16 parts a step.
+
+A colleague's parts prove nothing until the last has come and the bucket has its root. So they all come from one colleague, and
+only what was checked is stored, encoded afresh. **Our first draft let a liar keep the floor:** it could send parts without end, or begin again
+unasked whenever it was dropped. Now an answer must have been asked for, and a colleague gets 30 s for a record. That doubles each time it runs
+out, so an honest one on a slow link gets through.
+
+**The limit that we had not listed was on the core thread.** The copy of the staged buckets that is kept for a checkpoint shared their
+trees, so the next parcel copied a whole tree: 384 MB for six million accounts. We saw it as acknowledgements that stalled, again and again, while the
+bucket was copied. That copy now has no trees, which are never written anyway.
+
+On `kedge dev --proof-ms 200`, `kedge open` gave one bucket six million accounts with keys of their own, which is 336 MB in the archive.
+`kedge move` sent it during `kedge bench --workload peak --rate 300 --check`. All 12,129 payments were credited, every balance matched,
+and no leader changed. A member's memory peaked at 1.0 GB in the source and 1.3 GB in the destination. Then each of the source's five disks was
+emptied in turn. Each member fetched that record in 147 answers, and became healthy. With only such copies left, a past balance and a
+statement of moved accounts were right, and the audit passed at a height before the move and one after. The machine was too busy for its times to mean anything.
+
+**The first such run showed nothing about refilling.** The newest checkpoint was older than the move, so the member made the record again from its log.
+The scenario had the same flaw, and now asserts that forged parts were sent.
+
+`kedge-lab sim --seeds 0..4000` fetched a record in several answers in 156 of its runs, and none failed. Forged parts came up only 6 times,
+so `an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie` sees to those.
+
 ## Not done
 
-A bucket of *any* size still does not move. Past 2,097,152 accounts it is refused, because the source archives it in one record
-with its block. Records in parts would need their own scrubbing, mending and checks, and the target has 10,000 accounts in a bucket.
-So writing that record, off the core thread, takes time in proportion to the bucket, and a few steps on the core thread copy one
-pointer for each 128 accounts.
+- Nothing over six million accounts was tried, for want of disk.
+- One damaged part makes a hole of its whole record. That is fetched again, and the old bytes stay in the file.
+- A member that refills such a record holds all of it in memory, up to 16 GiB, and a liar's scattered accounts take far more once decoded.
+  Later blocks wait for the archive while it is checked or written.
+- A few steps on the core thread copy one pointer for each 128 accounts, and the bucket's memory is freed there.
