@@ -127,6 +127,7 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
         let config = Config {
             genesis: genesis.clone(),
             certificate: authority.certify(node),
+            strain: Arc::default(),
             network: kedge_client::Network::new(
                 genesis.clone(),
                 &authority.pem(),

@@ -26,7 +26,7 @@ use kedge_ledger::{Genesis, Input, check_inputs};
 use kedge_service::{Overload, Refusal, Request};
 use parking_lot::Mutex;
 
-use crate::{Backend, Call, Responder, limits::CROWDED};
+use crate::{Backend, Call, Responder, Strain, limits::CROWDED};
 
 /// The tokens share a batch of about this many orders. Larger ones are hardly cheaper, and keep their
 /// first waiting.
@@ -54,9 +54,13 @@ pub(crate) struct Checker(Sender<(u64, Vec<Submission>)>);
 
 impl Checker {
     /// Starts the thread, which ends when the checker is dropped.
-    pub(crate) fn start(genesis: Arc<Genesis>, backend: Arc<dyn Backend>) -> io::Result<Self> {
+    pub(crate) fn start(
+        genesis: Arc<Genesis>,
+        backend: Arc<dyn Backend>,
+        strain: Arc<Strain>,
+    ) -> io::Result<Self> {
         let (sender, parcels) = channel();
-        let desk = Desk { genesis, backend, queues: BTreeMap::new(), echo: Arc::default() };
+        let desk = Desk { genesis, backend, strain, queues: BTreeMap::new(), echo: Arc::default() };
         thread::Builder::new().name("signatures".into()).spawn(move || desk.run(&parcels))?;
         Ok(Self(sender))
     }
@@ -90,6 +94,7 @@ impl Echo {
 struct Desk {
     genesis: Arc<Genesis>,
     backend: Arc<dyn Backend>,
+    strain: Arc<Strain>,
     queues: BTreeMap<u64, Queue>,
     echo: Arc<Echo>,
 }
@@ -151,7 +156,7 @@ impl Desk {
         let part = |(token, (input, responder))| (input, (token, responder));
         let (inputs, senders): (Vec<_>, Vec<_>) = batch.into_iter().map(part).unzip();
         let began = Instant::now();
-        let checked = check_inputs(&self.genesis, inputs);
+        let checked = self.strain.watch(|| check_inputs(&self.genesis, inputs));
         let penalty = (began.elapsed() * PENALTY).min(MAX_PENALTY);
 
         let mut calls = Vec::with_capacity(checked.len());

@@ -21,6 +21,7 @@ mod node;
 mod pace;
 mod port;
 mod room;
+mod strain;
 mod tokens;
 
 use std::{io, sync::Arc, time::Duration};
@@ -34,6 +35,7 @@ use kedge_api::{
 use kedge_client::Network;
 use kedge_ledger::Genesis;
 pub use limits::Settings;
+pub use strain::{Strain, thread_cpu_time};
 use tokio::{net::TcpListener, sync::watch};
 use tonic::{
     service::{Routes, interceptor::InterceptedService},
@@ -60,6 +62,8 @@ pub struct Config {
     pub network: Arc<Network>,
     /// The limits.
     pub settings: Settings,
+    /// Whether the node is short of processor time. Its own checks of signatures should tell it too.
+    pub strain: Arc<Strain>,
 }
 
 /// Why a gateway cannot serve.
@@ -92,12 +96,12 @@ pub async fn serve(
     backend: Arc<dyn Backend>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
-    let Config { genesis, certificate, network, settings } = config;
+    let Config { genesis, certificate, network, settings, strain } = config;
     let tokens = Tokens::new(genesis.clone(), network.clone());
     let ready = backend.ready();
-    let checker = Checker::start(genesis.clone(), backend.clone())?;
-    let gateway =
-        Arc::new(Gateway { genesis, network, backend, checker, limits: Limits::new(settings) });
+    let checker = Checker::start(genesis.clone(), backend.clone(), strain.clone())?;
+    let limits = Limits::new(settings, strain);
+    let gateway = Arc::new(Gateway { genesis, network, backend, checker, limits });
 
     let web = http::routes(gateway.clone(), tokens.clone());
     let node = node_server::NodeServer::new(node::Service(gateway.clone()))

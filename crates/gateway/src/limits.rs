@@ -1,7 +1,10 @@
 //! How much callers can make a node hold. Each kind of work has room of its own, so that a flood
 //! of one kind starves no other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kedge_api::Error;
 use kedge_service::{Gauges, Overload, Refusal, Request};
@@ -14,6 +17,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use crate::{
+    Strain,
     pace::{Pace, Turn},
     room::{Holdings, Lease, Room},
     tokens::Caller,
@@ -40,6 +44,8 @@ const BYTE_COST: Duration = Duration::from_nanos(4);
 const READ_BURST: Duration = Duration::from_millis(200);
 /// The same for refusals, which come by the thousand to every client of a leader that steps down.
 const REFUSAL_BURST: Duration = Duration::from_secs(2);
+/// How many times dearer reads are while the node is under [`Strain`].
+const STRAINED_COST: u32 = 8;
 /// The most messages waiting to be written to one stream.
 const STREAM_MESSAGES: usize = 2;
 
@@ -117,6 +123,7 @@ pub(crate) struct Limits {
     waiting: Room,
     reading: Pace,
     refusing: Pace,
+    strain: Arc<Strain>,
 }
 
 /// What one token is using of the [`Limits`].
@@ -143,7 +150,7 @@ impl Default for Usage {
 }
 
 impl Limits {
-    pub(crate) fn new(settings: Settings) -> Self {
+    pub(crate) fn new(settings: Settings, strain: Arc<Strain>) -> Self {
         let [
             streams,
             orders,
@@ -182,6 +189,7 @@ impl Limits {
             waiting,
             reading,
             refusing,
+            strain,
         }
     }
 
@@ -200,7 +208,7 @@ impl Limits {
             Request::AwaitDelivery(_) => (&usage.reading, 0),
             _ => (&usage.searching, 0),
         };
-        self.reading.pay(turn, CALL_COST).await;
+        self.pay_for_read(turn, CALL_COST).await;
         usage.reads.clone().acquire_many_owned(reads).await.map_err(|_| FULL)
     }
 
@@ -208,8 +216,13 @@ impl Limits {
     pub(crate) async fn pay_for_reply(&self, usage: &Usage, length_bytes: usize) {
         let cost = BYTE_COST * length_bytes as u32;
         if cost > CALL_COST {
-            self.reading.pay(&usage.reading, cost).await;
+            self.pay_for_read(&usage.reading, cost).await;
         }
+    }
+
+    async fn pay_for_read(&self, turn: &Turn, cost: Duration) {
+        let is_strained = self.strain.is_felt(Instant::now());
+        self.reading.pay(turn, if is_strained { cost * STRAINED_COST } else { cost }).await;
     }
 
     /// Waits until refusals that took this much processor time are paid for.

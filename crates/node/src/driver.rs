@@ -7,7 +7,7 @@ use std::{
 };
 
 use kedge_committee::{BootId, Moment};
-use kedge_gateway::{Backend, Call, Responder};
+use kedge_gateway::{Backend, Call, Responder, Strain};
 use kedge_host::{Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
 use kedge_ledger::{NodeId, Timestamp};
 use kedge_service::{Counters, Failure, Finality, Readiness, Reply, RequestId};
@@ -120,6 +120,7 @@ pub(crate) struct Driver {
     pub(crate) links: Links,
     pub(crate) book: Arc<AddressBook>,
     pub(crate) door: Arc<Door>,
+    pub(crate) strain: Arc<Strain>,
 }
 
 impl Driver {
@@ -128,8 +129,8 @@ impl Driver {
         let runtime = self.opener.config.settings.runtime;
         let checkers = Arc::new(Checkers::new(runtime.signature_threads.get()));
         loop {
-            let lanes =
-                Lanes::new(self.door.inbox.clone(), checkers.clone(), runtime.prover_processors);
+            let (inbox, strain) = (self.door.inbox.clone(), self.strain.clone());
+            let lanes = Lanes::new(inbox, strain, checkers.clone(), runtime.prover_processors);
             let mut boot = Boot { host, lanes, asked: Asked::default(), messages_dropped: 0 };
             let halt = boot.run(&mut self)?;
             self.door.ready.send_replace(false);

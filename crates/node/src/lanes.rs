@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kedge_gateway::Strain;
 use kedge_host::{Job, Lane};
 use kedge_ledger::{Checked, Genesis, Piece, Threads};
 use kedge_proof::Cpu;
@@ -26,6 +27,7 @@ const BURN_STEPS: u64 = 4096;
 /// The lanes of one host.
 pub(crate) struct Lanes {
     inbox: Arc<Inbox>,
+    strain: Arc<Strain>,
     burner: Burner,
     /// Whether the log has been written to since the lane of queries last looked.
     has_written: Arc<AtomicBool>,
@@ -40,9 +42,15 @@ struct Worker {
 
 impl Lanes {
     /// `shared` is how many processors the provers of all the nodes on this machine may claim.
-    pub(crate) fn new(inbox: Arc<Inbox>, checkers: Arc<Checkers>, shared: Option<usize>) -> Self {
+    pub(crate) fn new(
+        inbox: Arc<Inbox>,
+        strain: Arc<Strain>,
+        checkers: Arc<Checkers>,
+        shared: Option<usize>,
+    ) -> Self {
         Self {
             inbox,
+            strain,
             burner: Burner::new(checkers, shared),
             has_written: Arc::default(),
             workers: Vec::new(),
@@ -83,14 +91,15 @@ impl Lanes {
     fn start(&self, lane: Lane) -> io::Result<Worker> {
         let (jobs, queue) = channel::<Job>();
         let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
-        let has_written = self.has_written.clone();
+        let (has_written, strain) = (self.has_written.clone(), self.strain.clone());
         let thread = thread::Builder::new().name(process::thread_name(lane)).spawn(move || {
             if lane == Lane::Prove {
                 process::give_way();
             }
             let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
             for job in queue {
-                let done = job.run(&mut burner);
+                let run = || job.run(&mut burner);
+                let done = if lane == Lane::Check { strain.watch(run) } else { run() };
                 burner.ground.release();
                 inbox.push_done(done);
                 if let Some(thrift) = &mut thrift {

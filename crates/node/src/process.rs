@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use kedge_gateway::thread_cpu_time;
 use kedge_host::Lane;
 use kedge_store::FjallIndex;
 #[cfg(target_os = "linux")]
@@ -105,16 +106,8 @@ pub(crate) fn abstract_address(name: &str) -> io::Result<SocketAddr> {
     Err(io::Error::new(io::ErrorKind::Unsupported, name))
 }
 
-pub(crate) fn thread_cpu_time() -> Duration {
-    read_clock(ClockId::ThreadCPUTime)
-}
-
 pub(crate) fn cpu_time() -> Duration {
-    read_clock(ClockId::ProcessCPUTime)
-}
-
-fn read_clock(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("CPU time is not negative")
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 
 /// How much memory the process holds, where the system tells.

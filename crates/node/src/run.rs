@@ -137,21 +137,23 @@ impl Start {
         let (peers, clients) = (peers.listen()?, clients.listen()?);
         follow_files(&config, book.clone(), tls.clone());
         let door = Door::new(inbox.clone());
-        let gateway =
-            kedge_gateway::serve(clients, gateway(&config, network, &tls), door.clone(), pending());
+        let gateway = gateway(&config, network, &tls);
+        let strain = gateway.strain.clone();
+        let gateway = kedge_gateway::serve(clients, gateway, door.clone(), pending());
         tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
 
         let directory = book.peers.subscribe();
         let endpoint = Endpoint::new(*node, genesis.clone(), tls, directory, settings.links, inbox);
         let links = Links::start(endpoint, peers, Handle::current());
         tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
-        Driver { opener, arrivals, links, book, door }.run(host)
+        Driver { opener, arrivals, links, book, door, strain }.run(host)
     }
 }
 
 fn gateway(config: &Config, network: Arc<Network>, tls: &Tls) -> kedge_gateway::Config {
     let (genesis, settings) = (config.genesis.clone(), config.settings.gateway);
-    kedge_gateway::Config { genesis, certificate: tls.certificate.clone(), network, settings }
+    let (certificate, strain) = (tls.certificate.clone(), Arc::default());
+    kedge_gateway::Config { genesis, certificate, network, settings, strain }
 }
 
 fn follow_files(config: &Config, book: Arc<AddressBook>, tls: Tls) {

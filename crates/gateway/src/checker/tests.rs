@@ -39,7 +39,8 @@ impl Rig {
     fn new() -> Self {
         let (ledger, shard) = (Setup::new(1, [1, 1]).build(), Arc::<Shard>::default());
         let (genesis, backend) = (Arc::new(ledger.genesis.clone()), shard.clone());
-        let desk = Desk { genesis, backend, queues: BTreeMap::new(), echo: Arc::default() };
+        let (strain, queues, echo) = Default::default();
+        let desk = Desk { genesis, backend, strain, queues, echo };
         let (way_back, answers) = mpsc::unbounded_channel();
         let time = Instant::now() + Duration::from_secs(3600);
         Self { ledger, shard, desk, time, way_back, answers }

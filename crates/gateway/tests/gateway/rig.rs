@@ -76,6 +76,7 @@ impl Rig {
                 certificate: authority.certify(node),
                 network: Network::new(genesis.clone(), &cluster.authority, &cluster.nodes).unwrap(),
                 settings,
+                strain: Arc::default(),
             };
             (node, Process::start(listener, config, Fake(node, world.clone())))
         };
