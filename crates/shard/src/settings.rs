@@ -53,7 +53,8 @@ pub struct LimitSettings {
     /// How late two provers may be at once, or by their proofs' cost if that is more, before they
     /// count as starved. They give way to orders, and a storm leaves them little.
     pub prover_lag_ms: u32,
-    /// The most orders that the open block takes while they are.
+    /// The most orders that the open block takes while they are. It is also what counts as a heavy
+    /// block, and those come half as often while proofs are slow.
     pub starved_orders: u64,
     /// Anchored receipts that one destination has not credited. Past this, payments to it are
     /// declined as busy.

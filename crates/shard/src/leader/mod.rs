@@ -181,9 +181,10 @@ impl Leader {
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
+            let may_grow = self.room.is_worth_doubling(context);
             let cost = context.settings.proof.of_orders(self.room.seal().operations);
             self.last_seal = index;
-            self.next_seal = context.now + self.turns.pace(context, cost, &followers);
+            self.next_seal = context.now + self.turns.pace(context, cost, may_grow, &followers);
         }
         if self.is_block_empty() {
             self.departures.begin_block(context, chain, &mut self.room, log);

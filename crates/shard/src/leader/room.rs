@@ -48,6 +48,13 @@ impl Room {
         (self.orders + self.credits).operations
     }
 
+    /// Whether the open block is of a heavy load, and yet one of twice its size would fit.
+    pub(crate) fn is_worth_doubling(&self, context: &Context) -> bool {
+        let size = self.orders + self.credits;
+        self.orders.operations >= context.settings.limits.starved_orders
+            && (size + size).fits(share(context))
+    }
+
     pub(crate) fn add_orders(&mut self, size: Size) {
         self.orders = self.orders + size;
     }

@@ -23,6 +23,9 @@ const DAWDLING: Duration = millis(3000);
 /// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
 /// that did, and at least as long as a prover takes to try two more verifiers.
 const STRANDED: (u32, Duration) = (4, millis(500));
+/// A proof is slow if it takes this many hundredths of its cost. With the usual settings, its payments
+/// have then waited over 2 s already.
+const SLOW_PERCENT: u32 = 140;
 /// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
 /// long before it has replayed it, and would sit on its turn until then.
 const MAX_LAG: u64 = 2;
@@ -53,6 +56,8 @@ pub(crate) struct Turns {
     last_chosen: Seat,
     /// How long the latest follower's proof took, from its turn until it went to the verifiers.
     last_took: Duration,
+    /// Whether each of the latest two proofs was slow. One alone may just have had a bad machine.
+    were_slow: [bool; 2],
     shunned_until: [Moment; SEATS],
     form: Form,
 }
@@ -66,6 +71,7 @@ impl Turns {
             executed: [chain.sealed(); SEATS],
             last_chosen: context.seat,
             last_took: Duration::ZERO,
+            were_slow: [false; 2],
             shunned_until: Default::default(),
             form: Form::new(context.now),
         }
@@ -84,6 +90,7 @@ impl Turns {
                 if submitted && turn.submitted_at.is_none() {
                     let took = context.now.since(turn.assigned_at);
                     self.form.note_proof(seat, turn.cost, took);
+                    self.were_slow = [self.were_slow[1], took > turn.cost * SLOW_PERCENT / 100];
                     self.last_took = if seat == context.seat { self.last_took } else { took };
                 }
                 turn.prover = Some(seat);
@@ -154,9 +161,21 @@ impl Turns {
 
     /// How long after a block of this cost the next may be sealed. Were dear blocks sealed whenever a
     /// prover is free, all would start together, and the block after them wait for a whole proof.
-    pub(crate) fn pace(&self, context: &Context, cost: Duration, followers: &[Seat]) -> Duration {
+    ///
+    /// Slow provers are short of processor time. If blocks `may_grow`, up to half of the proofs are
+    /// then saved, unless their fixed cost is too small to matter.
+    pub(crate) fn pace(
+        &self,
+        context: &Context,
+        cost: Duration,
+        may_grow: bool,
+        followers: &[Seat],
+    ) -> Duration {
         let provers = self.provers(context, followers).count().max(1) as u32;
-        millis(context.settings.block.interval_ms).max(cost / provers)
+        let interval = millis(context.settings.block.interval_ms);
+        let usual = interval.max(cost / provers);
+        let thrifty = (2 * interval).min(context.settings.proof.of_orders(0));
+        if may_grow && self.were_slow == [true; 2] { usual.max(thrifty) } else { usual }
     }
 
     pub(crate) fn advance(

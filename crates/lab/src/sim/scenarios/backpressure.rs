@@ -53,6 +53,36 @@ fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Ch
     Ok(())
 }
 
+/// How many blocks are sealed in twenty intervals, if proofs should take two and do take `proof_ms`.
+/// About two payments come in each interval.
+fn sealed_with(proof_ms: u32, starved_orders: u64, block_operations: u64) -> Check<u64> {
+    let mut plan = Plan::quiet(1);
+    (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (400, starved_orders);
+    (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (block_operations, 1);
+    let mut run = Run::started(plan)?;
+    let (leader, followers) = run.leader_and_followers(committee(0))?;
+    for node in followers {
+        run.call(node, Request::SetProofCost { cpu_ms: proof_ms, cpu_us_per_transfer: 0 })?;
+    }
+    let mut sealed = Vec::new();
+    for _ in 0..60 {
+        run.pay(0, 1)?;
+        run.run_for(millis(95))?;
+        sealed.extend(run.world.status(leader).map(|status| status.sealed.0));
+    }
+    run.finish().map(|()| sealed[59] - sealed[19])
+}
+
+#[test]
+fn only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow() -> Check {
+    let near = |blocks: u64, expected| assert!(blocks.abs_diff(expected) <= 2, "{blocks} blocks");
+    near(sealed_with(600, 1, 64)?, 10);
+    near(sealed_with(500, 1, 64)?, 20);
+    near(sealed_with(600, 8, 64)?, 20);
+    near(sealed_with(600, 1, 4)?, 20);
+    Ok(())
+}
+
 /// To the leader, provers whose proofs are dearer than it thinks look just like starved ones.
 const STARVE: Request = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
 
