@@ -101,6 +101,22 @@ runner with three fresh seeds: [1,891,185 operations](../docs/fault-testing.md#t
 The reviewer also read 353a048, 181fa9f, c1c8156 and 545068d. They change whom a prover asks first, and drop one
 message at a member that is stopping, so they can cost only time. None touches a test that was there, and the last adds two.
 
+### Once it was widened
+
+These were on one busy machine. A whole run has two ledgers, and the second prunes.
+
+| `python -m review` | commit | calls | records | faults | large bucket's moves | violations |
+|---|---|--:|--:|--:|--:|--:|
+| with no flags | f7c722a | 197,250; 79,325 | 467,152; 200,205 | 380; 145 | 66; 26 | 0; 0 |
+| `--dev --seconds 100` | f7c722a | 132,885; 72,811 | 333,875; 179,042 | 187; 143 | 33; 23 | 0; 0 |
+| `--quick` | f7c722a | 19,630 | 52,492 | 23 | 3 | 0 |
+| `--pruned` | aa75602 | 77,092 | 208,481 | 136 | 19 | 0 |
+| `--seconds 100` | aa75602 | 125,791; 89,258 | 351,550; 222,991 | 194; 151 | 30; 25 | 0; 1, of the checker's |
+
+That one was a height that was refused while every shard still kept its block for it. But an account that was asked for was
+in flight there, and is shown as it left, from a block that was old enough to go. The rule now allows just that, and the same
+record passes. Before these runs it had also wrongly objected to a cursor at the very start of a new shard.
+
 ## What was found
 
 **No wrong answer from the ledger, and no attack that worked.**

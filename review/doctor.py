@@ -234,7 +234,7 @@ def an_outcome_is_pruned_with_no_retention(entries):
 
 @breaks("retention")
 def a_height_is_pruned_too_soon(entries):
-    forget(entries, 10**4, "balances", {"reason": "pruned"}, anchored_height=1)
+    forget(entries, 10**4, "balances", {"reason": "pruned"}, anchored_height=1, accounts=[BANK])
 
 
 @breaks("retention")

@@ -76,7 +76,7 @@ class Pruning:
         self.require(is_right, "the cursor passes over what is kept", entry)
 
     def judge_height(self, entry):
-        """Some shard's block at that height is old."""
+        """Some shard's block at that height is old, or the last before an account left it."""
         if (height := entry["anchored_height"]) is None:
             height = self.checker.final_height(entry["began"])
 
@@ -84,5 +84,11 @@ class Pruning:
             count = bisect_right(feed, height, key=lambda it: it.height)
             return self.is_old(shard, feed[count - 1].block if count else 0, entry)
 
-        is_right = any(is_old(*it) for it in self.books.feeds.items())
+        # An account that is in flight is shown as it left.
+        buckets = {it % BUCKETS for it in entry["accounts"]}
+        sent = [it.sent for it in self.books.in_flight(height)]
+        moves = [it for it in sent if it.record.get("bucket") in buckets]
+        is_right = any(is_old(*it) for it in self.books.feeds.items()) or any(
+            self.is_old(it.record["shard"], it.block - 1, entry) for it in moves
+        )
         self.require(is_right, "a recent height is not kept", entry)
