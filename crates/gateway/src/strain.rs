@@ -27,7 +27,7 @@ impl Strain {
     pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
         let (began, used) = (Instant::now(), thread_cpu_time());
         let result = work();
-        let (used, now) = (thread_cpu_time() - used, Instant::now());
+        let (used, now) = (thread_cpu_time().saturating_sub(used), Instant::now());
         self.note(now, (now - began).saturating_sub(used));
         result
     }
