@@ -143,7 +143,7 @@ with the question (`945b7f2`).
 ## What is still wrong
 
 - **A storm finishes 66% of capacity,** not 80%. Reads keep their share however far behind the provers are.
-  They should give way, but only the leader knows when.
+  They should give way, but only the leader knows when. [014](014-storms.md#measured-again) has since found another way.
 - **A flooded channel swings** between admitting all and nothing, every six seconds. The destination never idles.
 - **60,000 receipts a second to one account** have a credit p99 of 2.3 s on one machine, not 1.7.
 
