@@ -113,4 +113,6 @@ hang together need a reader, or a forger that redoes the hashes, as `kedge-lab t
 - `a_checkpoint_gives_a_member_nothing_to_sign_and_leaves_those_blocks_to_the_log`
 - `a_checkpoint_whose_tips_are_old_missing_or_out_of_order_is_refused`
 
-Seed 120079 passes now, which shows little: a longer header moves the bit that it flips.
+Seed 120079 passes now, which shows little: a longer header moves the bit that it flips. So do all 40,000 at 0eb0138
+([the report](../docs/results/simulation-0eb0138.json)), in which 5,562 checkpoints were forged and no piece was left out for want of accounts.
+The fixes [cost no time that we can measure](../docs/performance.md#on-one-machine).
