@@ -98,6 +98,8 @@ between them. None broke a promise, and none was repeated.
 | 14, 15 | 120 | | 690,290 | 99 | 5,367 |
 | 16, 17 | 120 | mostly lost majorities, ambushes, and cuts between committees | 545,079 | 68 | 5,402 |
 | 21 to 23 | 120 | an independent check, at 810ff7f | 1,963,704 | 173 | 12,806 |
+| 4101 to 4103 | 120 | another, at 5fb9e67, in a release build | 1,891,185 | 160 | 12,209 |
+| 7301 to 7303 | 120 | another, at 0eb0138, in a release build | 1,903,395 | 173 | 12,505 |
 
 We planted three bugs, and ran seed 1 for 20 s at 1,000 orders a second.
 
@@ -112,7 +114,7 @@ reads every account at each audited height.
 
 Not checked: moves under lost power or on separate machines, buckets of more than one parcel, HTTP, and
 revoked tokens. The runner's docs have [the whole list](../docs/fault-testing.md#what-this-does-not-test).
-[A later check](027-an-independent-check.md#after-the-last-fixes) had all of these but the large buckets.
+[A later check](027-an-independent-check.md#after-the-last-fixes) had all of these.
 
 The review also read the changes to the simulator's and the committee's tests since f000ca0. None is now
 weaker than what it replaced. One was for a time: once a stopped shard had taken part in any move, P12

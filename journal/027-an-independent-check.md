@@ -78,7 +78,7 @@ anything. Two shards grow to three, except in `--quick`. A record is one of a fe
 
 In the two at 24318cd, the tap did not know a new kind of message, and dropped links where it should have forged.
 
-### After the last fixes
+### At 5fb9e67
 
 A reviewer who had written none of 5fb9e67 repeated the whole check on its release build. Those are the last four
 rows. Each was run once, and `--quick` caught all 22 falsified records. The three on one machine had these faults:
@@ -95,15 +95,15 @@ rows. Each was run once, and `--quick` caught all 22 falsified records. The thre
 | moves; revocations | 161; 61 |
 
 The virtual machines had 73 faults from outside, among them 20 losses of power, beside 158 moves, 7 rebalances and 55
-revocations. [The docs](../docs/fault-testing.md#over-http-while-buckets-move) list them. The same reviewer ran the fault
-runner with three fresh seeds: [1,891,185 operations](../docs/fault-testing.md#the-latest-check), and no violation.
+revocations. They were [those of the later run](../docs/fault-testing.md#over-http-while-buckets-move), and twice SIGTERM for a whole committee. The same reviewer ran the fault
+runner with three fresh seeds: [1,891,185 operations](009-what-the-fault-runner-found.md#while-buckets-move), and no violation.
 
 The reviewer also read 353a048, 181fa9f, c1c8156 and 545068d. They change whom a prover asks first, and drop one
 message at a member that is stopping, so they can cost only time. None touches a test that was there, and the last adds two.
 
 ### Once it was widened
 
-These were on one busy machine. A whole run has two ledgers, and the second prunes.
+All but the last were on one busy machine. A whole run has two ledgers, and the second prunes.
 
 | `python -m review` | commit | calls | records | faults | large bucket's moves | violations |
 |---|---|--:|--:|--:|--:|--:|
@@ -112,10 +112,53 @@ These were on one busy machine. A whole run has two ledgers, and the second prun
 | `--quick` | f7c722a | 19,630 | 52,492 | 23 | 3 | 0 |
 | `--pruned` | aa75602 | 77,092 | 208,481 | 136 | 19 | 0 |
 | `--seconds 100` | aa75602 | 125,791; 89,258 | 351,550; 222,991 | 194; 151 | 30; 25 | 0; 1, of the checker's |
+| with no flags | 0eb0138 | 174,256; 72,545 | 456,352; 193,596 | 379; 135 | 53; 24 | 0; 0 |
+| `--dev --seconds 180` | 0eb0138 | 130,981; 94,859 | 349,905; 238,188 | 243; 207 | 38; 36 | 0; 0 |
+| `--quick` | 0eb0138 | 23,357 | 57,479 | 44 | 7 | 0 |
+| on 21 virtual machines | 0eb0138 | 227,442 | 480,018 | 396 | 111 | 0 |
 
-That one was a height that was refused while every shard still kept its block for it. But an account that was asked for was
+The one at aa75602 was a height that was refused while every shard still kept its block for it. But an account that was asked for was
 in flight there, and is shown as it left, from a block that was old enough to go. The rule now allows just that, and the same
 record passes. Before these runs it had also wrongly objected to a cursor at the very start of a new shard.
+
+### After the last fixes
+
+After the runs at 5fb9e67, the simulator found a flaw that takes a lying member, and so was beyond them. That and
+[others](033-what-vouches-for-a-checkpoint.md) were mended. The last four rows are the check after those fixes, on the release build of 0eb0138,
+by a reviewer who had written none of Kedge or of this check. Each was run once, the two whole runs tried all that a run must,
+and `--quick` caught all 35 falsified records. The three on one machine had these faults:
+
+| | Times |
+|---|--:|
+| two members killed; paused; all five restarted in turn | 45; 45; 34 |
+| all five killed, and two lose their disks | 47 |
+| two disks empty; old; with flipped bits | 45; 42; 34 |
+| slow provers; liars | 34; 37 |
+| a minority cut off; cut one way; flapping; a forgetful majority | 15; 14; 16; 16 |
+| a majority dead; every node killed | 8; 4 |
+| two machines replaced; three disks vouched for | 4; 7 |
+| a shard admitted; a leader's address changed; a backup restored; a retention set | 3; 2; 2; 2 |
+| a large move struck while it is copied; once it is copied; earlier disks put back in one | 27; 10; 14 |
+| small moves; other large moves; revocations | 236; 167; 98 |
+
+The virtual machines had [71 faults from outside](../docs/fault-testing.md#over-http-while-buckets-move), among them 20 losses of power, beside 147 small moves,
+112 large ones, 7 rebalances and 59 revocations. The 71 were drawn from the same seeds as at 5fb9e67, and no step of them failed.
+The recorder's first start there failed before any order or fault, because it was run from a folder with an older copy of the check.
+The record was judged afterwards, on another machine. The same reviewer ran the fault runner with three fresh
+seeds: [1,903,395 operations](../docs/fault-testing.md#the-latest-check), and no violation.
+
+The reviewer also read the changes that the checker's author had made to it.
+
+| | Is it as strict as the promise? |
+|---|---|
+| ec340c4 | Yes. "No longer kept" became an answer, but is a violation with no retention. Its age is judged too, except where the Python client reports it. |
+| ac27d61 | Yes, and stricter than before. But `--quick` and `check` do not ask that everything was tried. |
+| 6b42ee4 | **Not quite.** A feed that is refused as pruned, with a cursor in block 1, now passes even with no retention. A planted one did. |
+| 31b8b7d | **Looser by one block** than it need be: it asks that the block before the hand-over be old, and not the hand-over's own. No falsified record tries that exception. |
+
+Neither gap hid anything. The two pruned records were judged again with both closed, and passed, and no other run had such a refusal.
+The simulator's tests are no weaker for f985dfb, 589e4e9 or c45829d. The first still forges every record that a liar
+sends whole, though most often in its accounts if it has any. The second makes a scenario stricter, and the third adds one.
 
 ## What was found
 
@@ -132,7 +175,7 @@ the lead. This was seen by accident, at 6146a51, since the check stops members o
 At 5fb9e67 it was tried on the virtual machines. The main shard then had one new leader and shard 0 had two, counting
 the election after the restart, and the slowest member stopped in 2.4 s.
 
-**Nothing new at 5fb9e67.**
+**Nothing new at 5fb9e67, or at 0eb0138.**
 
 **Two false refusals,** once the check was widened. Neither was a wrong answer about money.
 
@@ -151,19 +194,20 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 
 ## What was not checked
 
-- Torn sectors, disks that lie about a sync, and clocks that differ within a committee. Power was cut at random, which
+- Torn sectors, syncs that fail, disks that lie about a sync, and clocks that differ within a committee. Power was cut at random, which
   [says little about `fsync`](009-what-the-fault-runner-found.md#power-loss-alone-did-not-catch-an-early-acknowledgement).
 - On separate machines: admissions, changes of address, flipped bits, liars, restoring, retention, `replace`, `vouch`,
   and a move to an idle shard.
 - Buckets of more than about 70,000 accounts.
 - Members with different retentions. A refusal is held only to the least age, so pruning too little would pass.
+  So would pruning an old block whose receipt or bucket is still on its way.
 - The `Node` service, but for its tokens and scopes. The Rust client, except through the command line. The console and metrics.
 - Evidence of an arrival, and a hand-over's root, which is only compared between its two ends.
-- Certificates' expiry and renewal, a data folder or peer of another version, the lock on a folder, and the alarm for twins.
+- Certificates' expiry and renewal, a data folder or peer of another version, the lock on a folder, an `identity` that is damaged in both copies, and the alarm for twins.
 - That a rebalance ends even and moves the fewest buckets, that an amendment cannot be replayed, and that no payment fails on SIGTERM.
+- That a batch which a move has parted waits for a stopped shard only with that shard's orders.
 - Liars who sign. The tap has certificates and no signing keys, so it never makes a *signed* false verdict, and
-  P9 is judged only by its effect on the books. Nor does it forge a colleague's checkpoint. `kedge-lab tamper` and the simulator have such liars.
+  P9 is judged only by its effect on the books. Nor does it forge a colleague's checkpoint or archive, or invent a hand-over. `kedge-lab tamper` and the simulator have such liars.
+  So this check shows that [the last fixes](033-what-vouches-for-a-checkpoint.md) broke no promise, and only the simulator that they stop those lies.
 - That `destination_busy` is said only when the channel is full, and any other limit, rate or wait.
 - Size. The load is some hundreds of orders a second, on some hundreds of busy accounts.
-
-After these runs, the simulator found [a flaw](033-what-vouches-for-a-checkpoint.md) that takes a lying member, and so was beyond them. The check must be run again once that is mended.
