@@ -54,7 +54,7 @@ A general checker searches for an order that explains the answers. That is expon
 heights, tickets or cursors. Kedge publishes its order, so this checker takes the feeds as a claim, holds them to
 the rules and to what was signed, and then holds every answer to them. It was not built both ways.
 
-**It can fail.** `--doctor` falsifies a sound record in 35 ways (22 in the runs up to 5fb9e67), and each must be caught by the rule that it is
+**It can fail.** `--doctor` falsifies a sound record in 36 ways (22 in the runs up to 5fb9e67, and 35 at 0eb0138), and each must be caught by the rule that it is
 meant for. Once, by a temporary edit, all five members of a shard were given disks that were 0.15 s old, which no
 promise covers. It reported 50 records taken back, and four other rules broken.
 
@@ -157,6 +157,7 @@ The reviewer also read the changes that the checker's author had made to it.
 | 31b8b7d | **Looser by one block** than it need be: it asks that the block before the hand-over be old, and not the hand-over's own. No falsified record tries that exception. |
 
 Neither gap hid anything. The two pruned records were judged again with both closed, and passed, and no other run had such a refusal.
+Both are now closed in `review/pruning.py`, the first with a falsified record of its own, and all five local records pass that too.
 The simulator's tests are no weaker for f985dfb, 589e4e9 or c45829d. The first still forges every record that a liar
 sends whole, though most often in its accounts if it has any. The second makes a scenario stricter, and the third adds one.
 

@@ -243,6 +243,11 @@ def a_cursor_passes_over_what_is_kept(entries):
 
 
 @breaks("retention")
+def a_feed_is_pruned_within_its_first_block(entries):
+    forget(entries, 0, "feed", {"reason": "pruned", "from": "1.7"}, shard=0, cursor="0.0")
+
+
+@breaks("retention")
 def a_new_account_has_no_whole_statement(entries):
     reply = {"reason": "pruned", "from": "0.1"}
     forget(entries, 10**4, "statement", reply, account=BANK, cursor="0.0")

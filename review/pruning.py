@@ -69,6 +69,7 @@ class Pruning:
             self.require(not is_whole, "a new account's statement is not whole", entry)
         else:
             passed, shard = [], entry["shard"]
+            self.require(given[1] > 1, "a feed is pruned, and no block has gone", entry)
         blocks = [(it.record["shard"], it.block) for it in passed]
         if given[1] > 1:  # No block comes before the first.
             blocks.append((shard, given[1] - 1))
@@ -76,7 +77,7 @@ class Pruning:
         self.require(is_right, "the cursor passes over what is kept", entry)
 
     def judge_height(self, entry):
-        """Some shard's block at that height is old, or the last before an account left it."""
+        """Some shard's block at that height is old, or the one in which an account left it."""
         if (height := entry["anchored_height"]) is None:
             height = self.checker.final_height(entry["began"])
 
@@ -89,6 +90,6 @@ class Pruning:
         sent = [it.sent for it in self.books.in_flight(height)]
         moves = [it for it in sent if it.record.get("bucket") in buckets]
         is_right = any(is_old(*it) for it in self.books.feeds.items()) or any(
-            self.is_old(it.record["shard"], it.block - 1, entry) for it in moves
+            self.is_old(it.record["shard"], it.block, entry) for it in moves
         )
         self.require(is_right, "a recent height is not kept", entry)
