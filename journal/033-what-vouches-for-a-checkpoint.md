@@ -41,7 +41,7 @@ members signed it. No rule reads the field, so three who lie there can mislead o
 
 And an idle shard can no longer cut its log after staging something, or after dropping it, since no header names that state.
 So a leader whose staging has had no block for 3 s seals an empty
-one. In an ordinary move the adoption comes sooner: in seeds 118,000 to 121,999 there were 144 such blocks, in 63 runs.
+one. In an ordinary move the adoption comes sooner: seeds 118,000 to 121,999 had 144 such blocks, in 63 runs, when this was first built.
 
 ## Main blocks
 
@@ -102,7 +102,7 @@ A proof with each parcel would find a liar out at once. It would need the offer 
 ## What we learned about the tests
 
 Random damage finds a field that nothing covers only if it lands there, in a run in which that field then matters. A test that changes every
-byte of one checkpoint finds it in a second: before the fix it listed 104 bytes, all among the staged accounts. Forgeries that
+byte of one checkpoint finds it in a second: before the fix it listed the 16 bytes of the position, and 104 among the staged accounts. Forgeries that
 hang together need a reader, or a forger that redoes the hashes, as `kedge-lab tamper` does for proofs.
 
 - `no_byte_of_a_checkpoint_can_be_changed_unnoticed`
