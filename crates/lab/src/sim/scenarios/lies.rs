@@ -117,13 +117,15 @@ fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move(
     let victim = run.leader(committee(1))?;
     run.world.network.separate(&[from], &[victim], run.world.now + seconds(2));
 
-    let mut most = 0;
+    let (mut most, mut last) = (0, 0);
     for first in (0..10).map(|nth| nth * PARCEL_SLOTS) {
         let slots = (first..first + PARCEL_SLOTS).skip(127).step_by(128);
         run.invent((from, victim), Parcel { first, ..invented(slots) })?;
         let gauges = run.world.status(victim).expect("it is up").gauges;
-        most = gauges.get("limits.staged_accounts").expect("it leads").used.max(most);
+        last = gauges.get("limits.staged_accounts").expect("it leads").used;
+        most = most.max(last);
     }
+    assert_eq!(last, 0, "what overflowed is dropped");
     assert_eq!((most, run.count("stagings_overflowed")), ((4 * PARCEL_SLOTS).into(), 1));
 
     run.begin_move(1);
