@@ -6,7 +6,7 @@ use kedge_committee::{self as committee, Committee, Moment};
 use kedge_ledger::{
     Amendment, Anchor, CandidateError, Format, Genesis, MainHeight, NodeId, Seat, SecretKey, Signed,
 };
-use kedge_service::{Counters, Failure, Gauges, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Counter, Counters, Failure, Gauges, Overload, Refusal, Reply, RequestId};
 use kedge_wire::{Message, ToMain, ToShard};
 
 use crate::{
@@ -104,8 +104,8 @@ impl Member {
             Ok(Entry::Certify(main)) => match self.chain.certify(&self.genesis, main) {
                 Ok(None) => {}
                 Ok(Some(round)) => {
-                    self.counters.count("main_blocks");
-                    self.counters.add("headers_anchored", round.anchored.len() as u64);
+                    self.counters.count(Counter::MainBlocks);
+                    self.counters.add(Counter::HeadersAnchored, round.anchored.len() as u64);
                     self.actions.push_back(Action::Archive(round.into()));
                 }
                 Err(Diverged(height)) => self.actions.push_back(Action::Diverged(height)),
@@ -131,7 +131,9 @@ impl Member {
                 match self.pool.offer(&self.genesis, self.chain.newest(), *it) {
                     Ok(()) => {}
                     // This member may not have applied the amendment yet. It is sent again.
-                    Err(CandidateError::Unregistered) => self.counters.count("candidates_early"),
+                    Err(CandidateError::Unregistered) => {
+                        self.counters.count(Counter::CandidatesEarly)
+                    }
                     Err(error) => self.raise(format!("{from} sent a bad candidate: {error}")),
                 }
             }
@@ -146,7 +148,7 @@ impl Member {
                     leader.handle_signature(seat, height, signature);
                 }
             }
-            _ => self.counters.count("messages_out_of_role"),
+            _ => self.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
@@ -191,7 +193,7 @@ impl Member {
         self.leader.take_if(|leader| Some(leader.term) != committee.leading());
         if self.leader.is_none() && committee.leading() == Some(self.chain.applied().term) {
             tracing::info!(term = %self.chain.applied().term, "leading");
-            self.counters.count("terms_led");
+            self.counters.count(Counter::TermsLed);
             self.leader = Some(Leader::new(&self.chain));
             self.signing = Signing::default();
         }
@@ -305,7 +307,7 @@ impl Member {
 
     fn raise(&mut self, alarm: String) {
         tracing::error!(seat = %self.seat, "{alarm}");
-        self.counters.count("candidates_refused");
+        self.counters.count(Counter::CandidatesRefused);
         self.last_alarm = Some((self.now, alarm));
     }
 }

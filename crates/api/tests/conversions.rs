@@ -4,6 +4,7 @@ use std::{fmt::Debug, sync::LazyLock, time::Duration};
 
 use kedge_api::{Error, Grant, MAX_REQUEST_BYTES, Malformed, Scope, Token, TokenError, proto};
 use kedge_ledger::{testing::*, *};
+use kedge_service::Counter;
 use kedge_service::*;
 use proptest::{collection::vec, prelude::*, sample::Index};
 use prost::Message;
@@ -94,7 +95,7 @@ fn replies() -> Vec<Reply> {
         anchored: Height(4),
         edition: kedge_ledger::Edition(9),
         main_height: MainHeight(7),
-        counters: Counters([("proofs_made".into(), 3)].into()),
+        counters: Counters([(Counter::ProofsMade, 3)].into()),
         gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),
         waits: Waits { acknowledged: histogram(1), finality: histogram(2) },
         certificate_expiry: Some(Timestamp(9)),

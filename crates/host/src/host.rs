@@ -7,7 +7,7 @@ use kedge_committee::{BootId, Moment};
 use kedge_ledger::{
     Edition, Genesis, Height, MainHeight, NodeId, PublicKey, RosterEvidence, SecretKey, State,
 };
-use kedge_service::{Gauges, Readiness, Refusal, Reply, Request, RequestId, Status};
+use kedge_service::{Counter, Gauges, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Disk, Index, StoreError};
 use kedge_wire::Message;
 
@@ -178,7 +178,7 @@ impl Host {
                 self.registrar.handle_kept(outlet, is_kept);
             }
             Event::Message { from, .. } if !(is_admitted && self.registrar.knows(from)) => {
-                outlet.counters.count("messages_from_strangers");
+                outlet.counters.count(Counter::MessagesFromStrangers);
                 self.registrar.handle_stranger();
             }
             Event::Request(id, Request::Vouch) if !self.registrar.is_confirmed() => {

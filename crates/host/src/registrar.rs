@@ -15,7 +15,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{
     Edition, Format, Genesis, MAJORITY, NodeId, Roster, RosterEvidence, SEATS, Seat,
 };
-use kedge_service::{Refusal, RequestId};
+use kedge_service::{Counter, Refusal, RequestId};
 use kedge_store::{Disk, read_note, write_note};
 use kedge_wire::Gossip;
 
@@ -151,7 +151,7 @@ impl Registrar {
     /// Colleagues have the roster too, so a failure to keep it only means trying again.
     pub(crate) fn handle_kept(&mut self, outlet: &mut Outlet, is_kept: bool) {
         if !is_kept {
-            outlet.counters.count("rosters_not_kept");
+            outlet.counters.count(Counter::RostersNotKept);
             self.kept = Edition(0);
         }
     }
@@ -195,7 +195,7 @@ impl Registrar {
             return;
         }
         if evidence.check(&self.genesis).is_err() {
-            return outlet.counters.count("rosters_refused");
+            return outlet.counters.count(Counter::RostersRefused);
         }
         tracing::info!("the roster is at edition {}", evidence.roster.edition());
         (self.roster, self.interval) = (evidence.roster.clone(), BRISK);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_committee::{BootId, Moment};
 use kedge_ledger::{AccountId, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket};
 use kedge_proof::Cost;
-use kedge_service::{Query, Refusal, Reply, Request, RequestId, Status};
+use kedge_service::{Counter, Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
 use kedge_wire::Message;
 
@@ -161,7 +161,7 @@ impl ShardRole {
         if is_whole || self.queries.is_full() {
             return outlet.answer(id, answer.or(Err(Queries::REFUSAL)));
         }
-        outlet.counters.count("recalls");
+        outlet.counters.count(Counter::Recalls);
         let (history, archived) = (self.history.clone(), self.member.chain().archived());
         self.queries.run(outlet, id, move || history.recall(&recall, archived));
     }
@@ -173,7 +173,9 @@ impl Role for ShardRole {
         match message {
             Message::Shard(message) => self.member.handle_message(from, message),
             // To its colleagues it is then cut off, and their flow control does the rest.
-            Message::Committee(_) if self.member.is_swamped() => outlet.counters.count("swamped"),
+            Message::Committee(_) if self.member.is_swamped() => {
+                outlet.counters.count(Counter::Swamped)
+            }
             message => self.replica.handle_message(outlet, from, message),
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use kedge_anchor::{Judged, Verifier};
 use kedge_committee::Moment;
 use kedge_ledger::{Height, NodeId, Seat, ShardId};
-use kedge_service::Gauges;
+use kedge_service::{Counter, Gauges};
 use kedge_shard::Hearing;
 use kedge_wire::ToVerifier;
 
@@ -43,7 +43,7 @@ impl Verifying {
             return;
         }
         if self.queued_bytes > self.max_queued_bytes {
-            return outlet.counters.count("proofs_dropped");
+            return outlet.counters.count(Counter::ProofsDropped);
         }
         self.queued_bytes += request.proof.len() as u64;
         self.queue.push_back((outlet.now.moment, (shard, seat), request));
@@ -52,7 +52,7 @@ impl Verifying {
 
     pub(crate) fn handle_judged(&mut self, outlet: &mut Outlet, thread: u8, judged: Judged) {
         self.threads[usize::from(thread)] = None;
-        outlet.counters.count("proofs_judged");
+        outlet.counters.count(Counter::ProofsJudged);
         if let Some(rejection) = judged.rejection {
             tracing::error!("{rejection}");
             self.last_rejection = Some((outlet.now.moment, rejection));
@@ -70,7 +70,7 @@ impl Verifying {
         let is_stale = |(came, ..): &mut (Moment, _, _)| now.since(*came) > Hearing::SHELF_LIFE;
         while let Some((.., request)) = self.queue.pop_front_if(is_stale) {
             self.queued_bytes -= request.proof.len() as u64;
-            outlet.counters.count("proofs_dropped");
+            outlet.counters.count(Counter::ProofsDropped);
         }
         for (thread, slot) in (0..=u8::MAX).zip(&mut self.threads).filter(|(_, it)| it.is_none()) {
             let Some((_, prover, request)) = self.queue.pop_front() else { return };

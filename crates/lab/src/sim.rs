@@ -19,6 +19,7 @@
 mod agenda;
 mod audit;
 mod clients;
+mod coverage;
 mod dice;
 mod liars;
 mod nemesis;

@@ -10,7 +10,7 @@ use kedge_committee::{BootId, Moment};
 use kedge_gateway::{Backend, Call, Responder, Strain};
 use kedge_host::{Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
 use kedge_ledger::{NodeId, Timestamp};
-use kedge_service::{Counters, Failure, Finality, Readiness, Reply, RequestId};
+use kedge_service::{Counter, Counters, Failure, Finality, Readiness, Reply, RequestId};
 use kedge_store::{FjallIndex, FolderDisk};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -249,11 +249,11 @@ impl Boot {
 
     /// Adds what only a real process can know.
     fn count_into(&self, counters: &mut Counters) {
-        counters.add("proof_cpu_us", self.lanes.burnt().as_micros() as u64);
-        counters.add("messages_dropped", self.messages_dropped);
-        counters.add("process_cpu_us", process::cpu_time().as_micros() as u64);
+        counters.add(Counter::ProofCpuUs, self.lanes.burnt().as_micros() as u64);
+        counters.add(Counter::MessagesDropped, self.messages_dropped);
+        counters.add(Counter::ProcessCpuUs, process::cpu_time().as_micros() as u64);
         if let Some(bytes) = process::resident_bytes() {
-            counters.add("process_resident_bytes", bytes);
+            counters.add(Counter::ProcessResidentBytes, bytes);
         }
     }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Decline, Height, Place, Record};
-use kedge_service::{Answer, Status, Waits};
+use kedge_service::{Answer, Counter, Status, Waits};
 
 /// Orders of one block that arrive this close together share one entry until they are final.
 const GRAIN: Duration = Duration::from_millis(5);
@@ -57,6 +57,6 @@ impl Stopwatch {
 
     pub(crate) fn report(&self, status: &mut Status) {
         status.waits = self.waits;
-        status.counters.add("declined_busy", self.declined_busy);
+        status.counters.add(Counter::DeclinedBusy, self.declined_busy);
     }
 }

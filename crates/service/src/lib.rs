@@ -9,14 +9,16 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod counters;
 mod failure;
 mod reply;
 mod request;
 mod status;
 mod waits;
 
+pub use counters::{Counter, Counters};
 pub use failure::{Failure, Overload, Refusal};
 pub use reply::{Answer, Cursor, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
-pub use status::{Counters, Gauge, Gauges, Readiness, Status};
+pub use status::{Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};

@@ -6,7 +6,7 @@ use derive_more::Display;
 use kedge_ledger::{Edition, Height, MainHeight, NodeId, Seat, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Waits;
+use crate::{Counters, Waits};
 
 /// How a node is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,35 +92,6 @@ pub enum Readiness {
     /// Nothing is missing.
     #[display("healthy")]
     Healthy,
-}
-
-/// Counts by name, such as `blocks_sealed` and `proofs_made`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counters(pub BTreeMap<String, u64>);
-
-impl Counters {
-    /// Counts `name` once more.
-    pub fn count(&mut self, name: &str) {
-        self.add(name, 1);
-    }
-
-    /// Counts `name` `times` more.
-    pub fn add(&mut self, name: &str, times: u64) {
-        match self.0.get_mut(name) {
-            Some(count) => *count += times,
-            None => drop(self.0.insert(name.to_owned(), times)),
-        }
-    }
-
-    /// How often `name` was counted.
-    pub fn get(&self, name: &str) -> u64 {
-        self.0.get(name).copied().unwrap_or(0)
-    }
-
-    /// Adds all of `other`.
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, &times)| self.add(name, times));
-    }
 }
 
 /// Gauges by name. One whose limit is a setting has that setting's name.

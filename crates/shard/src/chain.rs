@@ -15,7 +15,7 @@ use kedge_ledger::{
     Evidence, Executor, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, ShardId, Size,
     Staging, State, Trees, Witness,
 };
-use kedge_service::{Finality, Refusal};
+use kedge_service::{Counter, Finality, Refusal};
 
 pub(crate) use self::lookup::Lookup;
 use self::{checkpointing::Checkpointing, lookup::Directory};
@@ -214,7 +214,7 @@ impl Chain {
         let closed = Arc::into_inner(closed).expect("the job has let go of it");
         let (bytes, books) = (closed.block().size().bytes, closed.block().books().clone());
         let Sealed { block, witness } = self.executor.finish(closed, commitment);
-        context.counters.count("blocks_sealed");
+        context.counters.count(Counter::BlocksSealed);
         self.recent.push_back(Recent {
             block: Arc::new(block),
             sealed_at: closed_at,
@@ -288,16 +288,16 @@ impl Chain {
 
     fn execute(&mut self, context: &mut Context, piece: Piece<Checked>) {
         if self.executor.overflows(&context.genesis, &piece) {
-            context.counters.count("blocks_overflowed");
+            context.counters.count(Counter::BlocksOverflowed);
             // The seal falls between the last entry and this one.
             self.close(context, self.applied, None);
         }
         let known = self.executor.open().records().len();
         match self.executor.execute(&context.genesis, piece) {
             Ok(voids) if voids.is_empty() => {}
-            Ok(voids) => context.counters.add("voids", voids.len() as u64),
-            Err(LeftOut::Full(_)) => context.counters.count("pieces_too_large"),
-            Err(LeftOut::NotStaged(_)) => context.counters.count("pieces_not_staged"),
+            Ok(voids) => context.counters.add(Counter::Voids, voids.len() as u64),
+            Err(LeftOut::Full(_)) => context.counters.count(Counter::PiecesTooLarge),
+            Err(LeftOut::NotStaged(_)) => context.counters.count(Counter::PiecesNotStaged),
         }
         for (index, record) in (known as u32..).zip(&self.executor.open().records()[known..]) {
             self.open_directory.add(record, index);
@@ -314,7 +314,7 @@ impl Chain {
         let mut foreseen = BTreeSet::new();
         if let (Some(order), Hashing::Idle(trees)) = (coming, &self.hashing) {
             foreseen = self.executor.foresee((trees, &closed), order.buckets.iter().map(|it| it.0));
-            context.counters.add("buckets_foreseen", foreseen.len() as u64);
+            context.counters.add(Counter::BucketsForeseen, foreseen.len() as u64);
         }
         let closed_at = context.now;
         let busy = Hashing::Busy { closed: closed.clone(), directory, closed_at, foreseen };
@@ -339,8 +339,8 @@ impl Chain {
             recent.filter(|it| it.block.header == anchor.header).ok_or(Diverged(height))?;
 
         let took_us = context.now.since(recent.sealed_at).as_micros() as u64;
-        tracing::debug!(%height, took_us, "unanchored_us");
-        context.counters.add("unanchored_us", took_us);
+        tracing::debug!(%height, took_us, "{}", Counter::UnanchoredUs);
+        context.counters.add(Counter::UnanchoredUs, took_us);
         for bundle in recent.block.prove_bundles(&context.genesis.limits) {
             self.outbox.push(bundle.anchored(anchor.clone()));
         }

@@ -8,7 +8,7 @@ use kedge_ledger::{
     SecretKey, ShardId, Ticket, Timestamp, Verdict,
 };
 use kedge_proof::Cost;
-use kedge_service::{Counters, Gauges, Refusal, Reply, RequestId};
+use kedge_service::{Counter, Counters, Gauges, Refusal, Reply, RequestId};
 use kedge_wire::{Moving, Pulse, ToShard};
 
 use crate::{
@@ -156,7 +156,7 @@ impl Member {
             {
                 self.handle_verdict(height, prover, verdict);
             }
-            _ => self.context.counters.count("messages_out_of_role"),
+            _ => self.context.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
@@ -357,7 +357,7 @@ impl Member {
                     leader.handle_pulse(context, seat, &pulse);
                 }
             }
-            _ => context.counters.count("messages_out_of_role"),
+            _ => context.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
@@ -387,7 +387,7 @@ impl Member {
     fn handle_verdict(&mut self, height: Height, prover: Seat, verdict: Verdict) {
         let context = &mut self.context;
         if !verdict.is_genuine(context.genesis.id(), &context.roster) {
-            return context.counters.count("messages_out_of_role");
+            return context.counters.count(Counter::MessagesOutOfRole);
         }
         if prover == context.seat {
             self.prover.handle_verdict(context, height, verdict);
@@ -396,7 +396,7 @@ impl Member {
             let verifier = NodeId::of_verifier(verdict.verifier);
             let alarm = format!("{verifier} rejected seat {prover}'s proof of block {height}");
             tracing::error!("{alarm}");
-            context.counters.count("proofs_rejected");
+            context.counters.count(Counter::ProofsRejected);
             self.last_rejection = Some((context.now, alarm));
             if let Some(leader) = &mut self.leader {
                 leader.turns.handle_rejection(height, prover);

@@ -17,6 +17,7 @@ use kedge_ledger::{
     VerifierId, Witness,
 };
 use kedge_proof::{Cost, Cpu, Proof, prove};
+use kedge_service::Counter;
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
 
 use crate::{
@@ -140,11 +141,11 @@ impl Prover {
         Proved { height, proof }: Proved,
     ) {
         let Some(proof) = proof else { return };
-        context.counters.count("proofs_made");
+        context.counters.count(Counter::ProofsMade);
         if let Some(stage) = self.turns.get_mut(&height)
             && let Stage::Burning { header, endorsements, .. } = stage
         {
-            note_time(context, &mut self.since, height, "proving_us");
+            note_time(context, &mut self.since, height, Counter::ProvingUs);
             *stage =
                 Stage::Submitted(Hearing::new(*header, endorsements.clone(), proof, context.seat));
         }
@@ -164,7 +165,7 @@ impl Prover {
         }
         let candidate = hearing.handle_verdict(context.now, verdict, &mut self.experience);
         if let Some(candidate) = candidate.map(Box::new) {
-            note_time(context, &mut self.since, height, "verifying_us");
+            note_time(context, &mut self.since, height, Counter::VerifyingUs);
             context.tell_main(&ToMain::Candidate(candidate.clone()));
             context.tell_all(&ToShard::Proved(candidate.clone()));
             self.candidates.insert(height, *candidate);
@@ -208,7 +209,7 @@ impl Prover {
                     let Some((block, witness)) = chain.provable(height) else { continue };
                     if let Some(endorsements) = heard.quorum(context, &block.header) {
                         self.since.insert(height, chain.closed_at(height).unwrap_or(context.now));
-                        note_time(context, &mut self.since, height, "sealing_us");
+                        note_time(context, &mut self.since, height, Counter::SealingUs);
                         *stage = start(context, block, witness, endorsements);
                     } else if context.now >= *ask_at {
                         *ask_at = context.now + ENDORSEMENT_PATIENCE;
@@ -227,7 +228,7 @@ fn note_time(
     context: &mut Context,
     since: &mut BTreeMap<Height, Moment>,
     height: Height,
-    counter: &str,
+    counter: Counter,
 ) {
     let began = since.insert(height, context.now).unwrap_or(context.now);
     let took_us = context.now.since(began).as_micros() as u64;
@@ -250,7 +251,7 @@ fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: 
 
 fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, experience: &mut Experience) {
     for _ in 0..hearing.expire(context.now, experience) {
-        context.counters.count("verifiers_slow");
+        context.counters.count(Counter::VerifiersSlow);
     }
     let verifiers = context.roster.verifiers.len();
     while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, experience) {

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{NodeId, Seat, Sequence, ShardId};
+use kedge_service::Counter;
 use kedge_wire::{Pull, Receipts, ToShard};
 
 use crate::{context::Context, outbox::Outbox, settings::millis};
@@ -80,7 +81,7 @@ impl Pulls {
             let may_be_about_to =
                 answered_at.is_some_and(|&at| context.now.since(at) < NUDGE_AFTER);
             if end > outbox.settled(destination) && !is_pulling && !may_be_about_to {
-                context.counters.count("nudges");
+                context.counters.count(Counter::Nudges);
                 for seat in Seat::ALL {
                     context.send(NodeId::Shard(destination, seat), ToShard::Nudge);
                 }

@@ -214,7 +214,12 @@ impl From<Status> for proto::NodeStatus {
             final_height: status.anchored.0,
             anchored_height: status.main_height.0,
             edition: status.edition.0,
-            counters: status.counters.0,
+            counters: status
+                .counters
+                .0
+                .iter()
+                .map(|(it, &count)| (it.to_string(), count))
+                .collect(),
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
             acknowledged_waits: Some(status.waits.acknowledged.into()),
             final_waits: Some(status.waits.finality.into()),
@@ -228,6 +233,8 @@ impl TryFrom<proto::NodeStatus> for Status {
 
     fn try_from(status: proto::NodeStatus) -> Result<Self, Malformed> {
         let gauge = |(name, node_status::Gauge { used, limit })| (name, Gauge { used, limit });
+        // A newer node may count things that this build has no name for.
+        let known = |(name, count): (String, u64)| Some((name.parse().ok()?, count));
         Ok(Self {
             node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
             readiness: match status.readiness() {
@@ -245,7 +252,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             anchored: Height(status.final_height),
             main_height: MainHeight(status.anchored_height),
             edition: Edition(status.edition),
-            counters: Counters(status.counters),
+            counters: Counters(status.counters.into_iter().filter_map(known).collect()),
             gauges: Gauges(status.gauges.into_iter().map(gauge).collect()),
             waits: Waits {
                 acknowledged: status.acknowledged_waits.map(Into::into).unwrap_or_default(),

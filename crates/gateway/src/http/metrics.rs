@@ -14,7 +14,9 @@ use kedge_api::{
     proto::{self, node_server::Node},
 };
 use kedge_ledger::NodeId;
-use kedge_service::{Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS};
+use kedge_service::{
+    Counter, Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS,
+};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, NoLabelSet, prometheus_text},
@@ -27,14 +29,14 @@ use crate::{Gateway, node};
 
 const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// The events that alerts look for. Prometheus sees no rise in a series that begins at one.
-const FROM_ZERO: [&str; 7] = [
-    "refused_queue",
-    "refused_block_full",
-    "refused_unanchored",
-    "refused_disk",
-    "refused_no_majority",
-    "syncs_stalled",
-    "proofs_dropped",
+const FROM_ZERO: [Counter; 7] = [
+    Counter::RefusedQueue,
+    Counter::RefusedBlockFull,
+    Counter::RefusedUnanchored,
+    Counter::RefusedDisk,
+    Counter::RefusedNoMajority,
+    Counter::SyncsStalled,
+    Counter::ProofsDropped,
 ];
 
 /// It needs no token, and so does no work and tells nothing more.
@@ -52,7 +54,7 @@ pub(super) async fn scrape(guest: Extension<Guest>) -> Result<impl IntoResponse,
     let Reply::Status(mut status) = reply.try_into()? else {
         return Err(Error::BadReply("the node gave no status".into()).into());
     };
-    FROM_ZERO.iter().for_each(|event| status.counters.add(event, 0));
+    FROM_ZERO.iter().for_each(|&event| status.counters.add(event, 0));
     let shard = match status.node {
         NodeId::Main(_) => "main".into(),
         NodeId::Shard(shard, _) => shard.to_string(),
@@ -107,7 +109,7 @@ impl Collector for Reading {
             (
                 "process_resident_memory_bytes",
                 "Memory in use.",
-                status.counters.get("process_resident_bytes"),
+                status.counters.get(Counter::ProcessResidentBytes),
             ),
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
@@ -149,13 +151,14 @@ fn limits(out: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
 /// A counter's name says what it measures, so a new one needs no mention here.
 fn counters(out: &mut DescriptorEncoder, counters: &Counters) -> fmt::Result {
     let (mut events, mut times, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
-    for (name, &count) in counters.0.iter().filter(|(name, _)| !name.starts_with("process_")) {
+    let named = counters.0.iter().map(|(counter, &count)| (<&str>::from(counter), count));
+    for (name, count) in named.filter(|(name, _)| !name.starts_with("process_")) {
         if let Some(name) = name.strip_suffix("_us") {
             times.push((name, count as f64 / 1e6));
         } else if let Some(direction) = name.strip_prefix("peer_bytes_") {
             bytes.push((direction, count as f64));
         } else {
-            events.push((name.as_str(), count as f64));
+            events.push((name, count as f64));
         }
     }
     for (name, help, label, series) in [
@@ -170,7 +173,7 @@ fn counters(out: &mut DescriptorEncoder, counters: &Counters) -> fmt::Result {
                 .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
         }
     }
-    let seconds = counters.get("process_cpu_us") as f64 / 1e6;
+    let seconds = counters.get(Counter::ProcessCpuUs) as f64 / 1e6;
     out.encode_descriptor("process_cpu_seconds", "Processor time used.", None, MetricType::Counter)?
         .encode_counter::<NoLabelSet, _, u64>(&seconds, None)
 }

@@ -14,6 +14,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use kedge_committee::{Committee, Moment};
 use kedge_ledger::{NodeId, Roster, SEATS, Seat};
+use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Reach};
 
 use super::tell;
@@ -97,7 +98,7 @@ impl Lookout {
                     survey.suspects.remove(&node);
                 }
             }
-            _ => outlet.counters.count("messages_out_of_role"),
+            _ => outlet.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
@@ -113,7 +114,7 @@ impl Lookout {
         let (doubts, survey) = (mem::take(&mut self.doubts), self.survey.take());
         self.due_at = now + REST;
         if committee.leading().is_some() {
-            outlet.counters.add("surveys", survey.is_none().into());
+            outlet.counters.add(Counter::Surveys, survey.is_none().into());
             let begin = || Survey {
                 unheard: Seat::ALL.map(|_| doubts.clone()),
                 suspects: doubts,
@@ -137,7 +138,7 @@ impl Lookout {
                 return self.forbear(now);
             }
             WIDEN => {
-                outlet.counters.count("surveys_of_all");
+                outlet.counters.count(Counter::SurveysOfAll);
                 let is_outsider =
                     |node: &NodeId| node.colleague(self.seat).is_some_and(|it| it != own);
                 unheard.fill(self.roster.nodes().filter(is_outsider).collect());
@@ -167,7 +168,7 @@ impl Lookout {
             return self.forbear(now);
         };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));
-        outlet.counters.count("leads_passed_for_links");
+        outlet.counters.count(Counter::LeadsPassedForLinks);
         committee.hand_over_among(now, &[heir]);
     }
 

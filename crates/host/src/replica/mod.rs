@@ -26,7 +26,7 @@ use kedge_committee::{
     BootId, Committee, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
 };
 use kedge_ledger::{NodeId, Roster, SEATS, Seat};
-use kedge_service::{Readiness, Refusal, Reply, Request, RequestId, Status};
+use kedge_service::{Counter, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Archive, Checkpoints, Log, Result, Spot, StoreError};
 use kedge_wire::{CatchUp, Message};
 
@@ -185,7 +185,7 @@ impl Replica {
                 self.fetch.handle_chunk(outlet, (&self.kind, &self.checkpoints), seat, chunk);
             }
             (Some(seat), Message::CatchUp(CatchUp::Archive { first, skipped, parts })) => {
-                outlet.counters.add("records_continued", u64::from(skipped > 0));
+                outlet.counters.add(Counter::RecordsContinued, u64::from(skipped > 0));
                 let spot = Spot { height: first, part: skipped };
                 self.archivist.handle_parts(now, seat, spot, parts);
             }
@@ -196,7 +196,7 @@ impl Replica {
             (_, Message::Reach(it)) => {
                 self.lookout.handle_message(outlet, &self.committee, from, it)
             }
-            _ => outlet.counters.count("messages_out_of_role"),
+            _ => outlet.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
@@ -236,7 +236,7 @@ impl Replica {
             }
             DiskOutcome::Mended(result) => {
                 let mended = unless_full(outlet, result).unwrap_or(0);
-                outlet.counters.add("records_mended", mended);
+                outlet.counters.add(Counter::RecordsMended, mended);
                 self.archivist.handle_mended(outlet, mended > 0);
             }
             DiskOutcome::Upkeep(result) => {
@@ -270,7 +270,7 @@ impl Replica {
         let keeps_lagging =
             self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
         if self.writer.has_stalled(self.now) || keeps_lagging {
-            outlet.counters.count("syncs_stalled");
+            outlet.counters.count(Counter::SyncsStalled);
             self.committee.hand_over(self.now);
         }
         self.lookout.advance(outlet, &mut self.committee);
@@ -305,20 +305,20 @@ impl Replica {
 
         let counters = committee.counters;
         for (name, count) in [
-            ("barrier_exits", counters.barrier_exits),
-            ("roll_call_exits", counters.roll_call_exits),
-            ("vouches", counters.vouches),
-            ("checkpoints_installed", counters.restores),
-            ("campaigns", counters.campaigns),
-            ("elections", counters.elections),
-            ("step_downs", counters.step_downs),
-            ("messages_nonsense", counters.nonsense),
-            ("records_damaged", self.history.damage_found()),
+            (Counter::BarrierExits, counters.barrier_exits),
+            (Counter::RollCallExits, counters.roll_call_exits),
+            (Counter::Vouches, counters.vouches),
+            (Counter::CheckpointsInstalled, counters.restores),
+            (Counter::Campaigns, counters.campaigns),
+            (Counter::Elections, counters.elections),
+            (Counter::StepDowns, counters.step_downs),
+            (Counter::MessagesNonsense, counters.nonsense),
+            (Counter::RecordsDamaged, self.history.damage_found()),
         ] {
             status.counters.add(name, count);
         }
         if let pruned @ 1.. = self.history.pruned().0 {
-            status.counters.add("blocks_pruned", pruned);
+            status.counters.add(Counter::BlocksPruned, pruned);
         }
     }
 
@@ -374,7 +374,7 @@ impl Replica {
     fn handle_checkpointed(&mut self, outlet: &mut Outlet, result: Result<Option<Position>>) {
         self.checkpointer.finish();
         let Some(oldest) = unless_full(outlet, result) else { return self.checkpointer.hurry() };
-        outlet.counters.count("checkpoints_written");
+        outlet.counters.count(Counter::CheckpointsWritten);
         if let Some(oldest) = oldest {
             self.committee.compact(oldest);
             self.writer.discard_through(oldest.index);
@@ -421,7 +421,7 @@ fn load_newest(kind: &Kind, checkpoints: &Checkpoints) -> Result<Option<Loaded>>
 fn unless_full<T>(outlet: &mut Outlet, result: Result<T>) -> Option<T> {
     match result {
         Ok(value) => return Some(value),
-        Err(StoreError::Full { .. }) => outlet.counters.count("writes_without_room"),
+        Err(StoreError::Full { .. }) => outlet.counters.count(Counter::WritesWithoutRoom),
         Err(error) => outlet.halt(error),
     }
     None

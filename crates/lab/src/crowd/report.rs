@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::NodeId;
-use kedge_service::Status;
+use kedge_service::{Counter, Status};
 use serde::Serialize;
 
 use super::{layout::Plan, player::Part, stand_in::Passage};
@@ -164,11 +164,11 @@ impl Usage {
         Self {
             node: after.node,
             leading: after.leading,
-            cores: rate("process_cpu_us") / 1e6,
-            received_mb_per_s: rate("peer_bytes_received") / 1e6,
-            sent_mb_per_s: rate("peer_bytes_sent") / 1e6,
-            proofs_per_s: rate("proofs_judged"),
-            resident_mb: after.counters.get("process_resident_bytes") as f64 / 1e6,
+            cores: rate(Counter::ProcessCpuUs) / 1e6,
+            received_mb_per_s: rate(Counter::PeerBytesReceived) / 1e6,
+            sent_mb_per_s: rate(Counter::PeerBytesSent) / 1e6,
+            proofs_per_s: rate(Counter::ProofsJudged),
+            resident_mb: after.counters.get(Counter::ProcessResidentBytes) as f64 / 1e6,
         }
     }
 }

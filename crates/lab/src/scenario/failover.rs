@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, bail};
 use kedge_ledger::{NodeId, ShardId};
+use kedge_service::Counter;
 use tokio::time::{Duration, sleep};
 
 use super::{Calm, Fault, Flags, Load, Payments, Plot, Report, Run, Size, Stage, Waits};
@@ -178,7 +179,8 @@ async fn prover_about_to_finish(stage: &Stage, shard: ShardId, proof_ms: u32) ->
     let (give_up, mut last_us, mut began_us) = (stage.now() + 10.0, 0, None);
     while stage.now() < give_up {
         let counters = stage.ledger.client.node(node).status().await?.counters;
-        let (burnt_us, made) = (counters.get("proof_cpu_us"), counters.get("proofs_made"));
+        let (burnt_us, made) =
+            (counters.get(Counter::ProofCpuUs), counters.get(Counter::ProofsMade));
         // A proof begins where the last ended, or where the prover is first seen to rest.
         match began_us {
             Some((before, at_us)) if before == made => {

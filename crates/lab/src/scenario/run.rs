@@ -13,7 +13,7 @@ use kedge_load::{
     Audit, Bench, Expected, Options, Outcome, Part, Plan, Reconciliation, Row, Standings, audit,
     export,
 };
-use kedge_service::Status;
+use kedge_service::{Counter, Status};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -191,7 +191,8 @@ impl Display for Run {
         remarks.iter().filter(|it| it.0).try_for_each(|(_, remark)| write!(out, "; {remark}"))?;
         troubles.iter().take(1).try_for_each(|trouble| write!(out, "; {trouble}"))?;
         let [sealing, proving, verifying] =
-            ["sealing_us", "proving_us", "verifying_us"].map(|it| self.samples.stage_ms(it));
+            [Counter::SealingUs, Counter::ProvingUs, Counter::VerifyingUs]
+                .map(|it| self.samples.stage_ms(it));
         write!(
             out,
             "; a block took {sealing:.0} ms to seal, {proving:.0} to prove, {verifying:.0} to verify"

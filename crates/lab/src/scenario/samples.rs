@@ -4,7 +4,7 @@ use std::{convert::Infallible, fs, ops::Range, time::Duration};
 
 use futures_util::future::join_all;
 use kedge_ledger::NodeId;
-use kedge_service::{Gauge, Status};
+use kedge_service::{Counter, Gauge, Status};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
@@ -90,11 +90,11 @@ impl Samples {
     }
 
     /// How long a block spent on average in the stage that this counter times, in milliseconds.
-    pub fn stage_ms(&self, counter: &str) -> f64 {
+    pub fn stage_ms(&self, counter: Counter) -> f64 {
         let last = self.0.iter().rev().take(1).flat_map(|(_, round)| round);
         let counters = last.filter_map(|sample| Some(&sample.status.as_ref()?.counters));
         let total = |name| counters.clone().map(|it| it.get(name)).sum::<u64>() as f64;
-        total(counter) / total("proofs_made") / 1e3
+        total(counter) / total(Counter::ProofsMade) / 1e3
     }
 
     /// By how much the committees' terms rose in all, which is how many elections there were.

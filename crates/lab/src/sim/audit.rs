@@ -9,6 +9,7 @@ use kedge_service::{Cursor, Query, Recorded, Reply, Request};
 
 use super::{
     agenda::millis,
+    coverage::Path,
     oracle::{Check, broken, require},
     run::{PATIENCE, Run},
     world::Committee,
@@ -107,7 +108,7 @@ impl Run {
         if bundle.claim.hand_overs.is_empty() {
             return Ok(0);
         }
-        self.world.paths.count("heights_audited_with_a_bucket_in_flight");
+        self.world.paths.count(Path::HeightsAuditedWithABucketInFlight);
         let query = Query::SnapshotAt(Height(bundle.anchor.header.height().0 - 1));
         let reply = self.insist(member, Request::Query(query))?;
         let Reply::Snapshot(before) = reply else { broken!("contract", "{reply:?} is no state") };
@@ -156,7 +157,7 @@ impl Run {
             "P4",
             "anchored height {height} holds {money} of {supply}"
         );
-        self.world.paths.count("heights_audited");
+        self.world.paths.count(Path::HeightsAudited);
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use kedge_proof::Proof;
 use kedge_service::Counters;
 use kedge_wire::{CatchUp, Gossip, Message, Moving, Receipts, ToMain, ToShard, ToVerifier};
 
-use super::{clients::MARK, dice::Dice};
+use super::{clients::MARK, coverage::Injected, dice::Dice};
 
 /// What is written over part of a corrupted entry. It voids some signature there.
 const CORRUPTED: [u8; 8] = *b"corrupt!";
@@ -62,11 +62,11 @@ impl Liars {
         from: NodeId,
         to: NodeId,
         mut message: Message,
-        faults: &mut Counters,
+        faults: &mut Counters<Injected>,
     ) -> Vec<(NodeId, Message)> {
         if self.mislead == Some(to) && self.corrupt(to, &mut message) {
             self.mislead = None;
-            faults.count("entry_corrupted");
+            faults.count(Injected::EntryCorrupted);
         }
         let lies = |lie| self.lies.contains(&(from, lie));
         let mut more = Vec::new();
@@ -75,7 +75,7 @@ impl Liars {
             Message::Verifier(request) if lies(Lie::Candidate) => {
                 let candidate = Message::Main(ToMain::Candidate(self.unproved(request).into()));
                 more.extend(Seat::ALL.map(|seat| (NodeId::Main(seat), candidate.clone())));
-                "forged_verdicts"
+                Injected::ForgedVerdicts
             }
             Message::Main(ToMain::Candidate(it)) | Message::Shard(ToShard::Proved(it))
                 if lies(Lie::Candidate) =>
@@ -87,7 +87,7 @@ impl Liars {
                 if lies(Lie::Signature) =>
             {
                 self.flip_bit(bytes);
-                "forged_signature"
+                Injected::ForgedSignature
             }
             Message::Shard(ToShard::Receipts(it))
                 if lies(Lie::Bundle) && !it.bundles.is_empty() =>
@@ -96,7 +96,7 @@ impl Liars {
             }
             Message::Shard(ToShard::Pull(pull)) if lies(Lie::Bundle) && pull.settled.is_some() => {
                 pull.settled.iter_mut().for_each(|it| it.claim.received.count.0 += 1);
-                "forged_settlement"
+                Injected::ForgedSettlement
             }
             Message::Shard(ToShard::Moving(
                 it
@@ -114,7 +114,7 @@ impl Liars {
             Message::Shard(ToShard::Verdict { verdict, .. }) if lies(Lie::Verdict) => {
                 let accepted = !verdict.finding.accepted || self.dice.percent(50);
                 *verdict = self.verdict(verdict.finding.header, accepted);
-                "forged_finding"
+                Injected::ForgedFinding
             }
             Message::Gossip(Gossip::Roster(evidence)) if lies(Lie::Roster) => self.roster(evidence),
             _ => return vec![(to, message)],
@@ -136,7 +136,7 @@ impl Liars {
         true
     }
 
-    fn proof(&mut self, request: &mut ToVerifier) -> &'static str {
+    fn proof(&mut self, request: &mut ToVerifier) -> Injected {
         let mut proof = Proof::decode(&request.proof).expect("honest code made it");
         match self.dice.within(0..5) {
             0 => drop(proof.trace.pieces.pop()),
@@ -148,7 +148,7 @@ impl Liars {
         let mut bytes = proof.encode();
         bytes.truncate(bytes.len() - usize::from(self.dice.percent(10)));
         request.proof = bytes.into();
-        "forged_proof"
+        Injected::ForgedProof
     }
 
     /// A block that really is committed, offered to the main shard before anybody has verified it.
@@ -168,7 +168,7 @@ impl Liars {
     }
 
     /// A header that was never committed, with every signature redone that the liars can redo.
-    fn candidate(&mut self, from: NodeId, candidate: &mut Candidate) -> &'static str {
+    fn candidate(&mut self, from: NodeId, candidate: &mut Candidate) -> Injected {
         let header = self.other_header(candidate.header);
         candidate.header = header;
         if let NodeId::Shard(shard, own) = from {
@@ -177,10 +177,10 @@ impl Liars {
         }
         let own = self.verdict(header.hash(), true);
         candidate.verdicts.iter_mut().for_each(|it| *it = Verdict { verifier: it.verifier, ..own });
-        "forged_candidate"
+        Injected::ForgedCandidate
     }
 
-    fn bundles(&mut self, receipts: &mut Receipts) -> &'static str {
+    fn bundles(&mut self, receipts: &mut Receipts) -> Injected {
         let index = self.dice.index(receipts.bundles.len());
         let original = receipts.bundles[index].clone();
         let bundle = Arc::make_mut(&mut receipts.bundles[index]);
@@ -188,7 +188,7 @@ impl Liars {
             bundle.claim.receipts.first_mut()
         else {
             self.flip_bit(&mut bundle.claim.hand_overs[0].summary.root.0);
-            return "forged_hand_over";
+            return Injected::ForgedHandOver;
         };
         match self.dice.within(0..6) {
             0 => transfer.amount = Amount(transfer.amount.0 + 1),
@@ -201,11 +201,11 @@ impl Liars {
                 receipts.bundles.insert(index, original);
             }
         }
-        "forged_bundle"
+        Injected::ForgedBundle
     }
 
     /// Accounts that are altered, repeated or lost, an offer of other ones, or a home of its own.
-    fn moving(&mut self, message: &mut Moving) -> &'static str {
+    fn moving(&mut self, message: &mut Moving) -> Injected {
         match message {
             Moving::Offer(all) | Moving::Staged(all) => {
                 all.iter_mut().for_each(|it| self.flip_bit(&mut it.summary.root.0))
@@ -227,11 +227,11 @@ impl Liars {
             }),
             _ => {}
         }
-        "forged_move"
+        Injected::ForgedMove
     }
 
     /// An anchor with one main member's signature in place of three, or for another header.
-    fn anchors(&mut self, from: NodeId, anchors: &mut [Anchor]) -> &'static str {
+    fn anchors(&mut self, from: NodeId, anchors: &mut [Anchor]) -> Injected {
         let anchor = &mut anchors[self.dice.index(anchors.len())];
         match from.seat().filter(|_| self.dice.percent(50)) {
             Some(own) => {
@@ -241,26 +241,26 @@ impl Liars {
             }
             None => anchor.listed.header = self.other_header(anchor.header),
         }
-        "forged_anchor"
+        Injected::ForgedAnchor
     }
 
     /// Most of a shard's checkpoint is its bucket map, and all that is subtle comes first.
-    fn checkpoint(&mut self, chunk: &mut Bytes) -> &'static str {
+    fn checkpoint(&mut self, chunk: &mut Bytes) -> Injected {
         let within = self.dice.pick(&[50, 500, 2000, usize::MAX]);
         self.spoil(chunk, within);
-        "forged_checkpoint"
+        Injected::ForgedCheckpoint
     }
 
     /// A record of one part is spoiled. One of several has that done to its block, or is cut short,
     /// or never ends, or has other accounts.
-    fn archive(&mut self, mut is_begun: bool, parts: &mut [(Bytes, bool)]) -> &'static str {
-        let mut told = "forged_archive";
+    fn archive(&mut self, mut is_begun: bool, parts: &mut [(Bytes, bool)]) -> Injected {
+        let mut told = Injected::ForgedArchive;
         for (part, is_last) in parts {
             let is_block = !std::mem::replace(&mut is_begun, !*is_last);
             if is_block && (*is_last || self.dice.percent(20)) {
                 self.spoil(part, SIGNED_PREFIX_BYTES);
             } else if !is_block {
-                told = "forged_departed";
+                told = Injected::ForgedDeparted;
                 match self.dice.within(0..4) {
                     0 => *is_last = !*is_last,
                     _ => self.spoil(part, usize::MAX),
@@ -270,13 +270,13 @@ impl Liars {
         told
     }
 
-    fn roster(&mut self, evidence: &mut Arc<RosterEvidence>) -> &'static str {
+    fn roster(&mut self, evidence: &mut Arc<RosterEvidence>) -> Injected {
         let mut bytes = evidence.encode();
         self.flip_bit(&mut bytes);
         if let Ok(forged) = Format::decode(&bytes) {
             *evidence = Arc::new(forged);
         }
-        "forged_roster"
+        Injected::ForgedRoster
     }
 
     /// It still extends its shard and keeps the supply, so that only signatures can give it away.

@@ -17,6 +17,7 @@ use kedge_store::{MemoryDisk, MemoryIndex};
 pub(super) use self::faults::Fault;
 use super::{
     agenda::{Agenda, Time, millis},
+    coverage::{Injected, Path},
     dice::Dice,
     liars::Lie,
     oracle::Check,
@@ -90,7 +91,7 @@ impl Nemesis {
             Some(Due::Strike) => self.choose(world)?,
             Some(Due::Start(node)) => {
                 if !world.is_up(node) && self.dice.percent(15) {
-                    world.faults.count("power_loss_while_starting");
+                    world.faults.count(Injected::PowerLossWhileStarting);
                     world.start_in_vain(node)?;
                 }
                 world.start(node)?;
@@ -118,7 +119,7 @@ impl Nemesis {
             return Ok(());
         };
         let (_, fault) = self.ambushes.remove(at);
-        world.paths.count(&format!("ambushed_after_{cue:?}").to_lowercase());
+        world.paths.count(Path::Ambush(cue));
         self.strike(world, fault, node)
     }
 
@@ -178,7 +179,7 @@ impl Nemesis {
                 true
             }
         };
-        world.faults.add(fault.name(), struck.into());
+        world.faults.add(Injected::Nemesis(fault), struck.into());
         Ok(())
     }
 

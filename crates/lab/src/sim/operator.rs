@@ -13,6 +13,7 @@ use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
 
 use super::{
     agenda::{Time, millis},
+    coverage::{Injected, Path},
     dice::Dice,
     oracle::{Check, broken},
     plan::{Growth, Plan},
@@ -91,7 +92,7 @@ impl Operator {
             // The rival has won, so the change is signed again for the edition after.
             Some(Err(Failure::Refused(Refusal::Amendment(AmendmentError::Taken)))) => {
                 let Some(Signed { mut body, .. }) = self.pending.take() else { return Ok(()) };
-                world.paths.count("amendments_overtaken");
+                world.paths.count(Path::AmendmentsOvertaken);
                 body.edition = body.edition.next();
                 self.pending = Some(self.sign(world, body));
             }
@@ -126,9 +127,9 @@ impl Operator {
             return;
         };
         world.faults.count(match growth {
-            Growth::Shard => "shard_admitted",
-            Growth::Verifier => "verifier_admitted",
-            Growth::Relocation => "node_relocated",
+            Growth::Shard => Injected::ShardAdmitted,
+            Growth::Verifier => Injected::VerifierAdmitted,
+            Growth::Relocation => Injected::NodeRelocated,
         });
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;
@@ -142,14 +143,14 @@ impl Operator {
         &mut self,
         world: &mut World,
         pending: &Signed<Amendment>,
-    ) -> (Signed<Amendment>, &'static str) {
+    ) -> (Signed<Amendment>, Injected) {
         let (keys, edition) = (world.fixture.keys, pending.body.edition);
         let other = Amendment { edition, clause: self.relocation(&world.roster) };
         match self.dice.within(0..5) {
-            0 => (world.fixture.sign(other, &keys.main(self.leader)), "amendment_forged"),
-            1 => (Signed { body: other, ..pending.clone() }, "amendment_forged"),
-            2 => (self.sign(world, other), "amendment_rival"),
-            _ => (self.dice.pick(&self.signed), "amendment_replayed"),
+            0 => (world.fixture.sign(other, &keys.main(self.leader)), Injected::AmendmentForged),
+            1 => (Signed { body: other, ..pending.clone() }, Injected::AmendmentForged),
+            2 => (self.sign(world, other), Injected::AmendmentRival),
+            _ => (self.dice.pick(&self.signed), Injected::AmendmentReplayed),
         }
     }
 

@@ -10,6 +10,7 @@ use kedge_host::{DiskSettings, Settings, VerifierSettings};
 use kedge_ledger::{Limits, SEATS, testing::Setup};
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
+use strum::VariantArray;
 
 use super::{agenda::millis, dice::Dice, nemesis::Fault};
 
@@ -135,7 +136,7 @@ impl Plan {
             hint_percent: dice.pick(&[0, 60, 100, 100]),
             load,
             storm: dice.millis(2000..7000),
-            faults: Fault::ALL.iter().copied().filter(|_| dice.percent(share)).collect(),
+            faults: Fault::VARIANTS.iter().copied().filter(|_| dice.percent(share)).collect(),
             fault_gap: millis(dice.pick(&[120, 300, 300, 800])),
             siege: shards > 1 && dice.percent(15),
             divergence: dice.percent(8),

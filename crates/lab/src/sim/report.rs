@@ -6,6 +6,7 @@ use kedge_service::Counters;
 use serde::Serialize;
 
 use crate::Findings;
+use crate::sim::coverage::{Injected, Path};
 
 /// How many failures are spelt out for people. The JSON has all.
 const FAILURES_SHOWN: usize = 40;
@@ -16,8 +17,8 @@ pub(super) struct Outcome {
     pub(super) failure: Option<String>,
     /// A hash of every message and answer, and of when each was sent.
     pub(super) digest: u64,
-    pub(super) faults: Counters,
-    pub(super) paths: Counters,
+    pub(super) faults: Counters<Injected>,
+    pub(super) paths: Counters<Path>,
 }
 
 impl Outcome {
@@ -58,10 +59,10 @@ impl Report {
             self.failures.insert(seed, failure);
         }
         for (name, count) in outcome.faults.0 {
-            *self.faults.entry(name).or_default() += count;
+            *self.faults.entry(name.to_string()).or_default() += count;
         }
         for (name, count) in outcome.paths.0 {
-            let reach = self.paths.entry(name).or_default();
+            let reach = self.paths.entry(name.to_string()).or_default();
             reach.count += count;
             reach.seeds += u64::from(count > 0);
         }

@@ -11,18 +11,19 @@
 use std::time::Duration;
 
 use kedge_ledger::{MAJORITY, NodeId, SEATS, ShardId, testing::account};
-use kedge_service::{Failure, Request, RequestId};
+use kedge_service::{Counter, Failure, Request, RequestId};
 
 use super::{
     agenda::{Time, millis, seconds},
     clients::Clients,
+    coverage::{Injected, Path},
     dice::Dice,
     nemesis::Nemesis,
     operator::Operator,
     oracle::{Check, broken, require},
     plan::Plan,
     report::Outcome,
-    world::{Committee, Cue, FALSE_ENTRIES, Notice, Response, Soundness, Stop, World},
+    world::{Committee, Cue, Notice, Response, Soundness, Stop, World},
 };
 
 /// How long the ledger gets, with nothing wrong, for whatever is awaited of it.
@@ -58,7 +59,7 @@ impl Run {
         let result = self.play_phases();
         let mut world = self.world;
         world.nodes().into_iter().for_each(|node| world.collect_counters(node));
-        world.paths.add("simulated_seconds", world.now.as_secs());
+        world.paths.add(Path::SimulatedSeconds, world.now.as_secs());
         let failure = result.err().map(|violation| format!("at {:.3?}, {violation}", world.now));
         Outcome { failure, digest: world.digest, faults: world.faults, paths: world.paths }
     }
@@ -196,7 +197,7 @@ impl Run {
 
     fn siege(&mut self) -> Check {
         self.nemesis.relent(&mut self.world)?;
-        self.world.faults.count("siege");
+        self.world.faults.count(Injected::Siege);
         let shard = self.dice.pick(&self.world.shards());
         let mut members = self.dice.shuffled(Committee::Shard(shard).members());
         let survivors = members.split_off(MAJORITY);
@@ -225,7 +226,7 @@ impl Run {
     }
 
     fn attrition(&mut self) -> Check {
-        self.world.faults.count("attrition");
+        self.world.faults.count(Injected::Attrition);
 
         self.clients.apply_load(self.world.now, self.world.now + seconds(2));
         let mut committees: Vec<_> =
@@ -260,7 +261,8 @@ impl Run {
         self.mislead(followers[0]);
         self.clients.apply_load(self.world.now, self.world.now + seconds(1));
         self.wait_for(|run| {
-            (run.world.paths.get(FALSE_ENTRIES) == 0).then(|| "no entry is corrupted".into())
+            (run.world.paths.get(Path::FalseEntriesSynced) == 0)
+                .then(|| "no entry is corrupted".into())
         })?;
         let (length, misled) = (self.dice.millis(0..1500), followers[0]);
         self.run_for(length)?;
@@ -281,7 +283,7 @@ impl Run {
             // is applied again. From then on the member's answers are judged, and it must not stop.
             let status = run.world.status(misled).filter(|_| restarts);
             let is_overtaken = starts_past_it
-                || status.is_some_and(|it| it.counters.get("checkpoints_installed") > 0);
+                || status.is_some_and(|it| it.counters.get(Counter::CheckpointsInstalled) > 0);
             let soundness = &mut run.world.machine(misled).soundness;
             if is_overtaken && *soundness == Soundness::Misled {
                 *soundness = Soundness::Recovering;

@@ -8,6 +8,7 @@ use std::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use kedge_client::Client;
 use kedge_ledger::{Height, NodeId, Seat, ShardId};
+use kedge_service::Counter;
 use tokio::time::{sleep, sleep_until};
 
 use crate::Observed;
@@ -88,7 +89,7 @@ impl Watch {
         while let Some((shard, status, at)) = answers.next().await {
             let Ok(status) = status else { continue };
             let count = |name| status.counters.get(name);
-            self.proofs.note(status.node, (count("proofs_made"), count("proof_cpu_us")));
+            self.proofs.note(status.node, (count(Counter::ProofsMade), count(Counter::ProofCpuUs)));
             if sealed.get(&shard).is_none_or(|&(newest, _)| status.sealed > newest) {
                 sealed.insert(shard, (status.sealed, at));
             }

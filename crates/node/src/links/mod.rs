@@ -35,7 +35,7 @@ use std::{
 };
 
 use kedge_ledger::{Genesis, NodeId, Seat};
-use kedge_service::{Counters, Gauges, Status};
+use kedge_service::{Counter, Counters, Gauges, Status};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -163,8 +163,9 @@ impl Links {
     }
 
     fn count_into(&self, counters: &mut Counters) {
-        counters.add("peer_bytes_sent", self.endpoint.sent_bytes.load(Ordering::Relaxed));
-        counters.add("peer_bytes_received", self.endpoint.received_bytes.load(Ordering::Relaxed));
+        counters.add(Counter::PeerBytesSent, self.endpoint.sent_bytes.load(Ordering::Relaxed));
+        counters
+            .add(Counter::PeerBytesReceived, self.endpoint.received_bytes.load(Ordering::Relaxed));
     }
 
     /// Each is of the fullest queue.

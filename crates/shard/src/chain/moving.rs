@@ -3,6 +3,7 @@
 use kedge_ledger::{
     BucketId, BucketMap, BucketSummary, Evidence, HandOver, MapPage, Parcel, Residents, Wanted,
 };
+use kedge_service::Counter;
 
 use super::Chain;
 use crate::{context::Context, departed::Departed};
@@ -67,10 +68,10 @@ impl Chain {
 
     pub(super) fn stage(&mut self, context: &mut Context, parcels: &[Parcel]) {
         for parcel in parcels {
-            context.counters.add("accounts_fetched", parcel.accounts.len() as u64);
+            context.counters.add(Counter::AccountsFetched, parcel.accounts.len() as u64);
             if let Err(spoiled) = self.executor.stage(parcel) {
                 tracing::error!("{spoiled}, and will be fetched again");
-                context.counters.count("buckets_spoiled");
+                context.counters.count(Counter::BucketsSpoiled);
             }
         }
     }

@@ -9,7 +9,7 @@ use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
     AccountId, Amount, Busy, Checked, Input, Nonce, Opening, Order, OrderId, Orders, Signed, Size,
 };
-use kedge_service::{Answer, Failure, Opened, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Answer, Counter, Failure, Opened, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -148,7 +148,7 @@ impl Admission {
 
     pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
         for waiter in self.proposed.into_iter().flat_map(|(_, waiters)| waiters) {
-            context.counters.count("submissions_unknown");
+            context.counters.count(Counter::SubmissionsUnknown);
             context.fail(waiter.id, Failure::Unknown);
         }
         let drafted = self.drafts.into_iter().flat_map(|draft| draft.waiters).map(|it| it.id);
@@ -286,12 +286,12 @@ fn judge_openings(chain: &Chain, openings: &[Opening]) -> Result<Novelty, Refusa
     Ok(if all_open { Novelty::Applied } else { Novelty::New(FxHashMap::default()) })
 }
 
-fn refusal_counter(cause: Overload) -> &'static str {
+fn refusal_counter(cause: Overload) -> Counter {
     match cause {
-        Overload::Queue => "refused_queue",
-        Overload::BlockFull => "refused_block_full",
-        Overload::Unanchored => "refused_unanchored",
-        Overload::Disk => "refused_disk",
+        Overload::Queue => Counter::RefusedQueue,
+        Overload::BlockFull => Counter::RefusedBlockFull,
+        Overload::Unanchored => Counter::RefusedUnanchored,
+        Overload::Disk => Counter::RefusedDisk,
     }
 }
 

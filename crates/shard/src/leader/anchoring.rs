@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kedge_committee::Moment;
 use kedge_ledger::{Anchor, Height, NodeId, Seat};
+use kedge_service::Counter;
 use kedge_wire::ToMain;
 
 use super::Log;
@@ -77,7 +78,7 @@ impl Anchoring {
         let next = self.reached.next();
         let was_stuck = std::mem::replace(&mut self.stuck, prover.candidate(next).map(|_| next));
         if was_stuck == Some(next) {
-            context.counters.count("candidates_resent");
+            context.counters.count(Counter::CandidatesResent);
             context.act(Action::Doubt(NodeId::Main(self.asked)));
             for candidate in (next.0..).map_while(|height| prover.candidate(Height(height))) {
                 context.tell_main(&ToMain::Candidate(Box::new(candidate.clone())));

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{BucketId, Checked, HandOver, Input, Parcel, Seat, ShardId, Wanted};
+use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Moving};
 
 use super::{
@@ -175,7 +176,7 @@ impl Arrivals {
             self.block_at = context.now + UNSEALED;
         } else if context.now >= self.block_at && log.propose_piece(Vec::new(), Vec::new()).is_ok()
         {
-            context.counters.count("blocks_for_staging");
+            context.counters.count(Counter::BlocksForStaging);
             room.add_credits(empty_piece());
         }
     }
@@ -197,7 +198,7 @@ impl Arrivals {
             && let Some(index) = log.propose(Entry::Unstage)
         {
             tracing::error!("more accounts have come than limits.staged_accounts; dropping them");
-            context.counters.count("stagings_overflowed");
+            context.counters.count(Counter::StagingsOverflowed);
             self.last_unstage = index;
             for (nth, fetch) in (0..).zip(self.fetches.values_mut()) {
                 let start = context.now + RETRY + self.stagger * nth;
@@ -216,7 +217,7 @@ impl Arrivals {
         }
         self.unstage_at = context.now + ABANDONED;
         if is_idle && let Some(index) = log.propose(Entry::Unstage) {
-            context.counters.count("copies_abandoned");
+            context.counters.count(Counter::CopiesAbandoned);
             self.last_unstage = index;
         }
     }
@@ -246,7 +247,7 @@ impl Fetch {
     }
 
     fn give_up(&mut self, context: &mut Context) {
-        context.counters.count("fetches_in_vain");
+        context.counters.count(Counter::FetchesInVain);
         (self.seat, self.stage) = (self.seat.next(), Stage::Resting(context.now + RETRY));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kedge_committee::Moment;
 use kedge_ledger::{Checked, Nonce, OrderId};
-use kedge_service::{Refusal, RequestId};
+use kedge_service::{Counter, Refusal, RequestId};
 
 use crate::{context::Context, settings::millis};
 
@@ -43,7 +43,7 @@ impl Early {
         if operations > limit || gap.early.nonce.0 - gap.next.0 > limit {
             return context.fail(submission.id, gap.refusal());
         }
-        context.counters.count("submissions_early");
+        context.counters.count(Counter::SubmissionsEarly);
         self.operations = operations;
         self.by_arrival.insert((submission.arrived, submission.id), gap.early);
         self.by_order.insert((gap.early, submission.id), (submission, gap));

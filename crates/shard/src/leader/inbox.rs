@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Checked, Input, NodeId, SEATS, Seat, Sequence, ShardId, Size, check_inputs};
+use kedge_service::Counter;
 use kedge_wire::{Pull, Receipts, ToShard};
 
 use super::{Log, PIECE_BYTES, arrivals::Arrivals, room::Room};
@@ -94,7 +95,7 @@ impl Inbox {
             return;
         }
         if !all_good {
-            context.counters.count("bundles_refused");
+            context.counters.count(Counter::BundlesRefused);
             return source.give_up(context);
         }
         (source.is_pulling, source.until, source.settled) = (false, context.now, settled);
@@ -236,7 +237,7 @@ impl Source {
             return;
         }
         if self.is_pulling {
-            context.counters.count("pulls_unanswered");
+            context.counters.count(Counter::PullsUnanswered);
             self.give_up(context);
         }
         let credited = chain.books().channel(self.shard).received.count;

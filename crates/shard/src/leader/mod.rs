@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
-use kedge_service::{Gauges, Refusal, RequestId};
+use kedge_service::{Counter, Gauges, Refusal, RequestId};
 use kedge_wire::Pulse;
 
 use self::{
@@ -86,7 +86,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub(crate) fn new(context: &mut Context, chain: &Chain) -> Self {
         tracing::info!(term = %chain.applied().term, sealed = %chain.sealed(), "leading");
-        context.counters.count("terms_led");
+        context.counters.count(Counter::TermsLed);
         let interval = millis(context.settings.block.interval_ms);
         Self {
             term: chain.applied().term,
@@ -119,7 +119,7 @@ impl Leader {
     ) {
         // What it proposed now could only end as unknown. A refusal is certain, and comes at once.
         if !self.has_majority {
-            context.counters.count("refused_no_majority");
+            context.counters.count(Counter::RefusedNoMajority);
             return context.fail(id, Refusal::NoMajority);
         }
         match input.sound() {

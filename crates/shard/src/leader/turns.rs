@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Height, MAJORITY, SEATS, Seat};
+use kedge_service::Counter;
 use kedge_wire::{ANCHORS_KEPT, Pulse, ToShard};
 
 use super::form::Form;
@@ -224,7 +225,7 @@ impl Turns {
         for (rank, turn) in self.unproved.values_mut().enumerate() {
             if turn.heard_at.is_some_and(|heard_at| now.since(heard_at) >= SILENCE) {
                 if let Some(seat) = turn.prover {
-                    context.counters.count("provers_silent");
+                    context.counters.count(Counter::ProversSilent);
                     self.shunned_until[seat.index()] = now + SHUNNED;
                 }
                 turn.vacate();
@@ -235,7 +236,7 @@ impl Turns {
                 && (turn.stranded_at.is_some_and(|at| now >= at)
                     || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING)
             {
-                context.counters.count("provers_slow");
+                context.counters.count(Counter::ProversSlow);
                 if turn.submitted_at.is_some() {
                     self.form.note_stranded(seat);
                 }
@@ -275,7 +276,7 @@ impl Turns {
             self.provers(context, followers).filter(|&it| self.is_free(it)).collect();
         if let Some(seat) = self.form.start_audition(context.now, idle.into_iter(), (height, cost))
         {
-            context.counters.count("provers_auditioned");
+            context.counters.count(Counter::ProversAuditioned);
             context.tell(seat, ToShard::Prove(height));
         }
     }

@@ -18,6 +18,7 @@ use kedge_ledger::{
     testing::{account, transfer},
 };
 use kedge_load::{Payment, Row, Workload};
+use kedge_service::Counter;
 use rayon::prelude::*;
 use tokio::{runtime, task::JoinSet};
 
@@ -142,7 +143,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
 /// How many cores the nodes kept busy within these seconds, not counting proofs.
 fn cores(run: &Run, seconds: Range<f64>) -> f64 {
     let used_s = |sample: &Sample| {
-        let proving_us = sample.status.as_ref()?.counters.get("proof_cpu_us");
+        let proving_us = sample.status.as_ref()?.counters.get(Counter::ProofCpuUs);
         Some(sample.usage.cpu_s - proving_us as f64 / 1e6)
     };
     let rounds = run.samples.0.iter().filter(|(at_s, _)| seconds.contains(at_s));

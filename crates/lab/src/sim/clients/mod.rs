@@ -15,6 +15,7 @@ pub(super) use self::wallets::{MARK, Wallets};
 use self::{errand::Errand, moves::Mover};
 use super::{
     agenda::{Agenda, Time},
+    coverage::Path,
     dice::Dice,
     oracle::{Check, records_in, require},
     plan::{Load, Plan},
@@ -153,7 +154,7 @@ impl Clients {
         if let Some(Err(Failure::Refused(it @ (Refusal::Pruned(_) | Refusal::NotKept)))) = response
         {
             require!(may_prune, "P3", "a member that keeps everything says: {it}");
-            world.paths.count("answers_pruned");
+            world.paths.count(Path::AnswersPruned);
             return Ok(());
         }
         let Some(mut errand) = errand else { return Ok(()) };
@@ -200,7 +201,7 @@ impl Clients {
             && world.now < self.load_until
             && self.dice.percent(3)
         {
-            world.paths.count("submissions_given_up");
+            world.paths.count(Path::SubmissionsGivenUp);
             *input = self.wallets.rival(input);
         }
         let most = if matches!(response, Some(Err(Failure::Refused(Refusal::NotLeader(_))))) {

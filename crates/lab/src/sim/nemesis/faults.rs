@@ -1,65 +1,75 @@
 //! The kinds of fault, each with its name in the report. A seed draws them in this order.
 
+use strum::{Display, VariantArray};
+
 use crate::sim::world::Cue;
 
-macro_rules! faults {
-    ($($(#[$doc:meta])* $fault:ident = $name:literal,)+) => {
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-        pub(crate) enum Fault { $($(#[$doc])* $fault,)+ }
-
-        impl Fault {
-            pub(crate) const ALL: &[Self] = &[$(Self::$fault,)+];
-
-            pub(crate) fn name(self) -> &'static str {
-                match self { $(Self::$fault => $name,)+ }
-            }
-        }
-    };
-}
-
-faults! {
-    Crash = "crash",
-    PowerLoss = "power_loss",
-    PowerLossOfMajority = "power_loss_majority",
-    PowerLossOfCommittee = "power_loss_committee",
-    PowerLossOfAll = "power_loss_all",
-    Pause = "pause",
-    HandOver = "hand_over",
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Fault {
+    Crash,
+    PowerLoss,
+    #[strum(to_string = "power_loss_majority")]
+    PowerLossOfMajority,
+    #[strum(to_string = "power_loss_committee")]
+    PowerLossOfCommittee,
+    #[strum(to_string = "power_loss_all")]
+    PowerLossOfAll,
+    Pause,
+    HandOver,
     /// The followers' disks stall, so that no heir catches up and the leader has to carry on.
-    FutileHandOver = "hand_over_futile",
+    #[strum(to_string = "hand_over_futile")]
+    FutileHandOver,
     /// A leader with a slow clock is cut off, and replaced at once. All through that, every member
     /// is asked for the newest state: the old leader, and the new one as soon as it is elected.
-    Usurpation = "usurpation",
+    Usurpation,
     /// The operator vouches for a disk, and is right.
-    Vouch = "vouch",
-    Isolation = "partition_node",
+    Vouch,
+    #[strum(to_string = "partition_node")]
+    Isolation,
     /// A node and one colleague are cut off from the other three.
-    Split = "partition_minority",
+    #[strum(to_string = "partition_minority")]
+    Split,
     /// A whole committee is cut off from the rest of the ledger.
-    Exile = "partition_committee",
-    OneWay = "partition_one_way",
+    #[strum(to_string = "partition_committee")]
+    Exile,
+    #[strum(to_string = "partition_one_way")]
+    OneWay,
     /// A node loses some or all of its links to other committees, and keeps those to its own.
-    LostLinks = "partition_some_links",
-    Loss = "lossy_network",
-    Delay = "slow_network",
-    Duplication = "duplicating_network",
-    FalseHint = "hint_false",
-    ClockJump = "clock_jump",
-    ClockDrift = "clock_drift",
-    OldDisk = "disk_old",
-    EmptyDisk = "disk_empty",
-    LostIndex = "index_lost",
-    BitFlip = "disk_bit_flip",
-    FullDisk = "disk_full",
-    FailedSync = "disk_failed_sync",
-    SlowDisk = "disk_slow",
-    SlowProcessor = "processor_slow",
+    #[strum(to_string = "partition_some_links")]
+    LostLinks,
+    #[strum(to_string = "lossy_network")]
+    Loss,
+    #[strum(to_string = "slow_network")]
+    Delay,
+    #[strum(to_string = "duplicating_network")]
+    Duplication,
+    #[strum(to_string = "hint_false")]
+    FalseHint,
+    ClockJump,
+    ClockDrift,
+    #[strum(to_string = "disk_old")]
+    OldDisk,
+    #[strum(to_string = "disk_empty")]
+    EmptyDisk,
+    #[strum(to_string = "index_lost")]
+    LostIndex,
+    #[strum(to_string = "disk_bit_flip")]
+    BitFlip,
+    #[strum(to_string = "disk_full")]
+    FullDisk,
+    #[strum(to_string = "disk_failed_sync")]
+    FailedSync,
+    #[strum(to_string = "disk_slow")]
+    SlowDisk,
+    #[strum(to_string = "processor_slow")]
+    SlowProcessor,
     /// Only a bare majority takes the leader's next entries. Its two followers then lose their
     /// disks, and it is cut off: four members that know nothing of those entries are left.
-    Amnesia = "amnesia",
-    TamperingProver = "tampering_prover",
-    TamperingMember = "tampering_member",
-    LyingVerifier = "lying_verifier",
+    Amnesia,
+    TamperingProver,
+    TamperingMember,
+    LyingVerifier,
 }
 
 impl Fault {

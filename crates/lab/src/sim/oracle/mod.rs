@@ -41,6 +41,7 @@ use kedge_wire::Message;
 use self::{anchors::Anchors, logs::Logs, model::Model, rosters::Rosters};
 use super::{
     agenda::{Time, seconds},
+    coverage::Path,
     world::Response,
 };
 
@@ -184,7 +185,7 @@ impl Oracle {
         node: NodeId,
         id: RequestId,
         response: &Response,
-        paths: &mut Counters,
+        paths: &mut Counters<Path>,
     ) -> Check {
         let Some(question) = self.waiting.remove(&id).filter(|it| it.node == node) else {
             broken!("contract", "{node} answers {id:?} twice, or unasked");
@@ -242,7 +243,7 @@ impl Oracle {
     }
 
     /// Judges the whole history, given every shard's feed once all payments are complete.
-    pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters) -> Check {
+    pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters<Path>) -> Check {
         let model =
             Model::replay((&self.anchors.genesis, &self.origins), feeds, &self.unrefused, paths)?;
         model.check_channels(&self.logs)?;
@@ -294,22 +295,22 @@ fn order_key(order: &Order, signer: kedge_ledger::PublicKey) -> Vec<u8> {
     borsh::to_vec(&(order, signer)).expect("writing to memory cannot fail")
 }
 
-fn count(answer: &Result<Reply, Failure>, paths: &mut Counters) {
+fn count(answer: &Result<Reply, Failure>, paths: &mut Counters<Path>) {
     let any =
         |is: fn(&Answer) -> bool| matches!(answer, Ok(Reply::Orders(all)) if all.iter().any(is));
     paths.count(match answer {
-        _ if any(|it| matches!(it, Answer::Conflict(_))) => "answers_conflict",
-        _ if any(|it| matches!(it, Answer::Used)) => "answers_used",
-        _ if any(|it| matches!(it, Answer::Elsewhere(_))) => "answers_partly_elsewhere",
-        Ok(_) => "answers",
-        Err(Failure::Refused(Refusal::Elsewhere(_))) => "answers_elsewhere",
-        Err(Failure::Refused(Refusal::Earlier)) => "answers_earlier",
-        Err(Failure::Unknown) => "answers_unknown",
-        Err(Failure::Refused(Refusal::CatchingUp)) => "answers_catching_up",
-        Err(Failure::Refused(Refusal::HistoryIncomplete)) => "answers_history_incomplete",
-        Err(Failure::Refused(Refusal::NoMajority)) => "answers_no_majority",
-        Err(Failure::Refused(Refusal::NonceGap(_))) => "answers_nonce_gap",
-        Err(Failure::Refused(Refusal::Overloaded { .. })) => "answers_overloaded",
-        Err(Failure::Refused(_)) => "answers_refused_otherwise",
+        _ if any(|it| matches!(it, Answer::Conflict(_))) => Path::AnswersConflict,
+        _ if any(|it| matches!(it, Answer::Used)) => Path::AnswersUsed,
+        _ if any(|it| matches!(it, Answer::Elsewhere(_))) => Path::AnswersPartlyElsewhere,
+        Ok(_) => Path::Answers,
+        Err(Failure::Refused(Refusal::Elsewhere(_))) => Path::AnswersElsewhere,
+        Err(Failure::Refused(Refusal::Earlier)) => Path::AnswersEarlier,
+        Err(Failure::Unknown) => Path::AnswersUnknown,
+        Err(Failure::Refused(Refusal::CatchingUp)) => Path::AnswersCatchingUp,
+        Err(Failure::Refused(Refusal::HistoryIncomplete)) => Path::AnswersHistoryIncomplete,
+        Err(Failure::Refused(Refusal::NoMajority)) => Path::AnswersNoMajority,
+        Err(Failure::Refused(Refusal::NonceGap(_))) => Path::AnswersNonceGap,
+        Err(Failure::Refused(Refusal::Overloaded { .. })) => Path::AnswersOverloaded,
+        Err(Failure::Refused(_)) => Path::AnswersRefusedOtherwise,
     });
 }

@@ -10,6 +10,7 @@ use kedge_ledger::{
 use kedge_service::{Counters, Recorded};
 
 use super::{Check, Logs, broken, order_key, require};
+use crate::sim::coverage::Path;
 
 /// A point in a shard's history: how many records there are before it.
 pub(super) type Instant = usize;
@@ -54,7 +55,7 @@ impl Model {
         (genesis, origins): (&Genesis, &[BTreeMap<AccountId, Account>]),
         feeds: Vec<Vec<Recorded>>,
         unrefused: &BTreeSet<Vec<u8>>,
-        paths: &mut Counters,
+        paths: &mut Counters<Path>,
     ) -> Check<Self> {
         let (mut shards, mut departures) = (Vec::new(), Departures::new());
         for (id, origin) in ShardId::first(origins.len()).zip(origins) {
@@ -79,7 +80,7 @@ impl Model {
                     Record::Adopted(it, _) => departures.contains_key(&(it.bucket, it.epoch)),
                     _ => true,
                 }) {
-                    paths.count(name(&recorded.record));
+                    paths.count(path(&recorded.record));
                     shard.replay(recorded, unrefused, &mut departures)?;
                 }
             }
@@ -365,20 +366,20 @@ impl Shard {
     }
 }
 
-fn name(record: &Record) -> &'static str {
+fn path(record: &Record) -> Path {
     match record {
-        Record::Opened(_) => "records_opened",
-        Record::Cancelled(_) => "records_cancelled",
-        Record::Declined(_, Decline::InsufficientFunds) => "records_no_funds",
-        Record::Declined(_, Decline::NoSuchPayee) => "records_no_payee",
-        Record::Declined(_, Decline::DestinationBusy) => "records_busy",
-        Record::Paid(_) => "records_paid",
-        Record::Sent(..) => "records_sent",
-        Record::Received(.., Delivery::Credited) => "records_credited",
-        Record::Received(.., Delivery::Returned(_)) => "records_returned",
-        Record::Received(.., Delivery::Refunded) => "records_refunded",
-        Record::Received(.., Delivery::Forwarded(_)) => "records_forwarded",
-        Record::HandedOver(..) => "records_handed_over",
-        Record::Adopted(..) => "records_adopted",
+        Record::Opened(_) => Path::RecordsOpened,
+        Record::Cancelled(_) => Path::RecordsCancelled,
+        Record::Declined(_, Decline::InsufficientFunds) => Path::RecordsNoFunds,
+        Record::Declined(_, Decline::NoSuchPayee) => Path::RecordsNoPayee,
+        Record::Declined(_, Decline::DestinationBusy) => Path::RecordsBusy,
+        Record::Paid(_) => Path::RecordsPaid,
+        Record::Sent(..) => Path::RecordsSent,
+        Record::Received(.., Delivery::Credited) => Path::RecordsCredited,
+        Record::Received(.., Delivery::Returned(_)) => Path::RecordsReturned,
+        Record::Received(.., Delivery::Refunded) => Path::RecordsRefunded,
+        Record::Received(.., Delivery::Forwarded(_)) => Path::RecordsForwarded,
+        Record::HandedOver(..) => Path::RecordsHandedOver,
+        Record::Adopted(..) => Path::RecordsAdopted,
     }
 }

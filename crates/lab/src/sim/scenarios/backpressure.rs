@@ -4,11 +4,14 @@ use kedge_ledger::{
     Decline, Height, Limits, Record,
     testing::{account, shard},
 };
-use kedge_service::{Overload, Refusal, Request};
+use kedge_service::{Counter, Overload, Refusal, Request};
 use kedge_wire::ANCHORS_KEPT;
 
 use super::{Check, Committee, Plan, Run, committee, refusal, ticket};
-use crate::sim::agenda::{Time, millis, seconds};
+use crate::sim::{
+    agenda::{Time, millis, seconds},
+    coverage::Path,
+};
 
 /// Pays from account 0 until the leader refuses, and tells why, and after how many payments.
 fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
@@ -199,7 +202,7 @@ fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows() -> 
     run.wait_for(|run| run.clients.unfinished().next().map(|it| format!("{it:?}")))?;
 
     let leader = run.leader(committee(0))?;
-    while run.count("blocks_overflowed") == 0 {
+    while run.count(Counter::BlocksOverflowed) == 0 {
         assert_eq!(refusal(&run.offer(leader, 0, 2)?), None);
     }
     run.finish()
@@ -219,6 +222,6 @@ fn orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece() -> Ch
         run.clients.submit(run.world.now + seconds(1), payment);
     }
     run.calm()?;
-    assert_eq!((run.count("pieces_too_large"), run.count("answers_unknown")), (0, 0));
+    assert_eq!((run.count(Counter::PiecesTooLarge), run.seen(Path::AnswersUnknown)), (0, 0));
     run.finish()
 }

@@ -1,11 +1,12 @@
 //! Disks that come back empty, fill up, fail, or hold a false entry.
 
 use kedge_ledger::{NodeId, Place, testing::account};
-use kedge_service::{Overload, Query, Readiness, Refusal, Reply, Request};
+use kedge_service::{Counter, Overload, Query, Readiness, Refusal, Reply, Request};
 
 use super::{Check, Committee, Cue, Plan, Run, Soundness, committee, refusal, ticket};
 use crate::sim::{
     agenda::{Time, millis, seconds},
+    coverage::{Injected, Path},
     liars::Lie,
     plan::RESERVE_BYTES,
 };
@@ -85,7 +86,7 @@ fn nearly_full_disks_refuse_new_payments_finish_old_ones_and_recover() -> Check 
     let refused = refusal(&run.offer(leader, 0, 1)?);
     assert!(matches!(refused, Some(Refusal::Overloaded { cause: Overload::Disk, .. })));
     run.await_arrival(sent)?;
-    assert_eq!(run.count("halts_on_disk"), 0);
+    assert_eq!(run.seen(Path::HaltsOnDisk), 0);
 
     run.calm()?;
     run.pay(0, 1)?;
@@ -99,7 +100,7 @@ fn disks_that_are_quite_full_stop_their_members_and_lose_nothing() -> Check {
     let mut run = Run::started(plan)?;
     leave_room(&mut run, &committee(0).members(), 0);
     run.run_loaded(seconds(10))?;
-    assert!(run.count("halts_on_disk") >= 3);
+    assert!(run.seen(Path::HaltsOnDisk) >= 3);
     run.finish()
 }
 
@@ -114,7 +115,7 @@ fn a_payment_whose_sync_fails_on_three_disks_is_not_acknowledged() -> Check {
         run.world.machine(node).is_disk_failing = true;
     }
     run.offer(leader, 0, 1)?;
-    assert_eq!(run.count("halts_on_disk"), 3);
+    assert_eq!(run.seen(Path::HaltsOnDisk), 3);
     run.cut_power(&committee(0).members())?;
     run.finish()
 }
@@ -137,7 +138,10 @@ fn a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_fr
     run.clients.apply_load(run.world.now, run.world.now + seconds(3));
     run.await_cue(Cue::Install, &[node])?;
     run.await_recovery(node, true)?;
-    assert_eq!((run.count("halts_on_divergence"), run.count("checkpoints_installed")), (0, 0));
+    assert_eq!(
+        (run.seen(Path::HaltsOnDivergence), run.count(Counter::CheckpointsInstalled)),
+        (0, 0)
+    );
     run.finish()
 }
 
@@ -150,7 +154,7 @@ fn diverge_and_rebuild(committee: Committee) -> Check {
 
     run.run_loaded(seconds(5))?;
     assert!(run.world.is_sound(node));
-    assert_eq!(run.count("halts_on_divergence"), 1);
+    assert_eq!(run.seen(Path::HaltsOnDivergence), 1);
     run.finish()
 }
 
@@ -164,7 +168,7 @@ fn a_member_that_has_diverged_keeps_its_log_while_no_colleague_has_anything_bett
     let files = run.world.machine(node).disk.sizes();
 
     run.run_for(seconds(8))?;
-    assert!(run.world.faults.get("forged_checkpoint") > 0);
+    assert!(run.world.faults.get(Injected::ForgedCheckpoint) > 0);
     assert_eq!(run.world.machine(node).disk.sizes(), files);
     assert_eq!(run.world.machine(node).soundness, Soundness::Misled);
     run.finish()
@@ -175,7 +179,7 @@ fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not() ->
     for slow in [1, 2, 4, 5] {
         let mut run = Run::started(Plan::quiet(1))?;
         let (leader, followers) = run.leader_and_followers(committee(0))?;
-        let elections = run.count("elections");
+        let elections = run.count(Counter::Elections);
         for node in [leader].into_iter().chain(followers).take(slow) {
             run.world.machine(node).disk_delay = millis(700);
         }
@@ -184,7 +188,11 @@ fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not() ->
             run.clients.submit(run.world.now + millis(50 * nth), payment);
         }
         run.run_for(seconds(30))?;
-        assert_eq!(run.count("elections") - elections, u64::from(slow <= 2), "{slow} are slow");
+        assert_eq!(
+            run.count(Counter::Elections) - elections,
+            u64::from(slow <= 2),
+            "{slow} are slow"
+        );
         if slow <= 2 {
             let start = run.world.now;
             run.pay(0, 1)?;

@@ -5,10 +5,13 @@ use kedge_ledger::{
     Height, MainHeight,
     testing::{account, shard},
 };
-use kedge_service::{Readiness, Refusal, Reply, Request};
+use kedge_service::{Counter, Readiness, Refusal, Reply, Request};
 
 use super::{Check, Committee, Cue, Plan, Run, Stop, committee, refusal, ticket};
-use crate::sim::agenda::{Time, millis, seconds};
+use crate::sim::{
+    agenda::{Time, millis, seconds},
+    coverage::Path,
+};
 
 #[test]
 fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment() -> Check {
@@ -18,7 +21,7 @@ fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment() -> Check {
     run.cut_power(&[prover])?;
 
     assert!(run.await_arrival(sent)? < seconds(1));
-    assert_eq!((run.count("provers_silent"), run.count("proofs_made")), (1, 2));
+    assert_eq!((run.count(Counter::ProversSilent), run.count(Counter::ProofsMade)), (1, 2));
     run.finish()
 }
 
@@ -32,7 +35,7 @@ fn a_credit_on_a_quiet_channel_does_not_wait_for_the_pull_that_a_dead_leader_hol
 
     let sent = ticket(run.pay(0, 1)?);
     assert!(run.await_arrival(sent)? < seconds(1));
-    assert!(run.count("nudges") > 0);
+    assert!(run.count(Counter::Nudges) > 0);
     run.finish()
 }
 
@@ -44,7 +47,7 @@ fn a_proof_goes_to_other_verifiers_when_its_own_die() -> Check {
     run.cut_power(&[verifier])?;
 
     assert!(run.await_arrival(sent)? < seconds(2));
-    assert!(run.count("verifiers_slow") > 0);
+    assert!(run.count(Counter::VerifiersSlow) > 0);
     run.finish()
 }
 
@@ -109,7 +112,7 @@ fn a_deposed_leader_neither_serves_a_stale_read_nor_acknowledges() -> Check {
     run.world.ask(old, Request::Submit(run.clients.wallets.pay(account(1), account(0), 1).1));
     let read = run.call(old, Request::Account(account(0)))?;
     assert_eq!(refusal(&read), Some(Refusal::NoMajority));
-    assert!(run.count("answers_unknown") > 0);
+    assert!(run.seen(Path::AnswersUnknown) > 0);
     run.finish()
 }
 
@@ -166,7 +169,7 @@ fn a_bundle_that_gets_into_the_log_twice_is_credited_once() -> Check {
     run.run_for(seconds(1))?;
 
     run.calm()?;
-    assert!(run.count("voids") > 0);
+    assert!(run.count(Counter::Voids) > 0);
     run.finish()
 }
 
@@ -176,7 +179,7 @@ fn a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer
         let mut plan = Plan::quiet(2);
         plan.setup.seed = seed;
         let mut run = Run::started(plan)?;
-        let campaigns = run.count("campaigns");
+        let campaigns = run.count(Counter::Campaigns);
         let mut stops = 0;
         for committee in [committee(0), Committee::Main] {
             let (leader, followers) = run.leader_and_followers(committee)?;
@@ -187,16 +190,22 @@ fn a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer
                 stops += 1;
                 run.wait_for(|run| {
                     let is_back =
-                        run.count("halts_as_asked") == stops && run.world.is_healthy(node);
+                        run.seen(Path::HaltsAsAsked) == stops && run.world.is_healthy(node);
                     (!is_back).then(|| format!("{node} has not stopped and come back"))
                 })?;
             }
         }
         run.calm()?;
-        assert_eq!((run.count("campaigns"), run.count("submissions_unknown")), (campaigns, 0));
+        assert_eq!(
+            (run.count(Counter::Campaigns), run.count(Counter::SubmissionsUnknown)),
+            (campaigns, 0)
+        );
         let blocks = run.world.shards().into_iter().map(|it| run.world.oracle.final_height(it).0);
         let blocks: u64 = blocks.sum();
-        assert_eq!((run.count("proofs_made"), run.count("provers_silent")), (blocks, 0));
+        assert_eq!(
+            (run.count(Counter::ProofsMade), run.count(Counter::ProversSilent)),
+            (blocks, 0)
+        );
         run.finish()?;
     }
     Ok(())
@@ -209,7 +218,7 @@ fn a_leader_that_is_asked_to_stop_does_so_though_nobody_takes_over() -> Check {
     followers.iter().for_each(|&node| run.world.machine(node).disk_delay = seconds(10));
     run.world.tell(leader, Event::Stop);
     run.run_for(MAX_STOP + millis(10))?;
-    assert_eq!(run.count("halts_as_asked"), 1);
+    assert_eq!(run.seen(Path::HaltsAsAsked), 1);
     run.finish()
 }
 
@@ -217,11 +226,11 @@ fn a_leader_that_is_asked_to_stop_does_so_though_nobody_takes_over() -> Check {
 fn five_that_are_asked_to_stop_together_do_not_pass_the_lead_round() -> Check {
     for stopping in [committee(0), Committee::Main] {
         let mut run = Run::started(Plan::quiet(1))?;
-        let elections = run.count("elections");
+        let elections = run.count(Counter::Elections);
         stopping.members().into_iter().for_each(|node| run.world.tell(node, Event::Stop));
         run.run_for(MAX_STOP / 2)?;
-        assert_eq!(run.count("halts_as_asked"), 5);
-        assert!(run.count("elections") <= elections + 1, "only the restart needs one");
+        assert_eq!(run.seen(Path::HaltsAsAsked), 5);
+        assert!(run.count(Counter::Elections) <= elections + 1, "only the restart needs one");
         run.finish()?;
     }
     Ok(())
@@ -233,8 +242,9 @@ fn a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended() -> Che
     let (_, [laggard, ..]) = run.leader_and_followers(Committee::Main)?;
     let share_percent = |run: &mut Run, length| {
         let judged = |run: &Run| {
-            let own = run.world.status(laggard).map_or(0, |it| it.counters.get("proofs_judged"));
-            (own, run.count("proofs_judged"))
+            let own =
+                run.world.status(laggard).map_or(0, |it| it.counters.get(Counter::ProofsJudged));
+            (own, run.count(Counter::ProofsJudged))
         };
         let before = judged(run);
         run.run_loaded(length)?;
@@ -243,7 +253,7 @@ fn a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended() -> Che
     };
     run.world.machine(laggard).processor_slowness = 3;
     assert!(share_percent(&mut run, seconds(40))? < 5);
-    assert_eq!(run.count("verifiers_slow"), 0, "it is not so slow as to be given up on");
+    assert_eq!(run.count(Counter::VerifiersSlow), 0, "it is not so slow as to be given up on");
 
     run.world.machine(laggard).processor_slowness = 1;
     run.run_for(seconds(60))?;

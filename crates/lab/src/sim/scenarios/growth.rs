@@ -5,7 +5,7 @@ use kedge_ledger::{
     AmendmentError, Clause, Edition, Height, MainHeight, NodeId, Seat, SecretKey,
     testing::{account, location, shard},
 };
-use kedge_service::{Readiness, Refusal, Reply, Request};
+use kedge_service::{Counter, Readiness, Refusal, Reply, Request};
 use kedge_wire::{Gossip, Message, Moving, ToShard, ToVerifier};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, refusal, ticket};
@@ -51,7 +51,7 @@ fn a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before() -> Check {
     // This member has all of it from a colleague's checkpoint and archive.
     run.restart_empty(NodeId::Main(Seat::ALL[0]))?;
     run.calm()?;
-    assert!(run.count("checkpoints_installed") > 0);
+    assert!(run.count(Counter::CheckpointsInstalled) > 0);
     assert_eq!(run.shards_in_cut(Some(before))?, 2);
     assert_eq!((run.shards_in_cut(Some(admitted))?, run.shards_in_cut(None)?), (3, 3));
     run.finish()

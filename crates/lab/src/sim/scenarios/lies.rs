@@ -8,11 +8,13 @@ use kedge_ledger::{
     PublicKey, SEATS, Seat, Verdict, VerifierId,
     testing::{Fixture, account, shard},
 };
+use kedge_service::Counter;
 use kedge_wire::{Moving, ToShard};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
 use crate::sim::{
     agenda::{millis, seconds},
+    coverage::Injected,
     liars::Lie,
 };
 
@@ -59,7 +61,7 @@ fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
     run.world.liars.lies.insert((liar, Lie::Verdict));
     run.run_loaded(seconds(4))?;
     run.wait_for(|run| run.unfinished())?;
-    assert!(run.count("proofs_rejected") > 0);
+    assert!(run.count(Counter::ProofsRejected) > 0);
     run.finish()
 }
 
@@ -126,7 +128,7 @@ fn accounts_that_a_liar_invents_without_end_take_bounded_room_and_block_no_move(
         most = most.max(last);
     }
     assert_eq!(last, 0, "what overflowed is dropped");
-    assert_eq!((most, run.count("stagings_overflowed")), ((4 * PARCEL_SLOTS).into(), 1));
+    assert_eq!((most, run.count(Counter::StagingsOverflowed)), ((4 * PARCEL_SLOTS).into(), 1));
 
     run.begin_move(1);
     assert_eq!(run.await_epoch(1, 1)?, 1);
@@ -149,8 +151,9 @@ fn parcels_that_come_to_nothing_do_not_pile_up_in_the_log_of_an_idle_shard() -> 
 
     run.restart_empty(follower)?;
     run.wait_for(|run| (!run.world.is_healthy(follower)).then(|| "it is not back".into()))?;
-    let [sent, replayed] = [victim, follower]
-        .map(|node| run.world.status(node).expect("it is up").counters.get("buckets_spoiled"));
+    let [sent, replayed] = [victim, follower].map(|node| {
+        run.world.status(node).expect("it is up").counters.get(Counter::BucketsSpoiled)
+    });
     assert!(sent > 400 && replayed < 200, "{replayed} of {sent} are still in the log");
     run.finish()
 }
@@ -162,7 +165,7 @@ fn a_false_anchor_makes_nothing_final() -> Check {
     let sent = ticket(run.pay(0, 1)?);
     run.run_for(seconds(3))?;
 
-    assert!(run.world.faults.get("forged_anchor") > 0);
+    assert!(run.world.faults.get(Injected::ForgedAnchor) > 0);
     assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
     assert!(!run.has_arrived(sent)?);
     run.finish()
@@ -174,6 +177,6 @@ fn forged_and_repeated_bundles_credit_nothing_but_what_was_sent() -> Check {
     all_lie(&mut run, committee(0), Lie::Bundle);
     run.world.network.weather.duplicate_percent = 50;
     run.run_loaded(seconds(5))?;
-    assert!(run.count("bundles_refused") > 0);
+    assert!(run.count(Counter::BundlesRefused) > 0);
     run.finish()
 }

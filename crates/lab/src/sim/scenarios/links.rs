@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use kedge_ledger::NodeId;
+use kedge_service::Counter;
 
 use super::{Check, Committee, Plan, Run, committee, ticket};
 use crate::sim::agenda::{Time, millis, seconds};
 
-const PASSED: &str = "leads_passed_for_links";
+const PASSED: Counter = Counter::LeadsPassedForLinks;
 
 impl Run {
     fn outsiders(&self, committee: Committee) -> Vec<NodeId> {
@@ -27,12 +28,12 @@ impl Run {
 fn a_leader_that_only_its_colleagues_hear_passes_the_lead_on_and_no_other_does() -> Check {
     for stricken in [committee(0), committee(1), Committee::Main] {
         let mut run = Run::started(Plan::quiet(3))?;
-        let (leader, elections) = (run.leader(stricken)?, run.count("elections"));
+        let (leader, elections) = (run.leader(stricken)?, run.count(Counter::Elections));
         run.world.network.separate(&[leader], &run.outsiders(stricken), Time::MAX);
 
         assert!(run.longest_credit(1, 0, 1)? < seconds(5));
         run.longest_credit(100, 0, 1)?;
-        assert_eq!((run.count(PASSED), run.count("elections")), (1, elections + 1));
+        assert_eq!((run.count(PASSED), run.count(Counter::Elections)), (1, elections + 1));
         run.finish()?;
     }
     Ok(())
@@ -76,8 +77,8 @@ fn nobody_is_elected_because_another_committee_is_down_for_everybody() -> Check 
         run.cut_power(&down.members())?;
         run.pay(0, 1)?;
         run.run_for(seconds(60))?;
-        assert!(run.count("surveys") > 10);
-        assert_eq!((run.leader(committee(0))?, run.count("surveys_of_all")), (leader, 0));
+        assert!(run.count(Counter::Surveys) > 10);
+        assert_eq!((run.leader(committee(0))?, run.count(Counter::SurveysOfAll)), (leader, 0));
         down.members().into_iter().try_for_each(|node| run.world.start(node))?;
         run.finish()?;
     }
@@ -88,8 +89,8 @@ fn nobody_is_elected_because_another_committee_is_down_for_everybody() -> Check 
 fn a_sound_ledger_sends_no_pings() -> Check {
     let mut run = Run::started(Plan::quiet(3))?;
     run.run_for(seconds(3))?;
-    let surveys = run.count("surveys");
+    let surveys = run.count(Counter::Surveys);
     run.run_loaded(seconds(20))?;
-    assert_eq!(run.count("surveys"), surveys);
+    assert_eq!(run.count(Counter::Surveys), surveys);
     run.finish()
 }

@@ -20,10 +20,11 @@ use kedge_ledger::{
     NodeId, Record, Ticket,
     testing::{account, shard},
 };
-use kedge_service::{Answer, Failure, Recorded, Refusal, Reply, Request};
+use kedge_service::{Answer, Counter, Failure, Recorded, Refusal, Reply, Request};
 
 use super::{
     agenda::millis,
+    coverage::Path,
     oracle::Check,
     plan::Plan,
     run::{PATIENCE, Run},
@@ -134,8 +135,14 @@ impl Run {
     }
 
     /// A counter's sum over every process so far.
-    fn count(&self, name: &str) -> u64 {
+    fn count(&self, counter: Counter) -> u64 {
         let running = self.world.nodes().into_iter().filter_map(|node| self.world.status(node));
-        running.map(|status| status.counters.get(name)).sum::<u64>() + self.world.paths.get(name)
+        let ended = self.world.paths.get(counter.into());
+        running.map(|status| status.counters.get(counter)).sum::<u64>() + ended
+    }
+
+    /// How often the simulator has seen `path` taken.
+    fn seen(&self, path: Path) -> u64 {
+        self.world.paths.get(path)
     }
 }

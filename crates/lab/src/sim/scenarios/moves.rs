@@ -4,11 +4,12 @@ use kedge_ledger::{
     AccountId, Amount, BucketId, Decline, Epoch, Height, Home, Record,
     testing::{account, shard},
 };
-use kedge_service::{Query, Readiness, Reply, Request};
+use kedge_service::{Counter, Query, Readiness, Reply, Request};
 
 use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
 use crate::sim::{
     agenda::{millis, seconds},
+    coverage::Injected,
     liars::Lie,
 };
 
@@ -139,7 +140,7 @@ fn the_only_copy_of_a_bucket_outlives_every_disk_of_its_source() -> Check {
         run.restart_empty(node)?;
         run.wait_for(|run| (!run.world.is_healthy(node)).then(|| format!("{node} is not back")))?;
     }
-    assert!(run.count("checkpoints_installed") >= 5);
+    assert!(run.count(Counter::CheckpointsInstalled) >= 5);
 
     committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
     assert_eq!(run.await_epoch(1, 1)?, 1);
@@ -155,12 +156,14 @@ fn a_bucket_of_several_parcels_is_fetched_once_and_before_its_anchor() -> Check 
     let leader = run.leader(committee(1))?;
     run.cut_power(&Committee::Main.members())?;
     run.begin_move(1);
-    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    run.wait_for(|run| {
+        (run.count(Counter::AccountsFetched) == 0).then(|| "no parcel comes".into())
+    })?;
     run.cut_power(&[leader])?;
     run.run_for(seconds(3))?;
     let survivor = run.leader(committee(1))?;
     let fetched =
-        |run: &Run| run.world.status(survivor).map(|it| it.counters.get("accounts_fetched"));
+        |run: &Run| run.world.status(survivor).map(|it| it.counters.get(Counter::AccountsFetched));
     assert_eq!((fetched(&run), run.home_by(1)?.epoch), (Some(9000), Epoch(0)));
 
     Committee::Main.members().into_iter().try_for_each(|node| run.world.start(node))?;
@@ -187,8 +190,11 @@ fn a_member_that_joins_by_checkpoint_has_the_accounts_that_were_staged() -> Chec
 
     run.calm()?;
     let counters = run.world.status(follower).expect("it is up").counters;
-    assert_eq!([counters.get("checkpoints_installed"), counters.get("accounts_fetched")], [1, 0]);
-    assert_eq!((run.await_epoch(1, 1)?, run.count("pieces_not_staged")), (1, 0));
+    assert_eq!(
+        [counters.get(Counter::CheckpointsInstalled), counters.get(Counter::AccountsFetched)],
+        [1, 0]
+    );
+    assert_eq!((run.await_epoch(1, 1)?, run.count(Counter::PiecesNotStaged)), (1, 0));
     run.finish()
 }
 
@@ -203,7 +209,9 @@ fn an_idle_shard_still_makes_checkpoints_when_accounts_are_staged_or_dropped() -
     run.pay(1, 3)?;
     run.run_for(seconds(2))?;
     run.begin_move(1);
-    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    run.wait_for(|run| {
+        (run.count(Counter::AccountsFetched) == 0).then(|| "no parcel comes".into())
+    })?;
     let [source, destination] = [0, 1].map(|it| committee(it).members());
     run.world.network.separate(&source, &destination, run.world.now + seconds(60));
 
@@ -214,10 +222,10 @@ fn an_idle_shard_still_makes_checkpoints_when_accounts_are_staged_or_dropped() -
         run.wait_for(|run| (!run.world.is_healthy(follower)).then(|| "it is not back".into()))?;
         let counters = run.world.status(follower).expect("it is up").counters;
         assert_eq!(
-            [counters.get("checkpoints_installed"), counters.get("accounts_fetched")],
+            [counters.get(Counter::CheckpointsInstalled), counters.get(Counter::AccountsFetched)],
             [1, 0]
         );
-        assert_eq!(run.count("blocks_for_staging"), blocks);
+        assert_eq!(run.count(Counter::BlocksForStaging), blocks);
     }
     run.run_for(seconds(10))?;
     assert_eq!(run.await_epoch(1, 1)?, 1);
@@ -262,7 +270,7 @@ fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetc
     assert_eq!(run.await_epoch(1, 1)?, 1);
     let leader = run.leader(committee(1))?;
     let counters = run.world.status(leader).expect("it is up").counters;
-    assert_eq!(counters.get("accounts_fetched"), 9000 + 2);
+    assert_eq!(counters.get(Counter::AccountsFetched), 9000 + 2);
     run.finish()
 }
 
@@ -274,7 +282,9 @@ fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed
         let mut run = Run::started(large_bucket())?;
         let victim = run.leader(committee(side))?;
         run.begin_move(1);
-        run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+        run.wait_for(|run| {
+            (run.count(Counter::AccountsFetched) == 0).then(|| "no parcel comes".into())
+        })?;
         run.clients.apply_load(run.world.now, run.world.now + seconds(1));
         run.run_for(millis(wait_ms))?;
         run.cut_power(&[victim])?;
@@ -303,7 +313,7 @@ fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() 
     run.restart_empty(emptied)?;
     run.run_for(seconds(10))?;
     let readiness = |run: &Run| run.world.status(emptied).map(|it| it.readiness);
-    assert!(run.world.faults.get("forged_departed") > 0);
+    assert!(run.world.faults.get(Injected::ForgedDeparted) > 0);
     assert_eq!(readiness(&run), Some(Readiness::FillingHistory));
     run.world.liars.lies.remove(&(honest, Lie::Archive));
     run.wait_for(|run| (readiness(run) != Some(Readiness::Healthy)).then(|| "holes".into()))?;
@@ -325,11 +335,13 @@ fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() 
 fn a_copy_whose_move_never_comes_is_dropped_and_made_again_when_it_does() -> Check {
     let mut run = Run::started(large_bucket())?;
     run.begin_move(1);
-    run.wait_for(|run| (run.count("accounts_fetched") == 0).then(|| "no parcel comes".into()))?;
+    run.wait_for(|run| {
+        (run.count(Counter::AccountsFetched) == 0).then(|| "no parcel comes".into())
+    })?;
     let [source, destination] = [0, 1].map(|it| committee(it).members());
     run.world.network.separate(&source, &destination, run.world.now + seconds(40));
     run.run_for(seconds(39))?;
-    assert_eq!((run.count("copies_abandoned"), run.home_by(0)?.epoch), (1, Epoch(0)));
+    assert_eq!((run.count(Counter::CopiesAbandoned), run.home_by(0)?.epoch), (1, Epoch(0)));
     assert_eq!(run.await_epoch(1, 1)?, 1);
     run.finish()
 }
@@ -350,6 +362,6 @@ fn two_buckets_that_can_be_staged_only_one_at_a_time_both_arrive() -> Check {
         panic!("that is no map");
     };
     assert_eq!([0, 2].map(|it| map.shard_of(account(it))), [shard(1); 2]);
-    assert!(run.count("stagings_overflowed") > 0);
+    assert!(run.count(Counter::StagingsOverflowed) > 0);
     run.finish()
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use kedge_ledger::{
     Checked, Decline, Height, NodeId, Nonce, OrderId, Record, ShardId, testing::account,
 };
-use kedge_service::{Failure, Refusal, Reply, Request};
+use kedge_service::{Counter, Failure, Refusal, Reply, Request};
 
 use crate::sim::{
     agenda::{Time, millis, seconds},
@@ -58,7 +58,7 @@ impl Story {
         Committee::Shard(self.shard).members().into_iter().filter(|&it| it != leader).collect()
     }
 
-    fn count(&self, nodes: &[NodeId], counter: &str) -> u64 {
+    fn count(&self, nodes: &[NodeId], counter: Counter) -> u64 {
         let statuses = nodes.iter().filter_map(|&node| self.run.world.status(node));
         statuses.map(|status| status.counters.get(counter)).sum()
     }
@@ -149,7 +149,7 @@ fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others
     let followers = story.followers();
     story.set_cost(&followers, 8000, 0)?;
     let tally = story.load(seconds(40))?;
-    assert_eq!(story.count(&[story.leader()], "provers_slow"), 0);
+    assert_eq!(story.count(&[story.leader()], Counter::ProversSlow), 0);
     assert!(tally.refused == 0 && tally.longest_wait < seconds(15), "{tally:?}");
     story.set_cost(&followers, 1000, 0)?;
     story.recovers()
@@ -170,10 +170,10 @@ fn verifiers_that_are_all_slow_are_not_sent_more_copies() -> Check {
     let verifiers = Committee::Main.members();
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 8);
     story.load(seconds(10))?;
-    let before = story.count(&verifiers, "proofs_judged");
+    let before = story.count(&verifiers, Counter::ProofsJudged);
     story.load(seconds(10))?;
     // Twenty blocks need two verdicts each.
-    let judged = story.count(&verifiers, "proofs_judged") - before;
+    let judged = story.count(&verifiers, Counter::ProofsJudged) - before;
     assert!((36..=44).contains(&judged), "{judged}");
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 1);
     story.recovers()
@@ -186,13 +186,13 @@ fn verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain() -> Check {
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 17);
     let progress = |story: &Story| {
         let anchored = story.run.world.oracle.final_height(story.shard).0;
-        [anchored, story.count(&verifiers, "proofs_judged")]
+        [anchored, story.count(&verifiers, Counter::ProofsJudged)]
     };
     story.load(seconds(20))?;
     let before = progress(&story);
     story.load(seconds(60))?;
     let [anchored, judged] = [0, 1].map(|it| progress(&story)[it] - before[it]);
-    assert!(story.count(&verifiers, "proofs_dropped") > 0);
+    assert!(story.count(&verifiers, Counter::ProofsDropped) > 0);
     assert!(anchored > 30 && judged < 3 * anchored, "{judged} verdicts for {anchored} blocks");
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 1);
     story.recovers()
@@ -262,9 +262,9 @@ fn slow_provers_sit_out_until_they_have_mended() -> Check {
     slow.into_iter().for_each(|node| story.run.world.machine(node).processor_slowness = 1);
     story.load(seconds(25))?;
     let leader = story.leader();
-    let before = story.count(&[leader], "proofs_made");
+    let before = story.count(&[leader], Counter::ProofsMade);
     story.load(seconds(5))?;
-    assert_eq!(story.count(&[leader], "proofs_made"), before, "the leader is spared again");
+    assert_eq!(story.count(&[leader], Counter::ProofsMade), before, "the leader is spared again");
     story.end()
 }
 
@@ -280,9 +280,9 @@ fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_i
 
         story.run.world.network.heal();
         story.load(seconds(60))?;
-        let before = story.count(&stricken, "proofs_made");
+        let before = story.count(&stricken, Counter::ProofsMade);
         story.load(seconds(10))?;
-        assert!(story.count(&stricken, "proofs_made") >= before + 4);
+        assert!(story.count(&stricken, Counter::ProofsMade) >= before + 4);
         story.end()?;
     }
     Ok(())
@@ -299,7 +299,7 @@ fn many_questions_about_one_archived_block_read_it_once() -> Check {
         story.run.call(leader, Request::Order(order))?;
     }
     let blocks = story.run.world.oracle.final_height(story.shard).0;
-    assert!((1..=blocks).contains(&story.count(&[leader], "recalls")));
+    assert!((1..=blocks).contains(&story.count(&[leader], Counter::Recalls)));
     story.end()
 }
 

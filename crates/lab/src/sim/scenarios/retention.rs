@@ -4,12 +4,15 @@ use kedge_ledger::{
     AccountId, Epoch, Height, MAJORITY, NodeId, Place,
     testing::{account, shard},
 };
-use kedge_service::{Answer, Cursor, Query, Refusal, Reply, Request};
+use kedge_service::{Answer, Counter, Cursor, Query, Refusal, Reply, Request};
 use kedge_store::{Direction, Disk, Index};
 use rayon::prelude::*;
 
 use super::{Check, Cue, Plan, Run, committee, refusal, ticket};
-use crate::sim::agenda::{millis, seconds};
+use crate::sim::{
+    agenda::{millis, seconds},
+    coverage::Path,
+};
 
 const RETENTION_BLOCKS: u64 = 3;
 
@@ -32,7 +35,7 @@ impl Run {
     }
 
     fn pruned(&self, node: NodeId) -> u64 {
-        self.world.status(node).expect("it is up").counters.get("blocks_pruned")
+        self.world.status(node).expect("it is up").counters.get(Counter::BlocksPruned)
     }
 
     fn query(&mut self, node: NodeId, query: Query) -> Check<Option<Refusal>> {
@@ -50,7 +53,7 @@ fn members_that_prune_give_no_wrong_or_shortened_answer_in_a_few_dozen_storms() 
         plan.storm *= 2;
         let outcome = Run::new(plan, false).play();
         assert_eq!(outcome.failure, None, "seed {seed}");
-        outcome.paths.get("answers_pruned")
+        outcome.paths.get(Path::AnswersPruned)
     };
     let seeds = std::env::var("KEDGE_PRUNING_SEEDS").map_or(24, |it| it.parse().unwrap());
     assert!((0..seeds).into_par_iter().map(storm).sum::<u64>() > 100);

@@ -4,7 +4,8 @@ use kedge_committee::MessageKind;
 use kedge_wire::{CatchUp, Message, ToMain, ToShard};
 
 /// A moment at which a fault is likely to hurt: the node has just done this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, strum::Display, PartialEq, Eq, PartialOrd, Ord)]
+#[strum(serialize_all = "lowercase")]
 pub(crate) enum Cue {
     Ready,
     Vote,

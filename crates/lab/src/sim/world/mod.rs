@@ -33,14 +33,13 @@ pub(super) use self::{
 };
 use super::{
     agenda::{Agenda, Time},
+    coverage::{Injected, Path},
     dice::Dice,
     liars::{self, Liars},
     oracle::{Check, Oracle, require},
     plan::Plan,
 };
 
-/// The counter of corrupted entries that have reached a disk.
-pub(super) const FALSE_ENTRIES: &str = "false_entries_synced";
 /// The longest that a node takes to look at its inbox.
 const REACTION: Duration = Duration::from_micros(150);
 /// A host that asks this often in a row to be woken at once is spinning.
@@ -85,8 +84,8 @@ pub(super) struct World {
     pub(super) liars: Liars,
     pub(super) oracle: Oracle,
     pub(super) notices: VecDeque<Notice>,
-    pub(super) faults: Counters,
-    pub(super) paths: Counters,
+    pub(super) faults: Counters<Injected>,
+    pub(super) paths: Counters<Path>,
     pub(super) digest: u64,
     genesis: Arc<Genesis>,
     pub(super) settings: Settings,
@@ -300,7 +299,7 @@ impl World {
         for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
             self.oracle.sent_in_fact(from, &message);
             if !self.has_address(from, to) {
-                self.paths.count("messages_misaddressed");
+                self.paths.count(Path::MessagesMisaddressed);
                 continue;
             }
             let bytes = message.encode();
@@ -385,7 +384,7 @@ impl World {
     fn report_syncs(&mut self, node: NodeId) -> Check {
         let entries = self.machine(node).tap.take();
         if entries.iter().any(|entry| liars::is_corrupted(&entry.payload)) {
-            self.paths.count(FALSE_ENTRIES);
+            self.paths.count(Path::FalseEntriesSynced);
         }
         entries.into_iter().try_for_each(|entry| self.oracle.synced(node, &entry))
     }

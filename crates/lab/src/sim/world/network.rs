@@ -6,7 +6,7 @@ use kedge_ledger::NodeId;
 use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 
-use crate::sim::{agenda::Time, dice::Dice, plan::Plan};
+use crate::sim::{agenda::Time, coverage::Injected, dice::Dice, plan::Plan};
 
 /// From whom, and to whom.
 type Link = (NodeId, NodeId);
@@ -68,18 +68,18 @@ impl Network {
         now: Time,
         link: Link,
         message: &Message,
-        faults: &mut Counters,
+        faults: &mut Counters<Injected>,
     ) -> Vec<Time> {
         if self.is_cut(now, link) {
             return Vec::new();
         }
         if self.dice.percent(self.weather.loss_percent) {
-            faults.count("message_lost");
+            faults.count(Injected::MessageLost);
             return Vec::new();
         }
         let mut at = now + self.transit();
         if self.dice.percent(self.weather.delay_percent) {
-            faults.count("message_delayed");
+            faults.count(Injected::MessageDelayed);
             at += self.delay();
         } else {
             let last = self.last_arrival.entry((link, message.traffic())).or_default();
@@ -87,7 +87,7 @@ impl Network {
             *last = at;
         }
         if self.dice.percent(self.weather.duplicate_percent) {
-            faults.count("message_duplicated");
+            faults.count(Injected::MessageDuplicated);
             return vec![at, at + self.delay()];
         }
         vec![at]
@@ -97,10 +97,10 @@ impl Network {
         &mut self,
         now: Time,
         link: Link,
-        faults: &mut Counters,
+        faults: &mut Counters<Injected>,
     ) -> Option<Time> {
         if self.is_cut(now, link) || !self.dice.percent(self.hint_percent) {
-            faults.count("hint_missing");
+            faults.count(Injected::HintMissing);
             return None;
         }
         Some(now + self.latency + self.transit())

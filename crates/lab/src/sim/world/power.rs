@@ -11,6 +11,7 @@ use kedge_store::Checkpoints;
 use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process};
 use crate::sim::{
     agenda::Time,
+    coverage::Path,
     oracle::{Check, require},
 };
 
@@ -54,7 +55,7 @@ impl World {
             Err(error) => {
                 require!(machine.is_disk_failing, "liveness", "{node} cannot start: {error}");
                 machine.disk.crash();
-                self.paths.count("starts_failed");
+                self.paths.count(Path::StartsFailed);
                 self.restart_soon(node);
             }
         }
@@ -148,19 +149,19 @@ impl World {
     pub(super) fn halt(&mut self, node: NodeId, halt: &Halt) -> Check {
         let machine = self.machine(node);
         match halt {
-            Halt::Asked => self.paths.count("halts_as_asked"),
+            Halt::Asked => self.paths.count(Path::HaltsAsAsked),
             Halt::Disk(error) => {
                 require!(
                     machine.is_disk_failing,
                     "liveness",
                     "{node} stops on a good disk: {error}"
                 );
-                self.paths.count("halts_on_disk");
+                self.paths.count(Path::HaltsOnDisk);
             }
             Halt::Diverged { .. } => {
                 require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");
                 machine.soundness = Soundness::Recovering;
-                self.paths.count("halts_on_divergence");
+                self.paths.count(Path::HaltsOnDivergence);
             }
         }
         self.stop(node, Stop::Crash)?;

@@ -1,0 +1,97 @@
+//! What the simulator counts: the faults that it injects, and the paths that it sees taken.
+
+use kedge_service::Counter;
+use strum::Display;
+
+use super::{nemesis::Fault, world::Cue};
+
+/// A fault that struck, or a change that the operator made.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Injected {
+    #[strum(to_string = "{0}")]
+    Nemesis(Fault),
+    AmendmentForged,
+    AmendmentReplayed,
+    AmendmentRival,
+    Attrition,
+    EntryCorrupted,
+    ForgedAnchor,
+    ForgedArchive,
+    ForgedBundle,
+    ForgedCandidate,
+    ForgedCheckpoint,
+    ForgedDeparted,
+    ForgedFinding,
+    ForgedHandOver,
+    ForgedMove,
+    ForgedProof,
+    ForgedRoster,
+    ForgedSettlement,
+    ForgedSignature,
+    ForgedVerdicts,
+    HintMissing,
+    MessageDelayed,
+    MessageDuplicated,
+    MessageLost,
+    NodeRelocated,
+    PowerLossWhileStarting,
+    ShardAdmitted,
+    Siege,
+    VerifierAdmitted,
+}
+
+/// A path through the system.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Path {
+    /// One that the nodes count themselves.
+    #[strum(to_string = "{0}")]
+    Node(Counter),
+    #[strum(to_string = "ambushed_after_{0}")]
+    Ambush(Cue),
+    AmendmentsOvertaken,
+    Answers,
+    AnswersCatchingUp,
+    AnswersConflict,
+    AnswersEarlier,
+    AnswersElsewhere,
+    AnswersHistoryIncomplete,
+    AnswersNoMajority,
+    AnswersNonceGap,
+    AnswersOverloaded,
+    AnswersPartlyElsewhere,
+    AnswersPruned,
+    AnswersRefusedOtherwise,
+    AnswersUnknown,
+    AnswersUsed,
+    FalseEntriesSynced,
+    HaltsAsAsked,
+    HaltsOnDisk,
+    HaltsOnDivergence,
+    HeightsAudited,
+    HeightsAuditedWithABucketInFlight,
+    MessagesMisaddressed,
+    RecordsAdopted,
+    RecordsBusy,
+    RecordsCancelled,
+    RecordsCredited,
+    RecordsForwarded,
+    RecordsHandedOver,
+    RecordsNoFunds,
+    RecordsNoPayee,
+    RecordsOpened,
+    RecordsPaid,
+    RecordsRefunded,
+    RecordsReturned,
+    RecordsSent,
+    SimulatedSeconds,
+    StartsFailed,
+    SubmissionsGivenUp,
+}
+
+impl From<Counter> for Path {
+    fn from(counter: Counter) -> Self {
+        Self::Node(counter)
+    }
+}

@@ -1,0 +1,200 @@
+//! What a node counts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString, IntoStaticStr};
+
+/// Something that a node counts. Its name in snake case is public: metrics and alerts use it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Display,
+    EnumString,
+    IntoStaticStr,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// Accounts received for a bucket that is moving here.
+    AccountsFetched,
+    /// Recoveries that ended on catching up with a leader.
+    BarrierExits,
+    /// Blocks sealed only so that an arriving bucket could be staged.
+    BlocksForStaging,
+    /// Blocks sealed early because the next piece would not fit.
+    BlocksOverflowed,
+    /// Blocks deleted from the archive.
+    BlocksPruned,
+    /// Blocks sealed.
+    BlocksSealed,
+    /// Buckets prepared ahead of an order to move them.
+    BucketsForeseen,
+    /// Copies of an arriving bucket that proved wrong and were discarded.
+    BucketsSpoiled,
+    /// Bundles of receipts whose evidence did not hold.
+    BundlesRefused,
+    /// Pre-votes begun.
+    Campaigns,
+    /// Candidate headers that named a node which the roster does not have yet.
+    CandidatesEarly,
+    /// Candidate headers that the main shard refused.
+    CandidatesRefused,
+    /// Candidate headers sent to the main shard again.
+    CandidatesResent,
+    /// Checkpoints taken over from another member.
+    CheckpointsInstalled,
+    /// Checkpoints written to disk.
+    CheckpointsWritten,
+    /// Copies of an arriving bucket that were given up.
+    CopiesAbandoned,
+    /// Payments declined because their destination was busy.
+    DeclinedBusy,
+    /// Elections won.
+    Elections,
+    /// Requests for a moving bucket's accounts that brought none.
+    FetchesInVain,
+    /// Shard headers anchored in main blocks.
+    HeadersAnchored,
+    /// Leadership transfers to a member that can reach more committees.
+    LeadsPassedForLinks,
+    /// Main blocks made.
+    MainBlocks,
+    /// Messages dropped for want of room.
+    MessagesDropped,
+    /// Messages from nodes that are not in the roster.
+    MessagesFromStrangers,
+    /// Consensus messages that no honest member could have sent.
+    MessagesNonsense,
+    /// Messages that this kind of node has no use for.
+    MessagesOutOfRole,
+    /// Reminders to another shard that receipts are waiting for it.
+    Nudges,
+    /// Bytes received from other nodes.
+    PeerBytesReceived,
+    /// Bytes sent to other nodes.
+    PeerBytesSent,
+    /// Pieces left out of a block because their bucket was not staged.
+    PiecesNotStaged,
+    /// Pieces left out because no block could hold them.
+    PiecesTooLarge,
+    /// The process's processor time, in microseconds.
+    ProcessCpuUs,
+    /// The process's resident memory now, in bytes.
+    ProcessResidentBytes,
+    /// Processor time spent on the simulated cost of proofs, in microseconds.
+    ProofCpuUs,
+    /// Proofs that a verifier dropped unchecked.
+    ProofsDropped,
+    /// Proofs that a verifier checked.
+    ProofsJudged,
+    /// Proofs made.
+    ProofsMade,
+    /// Proofs of this member's that verifiers rejected.
+    ProofsRejected,
+    /// Trial proofs given to a member that had been passed over.
+    ProversAuditioned,
+    /// Proofs reassigned because their prover was silent.
+    ProversSilent,
+    /// Proofs reassigned because their prover was slow.
+    ProversSlow,
+    /// Time that blocks spent being proved, in microseconds.
+    ProvingUs,
+    /// Requests for receipts that timed out.
+    PullsUnanswered,
+    /// Questions about an earlier order or delivery that had to go to the disk.
+    Recalls,
+    /// Archive records whose transfer resumed part of the way through.
+    RecordsContinued,
+    /// Archive records found to be damaged.
+    RecordsDamaged,
+    /// Damaged archive records replaced by another member's.
+    RecordsMended,
+    /// Submissions refused because the block was full.
+    RefusedBlockFull,
+    /// Submissions refused because the disk was nearly full.
+    RefusedDisk,
+    /// Submissions refused because the leader heard from no majority.
+    RefusedNoMajority,
+    /// Submissions refused because the queue was full.
+    RefusedQueue,
+    /// Submissions refused because too much was not yet anchored.
+    RefusedUnanchored,
+    /// Recoveries that ended on hearing from every other member.
+    RollCallExits,
+    /// Editions of the roster that could not be written to disk.
+    RostersNotKept,
+    /// Editions of the roster whose evidence did not hold.
+    RostersRefused,
+    /// Time that blocks waited for their proof to begin, in microseconds.
+    SealingUs,
+    /// Stagings of an arriving bucket that ran out of room.
+    StagingsOverflowed,
+    /// Times that this member stopped leading because it heard from no majority.
+    StepDowns,
+    /// Submissions held back until the orders before them arrived.
+    SubmissionsEarly,
+    /// Submissions whose outcome was unknown when the leader stepped down.
+    SubmissionsUnknown,
+    /// Times that a leader asked its followers which committees they can reach.
+    Surveys,
+    /// Surveys that were widened from a few suspects to all.
+    SurveysOfAll,
+    /// Consensus messages dropped because this member was too far behind.
+    Swamped,
+    /// Syncs of the disk that took too long.
+    SyncsStalled,
+    /// Terms in which this member led.
+    TermsLed,
+    /// Time from a block's seal to its anchor, in microseconds.
+    UnanchoredUs,
+    /// Times that a proof was sent to more verifiers because the first were slow.
+    VerifiersSlow,
+    /// Time that blocks spent being verified, in microseconds.
+    VerifyingUs,
+    /// Orders in the log that turned out to have no effect.
+    Voids,
+    /// Recoveries that ended on an operator's word.
+    Vouches,
+    /// Writes that failed because the disk was full.
+    WritesWithoutRoom,
+}
+
+/// A count for each `K` that has happened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters<K: Ord = Counter>(pub BTreeMap<K, u64>);
+
+impl<K: Ord + Copy> Counters<K> {
+    /// Counts `counter` once more.
+    pub fn count(&mut self, counter: K) {
+        self.add(counter, 1);
+    }
+
+    /// Counts `counter` `times` more.
+    pub fn add(&mut self, counter: K, times: u64) {
+        *self.0.entry(counter).or_default() += times;
+    }
+
+    /// How often `counter` was counted.
+    pub fn get(&self, counter: K) -> u64 {
+        self.0.get(&counter).copied().unwrap_or(0)
+    }
+
+    /// Adds all of `other`.
+    pub fn merge<L: Ord + Copy + Into<K>>(&mut self, other: &Counters<L>) {
+        other.0.iter().for_each(|(&counter, &times)| self.add(counter.into(), times));
+    }
+}
+
+impl<K: Ord> Default for Counters<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
