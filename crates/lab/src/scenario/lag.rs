@@ -59,11 +59,13 @@ pub(super) async fn play(flags: &Flags, cause: Cause) -> Result<Report> {
         report.at_least("refusals with a time to retry", run.bench.counts.refusals as f64, 1.0, "");
     }
     if cause != Cause::MainStopped {
-        // The first blocks take a while to come through.
         let provable = if cause == Cause::DearProofs { size.rate } else { size.rate / 2.0 };
-        let settled = trouble.start + size.seconds / 3.0..trouble.end;
-        let percent = 100.0 * payments.rate(|row| row.final_us, settled) / provable;
-        report.at_least(format!("final, of the {provable}/s that could be"), percent, 80.0, "%");
+        let percent = |seconds| 100.0 * payments.rate(|row| row.final_us, seconds) / provable;
+        // Little can be final until the first dear proofs have ended.
+        let left_out = size.seconds / 8.0;
+        let what = format!("final after the first {left_out} s, of the {provable}/s that could be");
+        report.at_least(what, percent(trouble.start + left_out..trouble.end), 80.0, "%");
+        report.note(format!("final over the whole trouble: {:.1}%", percent(trouble.clone())));
     }
     let later = trouble.end + RECOVERY..trouble.end + AFTERWARDS;
     let normal = SAME * calm.payments().due(later.clone()).credit().p99();
