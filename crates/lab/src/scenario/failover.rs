@@ -16,8 +16,6 @@ const WARM_UP: f64 = 5.0;
 const PERIOD: f64 = 6.13;
 /// How long a machine is out: beyond every target, so that its return is never what meets one.
 const OUTAGE: f64 = 4.0;
-/// A follower may have been proving, so the credits of these seconds are held to the longer bound.
-const TAKEOVER: f64 = 2.0;
 /// A pause in acknowledgements that is shorter than a heartbeat has gone unnoticed.
 const UNNOTICED_MS: f64 = 100.0;
 const CREDIT_P99_MS: f64 = 2000.0;
@@ -27,9 +25,9 @@ pub(super) const SAME: f64 = 1.1;
 
 /// One follower of every committee is killed, and later a second.
 pub(super) async fn followers(flags: &Flags) -> Result<Report> {
-    let size = flags.size(Size::peak(30.0), Size::small(14.0));
+    let size = flags.size(Size::peak(30.0), Size::small(10.0));
     let (first, second) = (WARM_UP, WARM_UP + size.seconds / 2.0);
-    let end = second + TAKEOVER + size.seconds;
+    let end = second + size.seconds;
     let load = Load::peak(&size, end)?;
     let calm = Calm::new(flags, &size, &load).await?;
     let run = Run::new("deaths", &size, &load, async |stage| {
@@ -45,8 +43,7 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
     .await?;
 
     let mut report = Report::new("follower-death", &size);
-    let [one, one_calm] =
-        [run.payments(), calm.payments()].map(|it| it.due(first + TAKEOVER..second - TAKEOVER));
+    let [one, one_calm] = [run.payments(), calm.payments()].map(|it| it.due(first..second));
     let usual = one_calm.credit().p99();
     report.at_most("elections", run.samples.elections() as f64, 0.0, "");
     let silence = |shard| {
@@ -56,9 +53,12 @@ pub(super) async fn followers(flags: &Flags) -> Result<Report> {
     let longest = size.shards().map(silence).fold(0.0, f64::max);
     report.at_most("longest pause in acknowledgements", longest, UNNOTICED_MS, "ms");
     report.at_most("one down: credit p99", one.credit().p99(), SAME * usual, "ms");
-    let two = run.payments().due(second + TAKEOVER..end);
+    let two = run.payments().due(second..end);
     report.at_most("two down: credit p99", two.credit().p99(), CREDIT_P99_MS, "ms");
-    report.at_most("longest credit", run.payments().credit().max(), CREDIT_MAX_MS, "ms");
+    // A death delays the blocks that are being proved, whose payments fell due before it.
+    let all = run.payments().credit();
+    report.at_most("whole run: credit p99", all.p99(), CREDIT_P99_MS, "ms");
+    report.at_most("whole run: longest credit", all.max(), CREDIT_MAX_MS, "ms");
     for (name, payments) in [("calm", one_calm), ("one down", one), ("two down", two)] {
         report.note(format!("{name}: {payments}"));
     }

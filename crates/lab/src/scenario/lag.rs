@@ -100,6 +100,7 @@ fn levels_off(report: &mut Report, cause: Cause, run: &Run, calm: &Calm, trouble
     };
     let megabytes = |it: &Sample| Some(it.gauge("limits.unanchored_bytes")?.used as f64 / 1e6);
     compare("unanchored work", peaks(&run.samples.highest(megabytes)), "MB");
+    compare("memory", peaks(&run.samples.highest(member_memory)), "MB");
     if cause == Cause::MainStopped {
         // Nothing can be credited, so the waits level off by there being no more of them.
         let rate = run.payments().rate(|row| row.acked_us, halves[1].clone());
@@ -111,13 +112,7 @@ fn levels_off(report: &mut Report, cause: Cause, run: &Run, calm: &Calm, trouble
             "ms",
         );
     }
-    // A new ledger's memory grows for minutes anyway, until its logs are first cut.
-    let ([first, second], usual) =
-        (peaks(&run.samples.highest(member_memory)), peaks(calm.memory()));
-    let bound = SAME * first + (usual[1] - usual[0]).max(0.0);
-    let what =
-        format!("second half's memory (first: {first:.1}; calm: {:.1}, {:.1})", usual[0], usual[1]);
-    report.at_most(what, second, bound, "MB");
+    report.note(format!("memory in the calm run's halves: {:.1?} MB", peaks(calm.memory())));
 }
 
 impl Cause {
