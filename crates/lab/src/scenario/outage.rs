@@ -16,13 +16,23 @@ const AFTERWARDS: f64 = 12.0;
 /// How long a silent leader may go unnoticed, and so how long this one may think that it leads.
 const PROMPTLY_MS: f64 = 1000.0;
 
+/// When writes were first refused with "no majority", and how long that answer took.
+struct Refusing {
+    after_ms: f64,
+    answer_ms: f64,
+}
+
+impl Refusing {
+    const NEVER: Self = Self { after_ms: f64::INFINITY, answer_ms: f64::INFINITY };
+}
+
 /// Three followers are killed. That is the hard case, because the leader has yet to find out.
 pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let size = flags.size(Size::peak(20.0), Size { shards: 3, ..Size::small(8.0) });
     let (down, back) = (size.map().shard_of(AccountId::TREASURY), WARM_UP + size.seconds);
     let load = Load::peak(&size, back + AFTERWARDS)?.impatient();
     let calm = Calm::new(flags, &size, &load).await?;
-    let (mut refusing_ms, mut answer_ms) = (f64::INFINITY, f64::INFINITY);
+    let (mut redirected, mut direct) = (Refusing::NEVER, Refusing::NEVER);
     let run = Run::new("outage", &size, &load, async |stage| {
         stage.at(WARM_UP).await;
         let leader = stage.leader(Some(down)).await?;
@@ -30,15 +40,18 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
             Stage::members(Some(down)).into_iter().filter(|&it| it != leader).take(3).collect();
         let killed = stage.mark("three killed");
         dead.iter().try_for_each(|&node| stage.ledger.strike(Fault::Killed, node))?;
-        while stage.now() < back {
-            let asked = stage.now();
-            if survivors_refuse(stage, down, &dead).await? {
-                (refusing_ms, answer_ms) =
-                    (1e3 * (stage.now() - killed), 1e3 * (stage.now() - asked));
-                break;
+        let watch = async |follows_redirection| {
+            while stage.now() < back {
+                let asked = stage.now();
+                if survivors_refuse(stage, down, &dead, follows_redirection).await? {
+                    let [after_ms, answer_ms] = [killed, asked].map(|it| 1e3 * (stage.now() - it));
+                    return Ok(Refusing { after_ms, answer_ms });
+                }
+                stage.at(asked + 0.02).await;
             }
-            stage.at(asked + 0.02).await;
-        }
+            anyhow::Ok(Refusing::NEVER)
+        };
+        (redirected, direct) = tokio::try_join!(watch(true), watch(false))?;
         stage.at(back).await;
         stage.mark("started again");
         dead.iter().try_for_each(|&node| stage.ledger.revive(node))
@@ -46,7 +59,16 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     .await?;
 
     let mut report = Report::new("shard-down", &size);
-    report.at_most("until writes are refused with \"no majority\"", refusing_ms, PROMPTLY_MS, "ms");
+    for (who, refusing) in
+        [("a redirected client hears", &redirected), ("both survivors say", &direct)]
+    {
+        report.at_most(
+            format!("until {who} \"no majority\""),
+            refusing.after_ms,
+            PROMPTLY_MS,
+            "ms",
+        );
+    }
     let elsewhere = |source, destination| source != down && destination != down;
     let [others, usual] =
         [run.payments(), calm.payments()].map(|it| it.due(WARM_UP..back).between(elsewhere));
@@ -62,7 +84,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     report.at_most(format!("of {} payments to it, not credited", owed.count()), missing, 0.0, "");
     let last_s = owed.rows().filter_map(|row| row.credited_us).max().unwrap_or(0) as f64 / 1e6;
     report.note(format!("the last of them came {:.2} s after the restart", last_s - back));
-    report.note(format!("a refusal took {answer_ms:.1} ms"));
+    report.note(format!("a refusal took {:.1} ms", redirected.answer_ms));
     report.note(format!("others: {others}\nthe same, calm: {usual}"));
     let line = Series::by_due("the others' credit", &run.payments().between(elsewhere), |it| {
         it.credit().p99()
@@ -71,8 +93,12 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
 }
 
 /// Asks with a payment of nothing, which no leader would admit, so that asking changes nothing.
-/// Like any client, it goes where a follower points.
-async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Result<bool> {
+async fn survivors_refuse(
+    stage: &Stage,
+    shard: ShardId,
+    dead: &[NodeId],
+    follows_redirection: bool,
+) -> Result<bool> {
     let (cluster, payer) = (&stage.ledger.cluster, AccountId::TREASURY);
     let (nonce, amount, reference) = (Nonce(0), Amount::ZERO, Reference::default());
     let orders =
@@ -81,7 +107,9 @@ async fn survivors_refuse(stage: &Stage, shard: ShardId, dead: &[NodeId]) -> Res
     let input = Input::Orders(Signed::new(cluster.genesis.id(), orders, &key));
     let refuses = async |node| {
         let mut answer = stage.ledger.client.node(node).submit(&input).await;
-        if let Err(Error::Refused(Refusal::NotLeader(seat))) = answer {
+        if let Err(Error::Refused(Refusal::NotLeader(seat))) = answer
+            && follows_redirection
+        {
             answer = stage.ledger.client.node(NodeId::Shard(shard, seat)).submit(&input).await;
         }
         matches!(answer, Err(Error::Refused(Refusal::NoMajority)))
