@@ -29,14 +29,22 @@ mod target;
 mod tokens;
 mod wait;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::LazyLock};
 
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 
+/// What this was built from. A build outside a git checkout can be told with `KEDGE_COMMIT`.
+const COMMIT: &str = match option_env!("KEDGE_COMMIT") {
+    Some(commit) => commit,
+    None => git_version::git_version!(args = ["--always", "--dirty"], fallback = "unknown"),
+};
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} ({COMMIT})", env!("CARGO_PKG_VERSION")));
+
 /// A sharded payments ledger.
 #[derive(Parser)]
-#[command(name = "kedge", version)]
+#[command(name = "kedge", version = VERSION.as_str())]
 #[command(
     after_help = "To begin, run `kedge dev`, and then `kedge pay 1 2 250` in another terminal.
 When something is wrong, run `kedge status`, and see docs/runbook.md."

@@ -201,6 +201,37 @@ fn payments_that_are_given_up_leave_no_trace_and_no_gap() {
 }
 
 #[test]
+fn a_record_keeps_the_audits_the_ledger_and_the_build_even_if_the_check_fails() {
+    let dev = Dev::start(&["--shards", "1", "--accounts", "100", "--set", "block.interval_ms=70"]);
+    let audit = |name| fs::write(dev.path().join(name), ask(&dev, "audit").to_string()).unwrap();
+    let settings = "--settings-from nodes/shard-0-0/node.toml";
+    audit("before.json");
+    let plan = "--workload peak --rate 100 --seconds 1 --check --histograms part.json";
+    let whole = ask(&dev, &format!("bench {plan} {settings}"));
+    audit("after.json");
+    let merge = |after| {
+        let line = format!("bench-merge part.json --json {settings} --audits before.json {after}");
+        let mut command = kedge(line.split(' ').collect::<Vec<_>>());
+        let output = command.current_dir(dev.path()).output().unwrap();
+        (output.status.success(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+
+    let version = succeed(&mut kedge(["--version"]));
+    assert_eq!(whole["check"]["audit"]["ok"], true);
+    for (after, is_right) in [("after.json", true), ("before.json", false)] {
+        let (succeeded, merged) = merge(after);
+        assert_eq!((succeeded, &merged["audits"]["ok"]), (is_right, &json!(is_right)));
+        assert_eq!(merged["audits"]["after"]["accounts"], 101);
+        for record in [&whole, &merged] {
+            assert!(version.contains(&format!("({})", record["commit"].as_str().unwrap())));
+            assert_eq!([&record["run"]["nodes"], &record["run"]["accounts"]], [10, 100]);
+            assert_eq!(record["settings"]["block"]["interval_ms"], 70);
+            assert_eq!(record["settings"].get("listen"), None);
+        }
+    }
+}
+
+#[test]
 fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
     let dev = Dev::start(&[]);
     let plan = "--workload scatter --rate 300 --seconds 1 --seed 7";

@@ -1,5 +1,6 @@
 //! `kedge bench`, and `kedge bench-merge` for a run that was split.
 
+mod record;
 mod summary;
 
 use std::{
@@ -9,15 +10,15 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kedge_client::Client;
 use kedge_load::{
-    Audit, Bench, Counts, Fingerprint, Measurements, Options, Part, Plan, Recipe, Reconciliation,
-    Report, Standings, Workload, quiet_cut,
+    Bench, Counts, Measurements, Options, Part, Plan, Recipe, Standings, Workload, quiet_cut,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
+use self::record::{Audits, Check, Results, SettingsFile};
 use crate::{
     audit, output, reconcile,
     target::{Connection, LONG_TIMEOUT, Target, seconds},
@@ -76,6 +77,8 @@ pub(crate) struct Args {
     /// Write the measurements in the form that `kedge bench-merge` reads
     #[arg(long, value_name = "FILE")]
     histograms: Option<PathBuf>,
+    #[command(flatten)]
+    settings: SettingsFile,
 }
 
 #[derive(clap::Args)]
@@ -86,30 +89,17 @@ pub(crate) struct MergeArgs {
     /// Check every account, given what `kedge audit --json` printed before the run and after it
     #[arg(long, num_args = 2, value_names = ["BEFORE", "AFTER"])]
     audits: Vec<PathBuf>,
+    #[command(flatten)]
+    settings: SettingsFile,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-#[derive(Serialize)]
-struct Results {
-    #[serde(flatten)]
-    report: Report,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    check: Option<Check>,
-}
-
-#[derive(Serialize)]
-struct Check {
-    ok: bool,
-    #[serde(flatten)]
-    accounts: Reconciliation,
-    audit: Audit,
-}
-
 pub(crate) fn run(args: Args) -> Result<()> {
     // The ledger may be on this machine.
     kedge_node::keep_off_provers()?;
+    let settings = args.settings.read()?;
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
@@ -123,35 +113,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
         // The figures are printed even if the check could not be made.
         let (check, failure) =
             check.transpose().map_or_else(|it| (None, Err(it)), |it| (it, Ok(())));
-        show(&Results { report, check }, args.target.json).and(failure)
+        show(&Results { check, ..Results::new(report, settings) }, args.target.json).and(failure)
     })
 }
 
 pub(crate) fn merge(args: MergeArgs) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Audited {
-        ok: bool,
-        fingerprint: Fingerprint,
-    }
-
     let parts = args.files.iter().map(|file| read_json(file)).collect::<Result<_>>()?;
-    let results = Results { report: Measurements::merge(parts)?.report(), check: None };
-    show(&results, args.json)?;
+    let mut results = Results::new(Measurements::merge(parts)?.report(), args.settings.read()?);
     if let [before, after] = &args.audits[..] {
-        let (before, after): (Audited, Audited) = (read_json(before)?, read_json(after)?);
-        ensure!(before.ok && after.ok, "an audit failed");
-        let is_as_implied = before.fingerprint + results.report.effect == after.fingerprint;
-        let unknown = results.report.counts.unknown;
-        ensure!(
-            is_as_implied || unknown == 0,
-            "both audits passed, but the balances cannot be checked by fingerprint, because the \
-             outcome of {unknown} payments is unknown; `kedge reconcile` can check them from the \
-             outcomes files"
-        );
-        ensure!(is_as_implied, "the ledger is not what the outcomes imply");
-        output::remark!(
+        results.audits = Some(Audits::new(read_json(before)?, read_json(after)?, &results.report));
+    }
+    show(&results, args.json)?;
+    match results.audits.map(|audits| audits.failure) {
+        Some(Some(failure)) => bail!(failure),
+        Some(None) => output::remark!(
             "Both audits passed, and every balance and nonce is what the outcomes imply."
-        );
+        ),
+        None => output::remark!("warning: no balance was checked; give --audits"),
     }
     Ok(())
 }
@@ -219,7 +197,7 @@ async fn check(client: &Client, before: Standings, outcomes: &Path) -> Result<Ch
 }
 
 fn show(results: &Results, json: bool) -> Result<()> {
-    let Results { report, check } = results;
+    let Results { report, check, .. } = results;
     output::print(json, results, || {
         let checked = check
             .iter()

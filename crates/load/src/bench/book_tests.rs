@@ -26,6 +26,8 @@ fn book(bulk: bool, payments: &[(u64, u64, u64)]) -> Book {
     let run = Run {
         ledger: String::new(),
         shards: 2,
+        nodes: 15,
+        accounts: 10,
         recipe: None,
         give_up_ms: None,
         start_unix_ms: 0,

@@ -86,6 +86,7 @@ pub enum BenchError {
 pub struct Bench {
     client: Client,
     trial: Trial,
+    nodes: usize,
     plan: Plan,
     options: Options,
     prepared: Prepared,
@@ -101,8 +102,8 @@ impl Bench {
     ) -> Result<Self, BenchError> {
         let prepared = plan.prepare(client, trial, options.part).await?;
         // Like any client that has run for a while, it has a connection to whoever may come to lead.
-        client.with_timeout(watch::PATIENCE).status().await;
-        Ok(Self { client: client.clone(), trial, plan, options, prepared })
+        let nodes = client.with_timeout(watch::PATIENCE).status().await.len();
+        Ok(Self { client: client.clone(), trial, nodes, plan, options, prepared })
     }
 
     /// Sets when to start, for a caller that could not know how long getting ready would take.
@@ -129,7 +130,7 @@ impl Bench {
         outcomes: impl Write + Send + 'static,
         progress: impl FnMut(&Counts),
     ) -> Result<Measurements, BenchError> {
-        let Self { client, trial, plan, options, prepared } = self;
+        let Self { client, trial, nodes, plan, options, prepared } = self;
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let lead = if options.give_up.is_some() { SHORT_LEAD } else { LEAD };
         let (clock, start_at) = set_clock(&options, lead)?;
@@ -146,7 +147,7 @@ impl Bench {
             salt: rand::random(),
         };
         let measurements = Measurements::new(
-            describe(&client, rules.map.shards(), &plan, &options, start_at),
+            describe(&client, (rules.map.shards(), nodes), &trial, &plan, &options, start_at),
             options.part,
         );
         let (pipeline, events) = client.pipeline();
@@ -197,7 +198,8 @@ fn set_clock(options: &Options, lead: Duration) -> Result<(Clock, SystemTime), B
 
 fn describe(
     client: &Client,
-    shards: usize,
+    (shards, nodes): (usize, usize),
+    trial: &Trial,
     plan: &Plan,
     options: &Options,
     start_at: SystemTime,
@@ -206,6 +208,8 @@ fn describe(
     Run {
         ledger: client.genesis().id().to_string(),
         shards,
+        nodes,
+        accounts: trial.accounts,
         recipe: plan.recipe(),
         give_up_ms: options.give_up.map(in_ms),
         start_unix_ms: start_at.duration_since(UNIX_EPOCH).map_or(0, in_ms),

@@ -13,6 +13,10 @@ pub struct Run {
     pub ledger: String,
     /// How many shards it has.
     pub shards: usize,
+    /// How many members and verifiers it has, running or not.
+    pub nodes: usize,
+    /// How many trial accounts it has.
+    pub accounts: u64,
     /// The workload, unless it was a trace.
     pub recipe: Option<Recipe>,
     /// How long after it was due a refused payment was dropped.

@@ -10,6 +10,8 @@ fn measure<'a>(part: &str, rows: impl IntoIterator<Item = &'a Row>) -> Measureme
     let run = Run {
         ledger: "test".into(),
         shards: 2,
+        nodes: 15,
+        accounts: 10,
         recipe: None,
         give_up_ms: None,
         start_unix_ms: 0,
