@@ -3,11 +3,15 @@
 #
 #     scripts/peak.sh [SHARDS [ACCOUNTS [RATE [SECONDS [WORKLOAD [more flags for kedge dev]]]]]]
 #
+# The whole record, with its audit, is added to $RESULTS, or else to target/results/peak.jsonl.
 # It uses only commands that the baseline commit has, so any later version can be timed against it.
 set -euo pipefail
+command="scripts/peak.sh $*"
 shards=${1:-4} accounts=${2:-1000000} rate=${3:-5000} seconds=${4:-30} workload=${5:-peak}
 shift $(($# < 5 ? $# : 5))
 kedge=${KEDGE:-target/release/kedge}
+results=${RESULTS:-target/results/peak.jsonl}
+mkdir -p "$(dirname "$results")"
 dir=$(mktemp -d)
 trap 'kill "$dev"; wait "$dev" || true; rm -rf "$dir"' EXIT
 
@@ -15,13 +19,22 @@ trap 'kill "$dev"; wait "$dev" || true; rm -rf "$dir"' EXIT
 dev=$!
 until grep -q '^ready' "$dir/out"; do kill -0 "$dev"; sleep 0.1; done
 
+# A run whose check fails is recorded too.
+status=0
 "$kedge" bench --cluster "$dir/ledger/cluster.toml" --workload "$workload" --rate "$rate" \
-    --seconds "$seconds" --seed "$RANDOM" --check --json >"$dir/report.json"
-python3 - "$dir/report.json" <<'PYTHON'
-import json, sys
-report = json.load(open(sys.argv[1]))
+    --seconds "$seconds" --seed "$RANDOM" --check --json >"$dir/report.json" || status=$?
+[ -s "$dir/report.json" ] || exit "$status"
+python3 - "$dir" "$results" "$command" "$("$kedge" --version)" <<'PYTHON'
+import json, os, pathlib, sys
+folder, results, command, version = pathlib.Path(sys.argv[1]), *sys.argv[2:]
+report = json.loads((folder / "report.json").read_text())
+about = {"command": command, "version": version, "cores": os.cpu_count()}
+about["node_toml"] = (folder / "ledger/nodes/shard-0-0/node.toml").read_text()
+with open(results, "a") as file:
+    print(json.dumps(report | about), file=file)
 counts = ("offered", "credited", "declined", "busy", "refused", "unknown", "refusals")
 print(*(f"{name}={report[name]}" for name in counts), f"final_per_s={report['final_per_s']:.0f}")
 for wait in ("ack_ms", "final_ms", "credit_ms"):
     print(*(f"{wait}_{name}={value}" for name, value in report[wait].items()))
 PYTHON
+exit "$status"

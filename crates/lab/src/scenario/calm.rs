@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_ledger::BucketMap;
 use kedge_load::Row;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::{Flags, Load, Payments, Run, Size, payments::to_seconds, plot::member_memory};
 
@@ -29,6 +30,7 @@ struct Facts {
     ledger: String,
     summary: String,
     memory: Vec<(f64, f64)>,
+    record: Value,
 }
 
 impl Calm {
@@ -41,7 +43,8 @@ impl Calm {
         let run = Run::calm(size, load).await?;
         ensure!(run.is_sound(), "the calm run ended wrong: {run}");
         let memory = run.samples.highest(member_memory);
-        let facts = Facts { ledger: ledger(size), summary: run.to_string(), memory };
+        let record = serde_json::to_value(&run)?;
+        let facts = Facts { ledger: ledger(size), summary: run.to_string(), memory, record };
         let calm = Self { rows: run.payments().rows().copied().collect(), map: size.map(), facts };
         flags.calm.iter().try_for_each(|folder| calm.write(folder))?;
         Ok(calm)
@@ -55,6 +58,11 @@ impl Calm {
     /// The megabytes of the largest shard member, over time.
     pub fn memory(&self) -> &[(f64, f64)] {
         &self.facts.memory
+    }
+
+    /// The whole run's figures and audit, as a [`Run`] is written.
+    pub fn record(&self) -> &Value {
+        &self.facts.record
     }
 
     fn write(&self, folder: &Path) -> Result<()> {

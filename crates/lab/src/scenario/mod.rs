@@ -18,6 +18,7 @@ mod outage;
 mod payments;
 mod plot;
 mod quiet;
+mod record;
 mod report;
 mod run;
 mod samples;
@@ -47,7 +48,7 @@ pub struct Options {
     scenario: Scenario,
     #[command(flatten)]
     flags: Flags,
-    /// Write NAME.json and NAME.svg into this folder.
+    /// The folder in which to add the raw record to NAME.jsonl, and to draw NAME.svg.
     #[arg(long, global = true, value_name = "DIR", default_value = "target/scenarios")]
     out: PathBuf,
 }
@@ -119,6 +120,7 @@ impl Scenario {
 pub fn run(options: &Options) -> Result<Report> {
     let Options { scenario, flags, out } = options;
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    let build = record::Build::find()?;
     let report = tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
             report = scenario.play(flags) => report,
@@ -126,8 +128,8 @@ pub fn run(options: &Options) -> Result<Report> {
         }
     })?;
     let path = out.join(report.name);
-    fs::write(path.with_extension("json"), serde_json::to_vec(&report)?)?;
+    record::append(&path.with_extension("jsonl"), &build, &report)?;
     fs::write(path.with_extension("svg"), report.plot.to_svg(report.name)?)?;
-    eprintln!("Wrote {0}.json and {0}.svg", path.display());
+    eprintln!("Wrote {0}.jsonl and {0}.svg", path.display());
     Ok(report)
 }

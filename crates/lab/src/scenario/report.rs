@@ -16,6 +16,8 @@ pub struct Report {
     notes: Vec<String>,
     /// The runs that were made. The scenario fails unless all are sound.
     pub runs: Vec<Run>,
+    /// The run without trouble, which may have been kept from an earlier scenario.
+    calm: Option<serde_json::Value>,
     /// What is drawn.
     pub plot: Plot,
 }
@@ -35,7 +37,15 @@ impl Report {
     /// A report with nothing in it yet. Its files are called by this `name`.
     pub fn new(name: &'static str, size: &Size) -> Self {
         let (size, plot) = (size.clone(), Plot::default());
-        Self { name, size, targets: Vec::new(), notes: Vec::new(), runs: Vec::new(), plot }
+        Self {
+            name,
+            size,
+            targets: Vec::new(),
+            notes: Vec::new(),
+            runs: Vec::new(),
+            calm: None,
+            plot,
+        }
     }
 
     /// Adds a figure that should not be above `bound`.
@@ -55,6 +65,7 @@ impl Report {
     pub fn comparing(mut self, run: Run, calm: &Calm) -> Self {
         self.plot = Plot::of(&run, Some(calm));
         self.note(calm);
+        self.calm = Some(calm.record().clone());
         self.runs.push(run);
         self
     }

@@ -50,7 +50,7 @@ enum Flood {
 const FLOODS: [Flood; 4] = [Flood::Signatures, Flood::Nonces, Flood::CheapReads, Flood::DearReads];
 
 pub(in crate::scenario) async fn play(flags: &Flags) -> Result<Report> {
-    let size = measured(size(flags, 6.0)).await?;
+    let (size, ramp) = measured(size(flags, 6.0)).await?;
     let during = |nth: usize| {
         let start = LULL_S + nth as f64 * (size.seconds + LULL_S);
         start..start + size.seconds
@@ -109,7 +109,7 @@ pub(in crate::scenario) async fn play(flags: &Flags) -> Result<Report> {
     let admitted = payments.only(Row::was_applied);
     report.plot.panels[1].series[1] =
         Series::by_due("due to final", &admitted, |it| it.finality().p99());
-    report.runs.push(run);
+    report.runs.extend(ramp.into_iter().chain([run]));
     Ok(report)
 }
 

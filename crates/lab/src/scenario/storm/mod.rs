@@ -53,10 +53,10 @@ fn size(flags: &Flags, seconds: f64) -> Size {
     flags.size(full, quick)
 }
 
-/// The size with the capacity for its rate.
-async fn measured(size: Size) -> Result<Size> {
+/// The size with the capacity for its rate, and the run that found it.
+async fn measured(size: Size) -> Result<(Size, Option<Run>)> {
     if size.rate > 0.0 {
-        return Ok(size);
+        return Ok((size, None));
     }
     let rate = |step: u32| (2000.0 * RAMP.1.powi(step as i32)).round();
     let second = |step: u32| f64::from(step)..f64::from(step + 1);
@@ -72,12 +72,12 @@ async fn measured(size: Size) -> Result<Size> {
     let best = (0..RAMP.0).rfind(|&step| payments.due(second(step)).finality().p99() <= WITHIN_MS);
     let best = best.context("no load at all is final within 2 s")?;
     ensure!(best + 1 < RAMP.0, "the ramp did not reach the capacity; give the ledger fewer cores");
-    Ok(Size { rate: rate(best), ..size })
+    Ok((Size { rate: rate(best), ..size }, Some(run)))
 }
 
 /// Four times the capacity arrives in one step.
 pub(super) async fn play(flags: &Flags) -> Result<Report> {
-    let size = measured(size(flags, 10.0)).await?;
+    let (size, ramp) = measured(size(flags, 10.0)).await?;
     let (capacity, storm) = (size.rate, CALM_S..CALM_S + size.seconds);
     let aftermath = storm.end + RECOVERY_S..storm.end + RECOVERY_S + AFTERMATH_S;
     let polite =
@@ -136,7 +136,7 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
         Series::by_due("due to final", &polite.only(Row::was_applied), |it| it.finality().p99()),
     ];
     report.plot.panels[1].title = "p99 wait of polite clients, ms";
-    report.runs.push(run);
+    report.runs.extend(ramp.into_iter().chain([run]));
     Ok(report)
 }
 
