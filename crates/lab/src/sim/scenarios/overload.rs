@@ -143,6 +143,23 @@ fn provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused() 
     story.recovers()
 }
 
+/// The window and the target of `dear-proofs` and `dear-transfers`, at their full length.
+#[test]
+fn most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on() -> Check {
+    for (cpu_ms, cpu_us_per_transfer, provable_per_s) in [(4000, 0, 20.0), (1000, 400_000, 10.0)] {
+        let mut story = Story::new(1, |_| ())?;
+        story.load(seconds(8))?;
+        story.set_cost(&Committee::Shard(story.shard).members(), cpu_ms, cpu_us_per_transfer)?;
+        let [early, later] = [story.load(seconds(15))?.finals, story.load(seconds(105))?.finals];
+        let percent = |finals, length: f64| 100.0 * finals as f64 / length / provable_per_s;
+        let (measured, whole) = (percent(later, 105.0), percent(early + later, 120.0));
+        println!("{measured:.1}% from 15 s on, and {whole:.1}% with nothing left out");
+        assert!(measured >= 80.0);
+        story.end()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others_blocks() -> Check {
     let mut story = Story::new(1, |_| ())?;
