@@ -193,6 +193,7 @@ class NetworkedLedger(Ledger):
         for name, hosts in zip(names, committees):
             for seat, host in enumerate(hosts):
                 self.place(f"{name}-{seat}", host)
+        shell(self.kedge, "bootstrap", "--dir", self.folder)
         self.wait()
 
     def grow(self, shards):

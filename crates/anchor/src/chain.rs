@@ -85,6 +85,23 @@ impl Chain {
         (round.roster.edition() >= edition).then(evidence)
     }
 
+    /// The newest edition of the roster that a main block has made.
+    pub fn edition(&self) -> Edition {
+        self.newest().roster.edition()
+    }
+
+    /// The newest anchor of `shard` whose signatures are in the log.
+    pub fn last_anchor(&self, shard: ShardId) -> Option<&Anchor> {
+        self.kept.get(&shard)?.back().map(|anchor| &**anchor)
+    }
+
+    /// Whether the main blocks that are made reach as far as `anchor`, and so does its shard in them.
+    pub fn has_reached(&self, anchor: &Anchor) -> bool {
+        let newest = self.newest();
+        newest.height() >= anchor.main_height()
+            && newest.tips.height(anchor.header.shard()) >= Some(anchor.header.height())
+    }
+
     pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {
         Self { applied: round.position, rounds: VecDeque::from([(round, Some(signatures))]), kept }
     }

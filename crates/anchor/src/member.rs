@@ -52,6 +52,7 @@ pub struct Member {
     chain: Chain,
     pool: Pool,
     leader: Option<Leader>,
+    may_lead: bool,
     signing: Signing,
     waiting_cuts: Vec<(RequestId, MainHeight, Moment)>,
     petitions: Petitions,
@@ -79,6 +80,7 @@ impl Member {
             chain,
             pool: Pool::default(),
             leader: None,
+            may_lead: true,
             signing: Signing::default(),
             waiting_cuts: Vec::new(),
             petitions: Petitions::default(),
@@ -188,10 +190,16 @@ impl Member {
         self.chain.checkpoint()
     }
 
+    /// Says whether it may act as the leader when its committee has elected it.
+    pub fn set_may_lead(&mut self, may_lead: bool) {
+        self.may_lead = may_lead;
+    }
+
     /// Does whatever has become due.
     pub fn advance(&mut self, committee: &mut Committee) {
-        self.leader.take_if(|leader| Some(leader.term) != committee.leading());
-        if self.leader.is_none() && committee.leading() == Some(self.chain.applied().term) {
+        let leading = committee.leading().filter(|_| self.may_lead);
+        self.leader.take_if(|leader| Some(leader.term) != leading);
+        if self.leader.is_none() && leading == Some(self.chain.applied().term) {
             tracing::info!(term = %self.chain.applied().term, "leading");
             self.counters.count(Counter::TermsLed);
             self.leader = Some(Leader::new(&self.chain));

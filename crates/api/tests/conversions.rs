@@ -69,6 +69,7 @@ fn requests() -> Vec<Request> {
         Request::Cut(Some(MainHeight(0))),
         Request::Status,
         Request::Vouch,
+        Request::Bootstrap,
         Request::HandOver,
         Request::SetProofCost { cpu_ms: 1, cpu_us_per_transfer: 2 },
     ];

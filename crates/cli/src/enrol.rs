@@ -12,7 +12,7 @@ use kedge_service::Readiness;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    output,
+    bootstrap, output,
     provision::{Address, Ledger},
     target::{operator_key, seconds},
     wait,
@@ -171,6 +171,8 @@ impl Session<'_> {
             self.amend(clause).await?;
             admitted.push(nodes);
         }
+        let roster = self.client.known_roster();
+        bootstrap::start_new_committees(self.ledger, &self.client, &roster, self.timeout).await?;
         let working =
             wait::until(&self.client, &admitted.concat(), Readiness::Healthy, self.timeout).await;
         working.context("a node is admitted, and does not work yet; see `kedge status`")?;

@@ -37,6 +37,7 @@ pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
     output::remark!(
         "\nMade ledger {}.\n\
          Copy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
+         When all are running, start the ledger with `kedge bootstrap`, which is needed only once.\n\
          Clients use {}. Keep that and the operator folder secret, and back them up.",
         ledger.genesis.id(),
         ledger.cluster_file().display()

@@ -8,6 +8,7 @@ mod accounts;
 mod audit;
 mod backup;
 mod bench;
+mod bootstrap;
 mod dev;
 mod enrol;
 mod evidence;
@@ -114,6 +115,8 @@ enum Command {
     Init(init::Args),
     /// Run one node
     Node(node::Args),
+    /// Start a new ledger from its genesis, once its nodes are running
+    Bootstrap(enrol::Office),
     /// Make a shard's file of starting accounts again, from the operator's seed
     Seed(seed::Args),
     /// Prepare a new machine to take the place of a dead one
@@ -162,6 +165,7 @@ impl Command {
             Self::Move(args) => rebalance::move_one(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Bootstrap(args) => bootstrap::run(args),
             Self::Seed(args) => seed::run(args),
             Self::Replace(args) => replace::run(args),
             Self::Prepare(args) => enrol::prepare(args),

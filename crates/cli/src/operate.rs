@@ -50,6 +50,7 @@ pub(crate) fn vouch(args: VouchArgs) -> Result<()> {
         let member = connection.client.node(node);
         let status = member.status().await.with_context(|| format!("{node} must be running"))?;
         let readiness = status.readiness;
+        ensure!(readiness != Readiness::Empty, "all five disks of {node}'s committee are empty");
         ensure!(readiness == Readiness::Waiting, "{node} is {readiness}, and needs nobody's word");
         status.waiting_for.iter().for_each(|what| output::remark!("{node} is waiting: {what}\n"));
         output::remark!("{VOUCH_WARNING}\n");

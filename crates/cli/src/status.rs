@@ -17,7 +17,8 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How many of the fullest limits are shown.
 const TIGHTEST: usize = 3;
-const LEGEND: &str = "L leads, + healthy, h filling history, c catching up, w waiting, - down";
+const LEGEND: &str =
+    "L leads, + healthy, h filling history, c catching up, w waiting, e empty, - down";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -163,6 +164,7 @@ impl Committee {
             Some(Readiness::FillingHistory) => 'h',
             Some(Readiness::CatchingUp) => 'c',
             Some(Readiness::Waiting) => 'w',
+            Some(Readiness::Empty) => 'e',
             None => '-',
         }
     }

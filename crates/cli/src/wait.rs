@@ -45,14 +45,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
     })
 }
 
-/// Waits for the nodes of the genesis, and then for those that they know to have been admitted.
-pub(crate) async fn until_all(client: &Client, wanted: Readiness) -> Result<()> {
-    until(client, &Vec::from_iter(client.genesis().registry.nodes()), wanted, Duration::MAX)
-        .await?;
-    let roster = client.with_timeout(TIMEOUT).roster().await?.roster.clone();
-    until(client, &Vec::from_iter(roster.nodes()), wanted, Duration::MAX).await
-}
-
 /// Waits until each of `nodes` has come as far as `wanted`, and keeps up with a leader.
 pub(crate) async fn until(
     client: &Client,

@@ -97,6 +97,44 @@ fn a_node_that_cannot_start_stops_the_rest_and_says_why() {
 }
 
 #[test]
+fn a_shard_that_has_lost_all_its_disks_stays_down_until_they_are_back() {
+    let dev = Dev::start(&["--shards", "2"]);
+    let bootstrap = || {
+        let mut command = kedge(["bootstrap", "--dir"]);
+        command.arg(dev.path());
+        command
+    };
+    dev.ask("pay 1 2 750 --wait final");
+    assert!(succeed(&mut bootstrap()).contains("already"));
+
+    let members = Vec::from_iter(dev.nodes().into_iter().filter(|node| node.shard == 1));
+    let aside = |node: &Node| dev.path().join(format!("aside-{}", node.name));
+    members.iter().for_each(Node::kill);
+    members.iter().for_each(|node| fs::rename(&node.data_dir, aside(node)).unwrap());
+    let empty = Vec::from_iter(members.iter().map(Node::restart));
+    let status = || String::from_utf8(dev.kedge(&["status"]).output().unwrap().stdout).unwrap();
+    eventually("all five say why they wait", || {
+        (status().matches("all five disks are empty, yet block").count() == 5).then_some(())
+    });
+    refuse(&mut bootstrap(), "has run before");
+    refuse(&mut dev.command_line("vouch shard-1-0 --yes"), "are empty");
+    // A copy of the operator's folder from the first day does not know that it has run.
+    fs::remove_file(dev.path().join("operator/bootstrapped")).unwrap();
+    refuse(bootstrap().args(["--timeout", "2"]), "yet block");
+    assert!(
+        !dev.kedge(&["pay", "1", "2", "5", "--timeout", "1"]).output().unwrap().status.success()
+    );
+
+    drop(empty);
+    for node in &members {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(aside(node), &node.data_dir).unwrap();
+    }
+    let _members = Vec::from_iter(members.iter().map(Node::restart));
+    assert_eq!(dev.ask("pay 1 2 5")["nonce"], 1);
+}
+
+#[test]
 fn rubbish_on_any_port_stops_no_node() {
     let dev = Dev::start(&["--shards", "1"]);
     let peers = fs::read_to_string(dev.path().join("nodes/main-0/peers.toml")).unwrap();

@@ -76,6 +76,11 @@ impl Member {
         self.ask(Request::Vouch).await.map(drop)
     }
 
+    /// Gives the operator's word that its committee is new, and may start from the genesis.
+    pub async fn bootstrap(&self) -> Result<(), Error> {
+        self.ask(Request::Bootstrap).await.map(drop)
+    }
+
     /// Has it pass leadership on, if it leads.
     pub async fn hand_over(&self) -> Result<(), Error> {
         self.ask(Request::HandOver).await.map(drop)

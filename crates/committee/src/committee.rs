@@ -184,13 +184,29 @@ impl Committee {
     }
 
     /// Takes an operator's word that this disk has forgotten nothing, and stops waiting for the
-    /// others. If that word is wrong, committed entries can be lost.
+    /// others. If that word is wrong, committed entries can be lost. It does not start a committee
+    /// whose disks are all empty.
     pub fn vouch(&mut self, now: Moment) {
         self.clock.advance(now);
-        if !self.is_ready() {
+        if !self.is_ready() && !self.is_empty() {
             self.counters.vouches += 1;
             self.take_floor(self.own_floor());
         }
+    }
+
+    /// Takes an operator's word that this committee is new (rule 8). The word is not remembered: it
+    /// has an effect only if the roll call has found five empty disks. Three members need it.
+    pub fn bootstrap(&mut self, now: Moment) {
+        self.clock.advance(now);
+        if self.is_empty() {
+            self.counters.roll_call_exits += 1;
+            self.take_floor(self.own_floor());
+        }
+    }
+
+    /// Whether the roll call has found five empty disks, so that only a bootstrap can start it.
+    pub fn is_empty(&self) -> bool {
+        self.rejoin.has_found_all_empty(self.own_floor())
     }
 
     /// The next thing to do. Call this until it returns `None`, after any other `&mut` call.
@@ -230,7 +246,7 @@ impl Committee {
     /// How this member stands.
     pub fn status(&self) -> Status {
         Status {
-            standing: self.rejoin.standing(),
+            standing: self.rejoin.standing(self.own_floor()),
             term: self.replica.term(),
             leader: self.leader(),
             base: self.replica.base(),

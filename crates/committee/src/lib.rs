@@ -28,8 +28,9 @@
 //! # When it makes progress
 //!
 //! While three ready members can reach each other. Once fewer are ready, it needs all five, or an
-//! operator to [vouch](Committee::vouch) for a disk. `docs/rejoining.md` has the protocol and its
-//! reasons; comments in this crate refer to its rules by number.
+//! operator to [vouch](Committee::vouch) for a disk. Five empty disks start only when an operator
+//! [bootstraps](Committee::bootstrap) them. `docs/rejoining.md` has the protocol and its reasons;
+//! comments in this crate refer to its rules by number.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -63,6 +63,13 @@ pub(crate) struct Floor {
     pub(crate) log: Position,
 }
 
+impl Floor {
+    /// Whether it is that of a disk which has never heard of an election.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.term == Term::default()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     /// Says nothing but which boot now holds the seat.

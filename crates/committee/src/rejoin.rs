@@ -85,6 +85,16 @@ impl Rejoin {
     ) -> Option<Floor> {
         let answers = self.answers.as_mut().filter(|_| question == self.question)?;
         answers[from.index()] = Some(answer);
+        self.best_answer(own)
+    }
+
+    /// Whether all five seats have answered the roll call, and none has ever known a term (rule 8).
+    pub(crate) fn has_found_all_empty(&self, own: Floor) -> bool {
+        self.is_silent() && self.best_answer(own).is_some_and(|best| best.is_empty())
+    }
+
+    fn best_answer(&self, own: Floor) -> Option<Floor> {
+        let answers = self.answers.as_ref()?;
         self.seat.others().try_fold(own, |best, seat| {
             let answer = answers[seat.index()]?;
             Some(Floor { term: best.term.max(answer.term), log: best.log.max(answer.log) })
@@ -108,8 +118,9 @@ impl Rejoin {
         true
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self, own: Floor) -> Standing {
         match self.stage {
+            Stage::Silent if self.has_found_all_empty(own) => Standing::Empty,
             Stage::Silent => {
                 let answers = self.answers.unwrap_or_default();
                 let missing = |seat: &Seat| *seat != self.seat && answers[seat.index()].is_none();

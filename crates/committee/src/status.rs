@@ -25,7 +25,7 @@ pub struct Status {
     pub counters: Counters,
 }
 
-/// How far a member has rejoined. Every start goes through these in order.
+/// How far a member has rejoined. A start goes through these in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Standing {
     /// It does not know what it may have forgotten, and takes no part in Raft. It waits for a
@@ -34,6 +34,9 @@ pub enum Standing {
         /// The seats that have not answered the roll call.
         unanswered: Vec<Seat>,
     },
+    /// It is still silent, because all five disks are empty. It waits for an operator to
+    /// [bootstrap](crate::Committee::bootstrap) the committee, or for a disk with a history.
+    Empty,
     /// It takes entries, and waits for its synced log to reach the floor.
     CatchingUp {
         /// A log that gets this far holds everything that the member could have forgotten.

@@ -95,6 +95,7 @@ impl Node for Service {
             _ if is_large(&request) => return Err(Malformed("use Download for that".into()).into()),
             Request::Amend(_)
             | Request::Vouch
+            | Request::Bootstrap
             | Request::HandOver
             | Request::SetProofCost { .. } => {
                 caller.may(Scope::Operate)?;

@@ -75,6 +75,10 @@ pub(crate) trait Role: Send {
     fn wind_down(&mut self, _now: Moment) -> bool {
         false
     }
+    /// Whether its committee's log has been found to lack something that is final.
+    fn is_halted(&self) -> bool {
+        false
+    }
     /// Takes a later roster, if this role goes by what the node has heard.
     fn set_roster(&mut self, _evidence: &RosterEvidence) {}
     /// The newest roster in its own log, if it keeps one and that is of `edition` or later.
@@ -223,6 +227,11 @@ impl Host {
     /// Whether it has been asked to stop.
     pub fn is_stopping(&self) -> bool {
         self.stopping.is_some()
+    }
+
+    /// Whether it has stopped serving, because its committee's log lacks something that is final.
+    pub fn is_halted(&self) -> bool {
+        self.role.as_ref().is_some_and(|role| role.is_halted())
     }
 
     /// The next thing that the node must do.

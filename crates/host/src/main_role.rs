@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kedge_anchor::{Action, ArchivedRound, Chain, Member, cut_from_archive};
-use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Edition, Format, Height, MainHeight, NodeId, RosterEvidence};
+use kedge_committee::{BootId, LogIndex, Moment};
+use kedge_ledger::{Anchor, Edition, Format, Height, MainHeight, NodeId, RosterEvidence};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
 
@@ -15,7 +15,8 @@ use crate::{
     host::Role,
     job::Outcome,
     replica::{
-        Checkpoint, Kind, Loaded, Notice, Queries, Reads, Rebuild, Record, Replica, slot_of,
+        Applied, Checkpoint, Kind, Landmark, Loaded, Notice, Presence, Queries, Reads, Rebuild,
+        Record, Replica, slot_of,
     },
 };
 
@@ -102,6 +103,9 @@ impl Role for MainRole {
         self.member.set_time(outlet.now.moment);
         match message {
             Message::Main(message) => self.member.handle_message(from, message),
+            Message::NewestAnchor(message) => {
+                self.replica.rollback.handle_message(self.member.chain(), from, message);
+            }
             message => self.replica.handle_message(outlet, from, message),
         }
     }
@@ -111,6 +115,9 @@ impl Role for MainRole {
     }
 
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
+        if !self.replica.admits(&request) {
+            return outlet.refuse(id, Refusal::CatchingUp);
+        }
         let committee = &mut self.replica.committee;
         match request {
             Request::Cut(height) => self.reads.start(outlet, committee, id, Read::Cut(height)),
@@ -147,6 +154,7 @@ impl Role for MainRole {
                 }
             }
         }
+        self.member.set_may_lead(self.replica.rollback.has_passed());
         self.member.advance(&mut self.replica.committee);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
@@ -154,11 +162,16 @@ impl Role for MainRole {
                 return true;
             }
         }
-        self.replica.advance(outlet)
+        self.replica.advance(outlet, self.member.chain())
+    }
+
+    fn is_halted(&self) -> bool {
+        self.replica.rollback.is_halted()
     }
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {
         self.replica.lookout.roster = evidence.roster.clone();
+        self.replica.rollback.handle_edition(evidence.roster.edition());
     }
 
     fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
@@ -188,5 +201,24 @@ impl Role for MainRole {
         self.reads.gauge(&mut status.gauges);
         self.queries.gauge(&mut status.gauges);
         self.member.last_alarm()
+    }
+}
+
+impl Applied for Chain {
+    fn index(&self) -> LogIndex {
+        self.applied().index
+    }
+
+    fn presence(&self, landmark: &Landmark) -> Presence {
+        let is_present = match landmark {
+            Landmark::Anchor(anchor) => self.has_reached(anchor),
+            Landmark::Edition(edition) => *edition <= self.edition(),
+        };
+        if is_present { Presence::Present } else { Presence::Absent }
+    }
+
+    fn newest_anchor(&self, asker: NodeId) -> Option<Anchor> {
+        let NodeId::Shard(shard, _) = asker else { return None };
+        self.last_anchor(shard).cloned()
     }
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use kedge_committee::{BootId, Moment};
-use kedge_ledger::{AccountId, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket};
+use kedge_committee::{BootId, LogIndex, Moment};
+use kedge_ledger::{
+    AccountId, Anchor, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket,
+};
 use kedge_proof::Cost;
 use kedge_service::{Counter, Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
-use kedge_wire::Message;
+use kedge_wire::{Message, ToShard};
 
 use crate::{
     Effect, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
@@ -15,7 +17,10 @@ use crate::{
     history::{self, History},
     host::Role,
     job::Outcome,
-    replica::{Checkpoint, Kind, Loaded, Notice, Queries, Reads, Rebuild, Record, Replica},
+    replica::{
+        Applied, Checkpoint, Kind, Landmark, Loaded, Notice, Presence, Queries, Reads, Rebuild,
+        Record, Replica,
+    },
 };
 
 /// A question that must see every acknowledged write.
@@ -170,8 +175,15 @@ impl ShardRole {
 impl Role for ShardRole {
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
         self.member.set_time(outlet.now.moment);
+        let (rollback, chain) = (&mut self.replica.rollback, self.member.chain());
+        if let (NodeId::Main(_), Message::Shard(ToShard::Anchors(anchors))) = (from, &message)
+            && let Some(newest) = anchors.last()
+        {
+            rollback.handle_anchor(chain, newest);
+        }
         match message {
             Message::Shard(message) => self.member.handle_message(from, message),
+            Message::NewestAnchor(message) => rollback.handle_message(chain, from, message),
             // To its colleagues it is then cut off, and their flow control does the rest.
             Message::Committee(_) if self.member.is_swamped() => {
                 outlet.counters.count(Counter::Swamped)
@@ -190,6 +202,7 @@ impl Role for ShardRole {
         self.member.set_time(outlet.now.moment);
         let committee = &self.replica.committee;
         match request {
+            _ if !self.replica.admits(&request) => outlet.refuse(id, Refusal::CatchingUp),
             Request::Submit(input) => self.member.submit(committee, id, input),
             Request::AwaitDelivery(_) if !committee.is_ready() => {
                 outlet.refuse(id, Refusal::CatchingUp)
@@ -227,6 +240,7 @@ impl Role for ShardRole {
         while let Some(notice) = self.replica.poll(outlet) {
             self.handle_notice(outlet, notice);
         }
+        self.member.set_may_lead(self.replica.rollback.has_passed());
         self.member.advance(&mut self.replica.committee, outlet.now.wall);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
@@ -243,7 +257,11 @@ impl Role for ShardRole {
             again = true;
         }
         self.run_queries(outlet);
-        self.replica.advance(outlet) || again
+        self.replica.advance(outlet, self.member.chain()) || again
+    }
+
+    fn is_halted(&self) -> bool {
+        self.replica.rollback.is_halted()
     }
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {
@@ -275,5 +293,27 @@ impl Role for ShardRole {
         self.reads.gauge(&mut status.gauges);
         self.queries.gauge(&mut status.gauges);
         self.member.last_rejection()
+    }
+}
+
+impl Applied for Chain {
+    fn index(&self) -> LogIndex {
+        self.applied().index
+    }
+
+    fn presence(&self, landmark: &Landmark) -> Presence {
+        let Landmark::Anchor(anchor) = landmark else { return Presence::Present };
+        let height = anchor.header.height();
+        if height <= self.finality().height || self.has_unanchored(&anchor.header) {
+            Presence::Present
+        } else if self.is_hashing() && height == self.sealed().next() {
+            Presence::Undecided
+        } else {
+            Presence::Absent
+        }
+    }
+
+    fn newest_anchor(&self, _asker: NodeId) -> Option<Anchor> {
+        self.last_anchor().cloned()
     }
 }

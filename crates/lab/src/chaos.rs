@@ -109,6 +109,7 @@ async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
     let edition = if options.no_growth { direct.edition } else { fleet.prepare()?.edition.next() };
     let (network, nodes) = Network::interpose(&fleet)?;
     direct.nodes.keys().try_for_each(|&node| fleet.start(node))?;
+    fleet.bootstrap().await?;
     // The runner's own questions go round the network, so that it can see what it has cut off.
     let observer = Client::connect(&direct)?;
     let deadline = Instant::now() + options.load.patience();

@@ -216,9 +216,10 @@ impl Boot {
                 Effect::Halt(halt) => return Ok(Some(halt)),
             }
         }
-        // A host that is ready stays so, until it is asked to stop.
+        // A host that is ready stays so, until it is asked to stop or finds its committee's disks old.
         let was_ready = *driver.door.ready.borrow();
         let is_ready = !self.host.is_stopping()
+            && !self.host.is_halted()
             && (was_ready || self.host.status().readiness >= Readiness::FillingHistory);
         if is_ready != was_ready {
             driver.door.ready.send_replace(is_ready);

@@ -127,6 +127,8 @@ pub enum Counter {
     RefusedQueue,
     /// Submissions refused because too much was not yet anchored.
     RefusedUnanchored,
+    /// Times that this member found its committee's log to lack something final, and halted.
+    RollbacksFound,
     /// Recoveries that ended on hearing from every other member.
     RollCallExits,
     /// Editions of the roster that could not be written to disk.

@@ -51,6 +51,9 @@ pub enum Request {
     /// Of a member that waits for absent colleagues: take the operator's word that its disk is
     /// current. Gives [`Reply::Done`](crate::Reply::Done).
     Vouch,
+    /// Of a member of a new committee: start from the genesis. It has an effect only if all five disks
+    /// are empty and no block of theirs is known. Gives [`Reply::Done`](crate::Reply::Done).
+    Bootstrap,
     /// Of a member: pass leadership on, if it leads. Gives [`Reply::Done`](crate::Reply::Done).
     HandOver,
     /// Of a shard's member: make proofs cost this from now on.

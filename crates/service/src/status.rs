@@ -80,6 +80,9 @@ impl Status {
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Readiness {
+    /// All five disks of its committee are empty. If the committee is new, it needs a bootstrap.
+    #[display("empty")]
+    Empty,
     /// It has yet to learn from its colleagues what its disk may have forgotten.
     #[display("waiting")]
     Waiting,

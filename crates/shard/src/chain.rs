@@ -12,8 +12,8 @@ use std::{
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
-    Evidence, Executor, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, ShardId, Size,
-    Staging, State, Trees, Witness,
+    Evidence, Executor, Genesis, Header, Height, LeftOut, Move, Piece, Record, Sealed, ShardId,
+    Size, Staging, State, Trees, Witness,
 };
 use kedge_service::{Counter, Finality, Refusal};
 
@@ -113,6 +113,16 @@ impl Chain {
             height: anchor.header.height(),
             main_height: anchor.main_height(),
         })
+    }
+
+    /// The newest anchor in the log.
+    pub fn last_anchor(&self) -> Option<&Anchor> {
+        self.anchored.as_ref().map(|(anchor, _)| &**anchor)
+    }
+
+    /// Whether `header` is that of a block which is sealed here and not yet anchored.
+    pub fn has_unanchored(&self, header: &Header) -> bool {
+        self.provable(header.height()).is_some_and(|(block, _)| block.header == *header)
     }
 
     /// An account as it stands, or the shard that it belongs on.

@@ -20,8 +20,8 @@ const PATIENCE: Duration = millis(200);
 const PATIENCE_PER_KILOBYTE: Duration = Duration::from_micros(100);
 /// Patience doubles with each round of asking, so as not to swamp verifiers that are merely busy.
 const MAX_DOUBLINGS: u32 = 2;
-/// How long a verifier that was slow, or unreachable, is asked only as a last resort.
-const SUSPICION: Duration = millis(5000);
+/// How often a verifier that has timed out is sent a spare copy of a proof, to see if it is back.
+const PROBE_INTERVAL: Duration = millis(5000);
 /// How many times longer than a first verdict the second may take. Queues are never even.
 const UNEVENNESS: u32 = 4;
 /// The most patience that queues earn, since an outage looks like a very long one.
@@ -36,8 +36,11 @@ const MAX_LAGS: u32 = 4;
 /// What one member has lately seen of the verifiers.
 #[derive(Debug, Default)]
 pub struct Experience {
-    /// Those that were slow or unreachable, and until when that is held against them.
-    suspects: BTreeMap<VerifierId, Moment>,
+    /// Those that timed out or were unreachable. They are a last resort until they answer.
+    suspects: BTreeMap<VerifierId, Suspect>,
+    /// Those that have answered since the first of the present suspects failed. The trouble may be
+    /// with this member's own links, so any other is probed before it is relied on.
+    answered: BTreeSet<VerifierId>,
     /// Those whose last verdicts lagged: until when they are passed over, and how many in a row did.
     laggards: BTreeMap<VerifierId, (Moment, u32)>,
     /// The longest that a proof's first verdict has taken, fading with each proof. If even that is
@@ -45,10 +48,41 @@ pub struct Experience {
     first_verdict: Duration,
 }
 
+#[derive(Debug)]
+struct Suspect {
+    /// When it last failed, or was last asked.
+    tried_at: Moment,
+    /// The deadline of the last request that it was sent, if that has not failed.
+    answer_by: Option<Moment>,
+}
+
 impl Experience {
-    /// Has `verifier` asked only as a last resort, for a while.
+    /// Has `verifier` asked only as a last resort, until it answers.
     pub fn suspect(&mut self, now: Moment, verifier: VerifierId) {
-        self.suspects.insert(verifier, now + SUSPICION);
+        if self.suspects.is_empty() {
+            self.answered.clear();
+        }
+        self.suspects.insert(verifier, Suspect { tried_at: now, answer_by: None });
+    }
+
+    /// Takes note of any verdict, also of one that came too late to be needed.
+    pub fn handle_verdict(&mut self, now: Moment, verifier: VerifierId) {
+        self.answered.insert(verifier);
+        // One that is late can be reached after all, so it needs no spare copies, but only a rest.
+        if self.suspects.remove(&verifier).is_some_and(|it| it.answer_by < Some(now)) {
+            self.laggards.entry(verifier).or_default().0 = now + PROBE_INTERVAL;
+        }
+    }
+
+    fn is_due_for_probe(&self, now: Moment, verifier: VerifierId) -> bool {
+        match self.suspects.get(&verifier) {
+            Some(suspect) => now.since(suspect.tried_at) >= PROBE_INTERVAL,
+            None => self.is_untried(verifier),
+        }
+    }
+
+    fn is_untried(&self, verifier: VerifierId) -> bool {
+        !self.suspects.is_empty() && !self.answered.contains(&verifier)
     }
 
     /// Takes note of how long a verdict `took`, where the quickest on its proof took `best`.
@@ -61,9 +95,10 @@ impl Experience {
     }
 
     /// The lower, the sooner it is asked. Among equals, that is the one that failed longest ago.
-    fn rank(&self, now: Moment, verifier: VerifierId) -> [Option<Moment>; 2] {
-        let laggard = self.laggards.get(&verifier).map(|&(until, _)| until);
-        [self.suspects.get(&verifier).copied(), laggard].map(|it| it.filter(|&until| until > now))
+    fn rank(&self, now: Moment, verifier: VerifierId) -> impl Ord + use<> {
+        let failed_at = self.suspects.get(&verifier).map(|it| it.tried_at);
+        let passed_over_until = self.laggards.get(&verifier).map(|&(until, _)| until);
+        (failed_at, self.is_untried(verifier), passed_over_until.filter(|&until| until > now))
     }
 }
 
@@ -84,6 +119,7 @@ pub struct Hearing {
     quickest: Option<(VerifierId, Duration)>,
     /// How many times a verifier has been asked.
     requests: usize,
+    has_probed: bool,
 }
 
 impl Hearing {
@@ -105,6 +141,7 @@ impl Hearing {
             first_asked,
             quickest,
             requests: 0,
+            has_probed: false,
         }
     }
 
@@ -153,31 +190,44 @@ impl Hearing {
         slow.map(|(verifier, _)| experience.suspect(now, verifier)).count()
     }
 
-    /// Whom to ask next among the first `verifiers`, unless enough of them are at work.
+    /// Whom to ask next among the first `verifiers`, unless enough of them are at work. One suspect
+    /// may be asked besides, and is not waited for.
     pub fn next_request(
         &mut self,
         now: Moment,
         verifiers: usize,
-        experience: &Experience,
+        experience: &mut Experience,
     ) -> Option<(VerifierId, ToVerifier)> {
-        if self.asked.len() + self.accepted.len() >= ACCEPTANCES {
-            return None;
+        let mut unasked = self.rota(verifiers).filter(|verifier| {
+            !self.asked.contains_key(verifier)
+                && !self.accepted.contains_key(verifier)
+                && !self.rejected.contains(verifier)
+        });
+        let deadline = now + self.patience(experience);
+        let verifier;
+        if self.asked.len() + self.accepted.len() < ACCEPTANCES {
+            verifier = unasked.min_by_key(|&it| experience.rank(now, it))?;
+            self.asked.insert(verifier, deadline);
+            self.requests += 1;
+        } else {
+            let may_probe = !self.has_probed && self.requests == ACCEPTANCES;
+            verifier = unasked.find(|&it| may_probe && experience.is_due_for_probe(now, it))?;
+            self.has_probed = true;
         }
-        let free = |it: &VerifierId| {
-            !self.asked.contains_key(it)
-                && !self.accepted.contains_key(it)
-                && !self.rejected.contains(it)
-        };
-        let verifier =
-            self.rota(verifiers).filter(free).min_by_key(|&it| experience.rank(now, it))?;
+        self.first_asked.entry(verifier).or_insert(now);
+        if experience.suspects.contains_key(&verifier) || experience.is_untried(verifier) {
+            let on_trial = Suspect { tried_at: now, answer_by: Some(deadline) };
+            experience.suspects.insert(verifier, on_trial);
+        }
+        Some((verifier, ToVerifier { height: self.header.height(), proof: self.proof.clone() }))
+    }
 
+    /// How long the next verifier gets before another is asked as well.
+    fn patience(&self, experience: &Experience) -> Duration {
         let patience = PATIENCE + PATIENCE_PER_KILOBYTE * (self.proof.len() / 1000) as u32;
         let doublings = ((self.requests / (2 * ACCEPTANCES)) as u32).min(MAX_DOUBLINGS);
         let queueing = (UNEVENNESS * experience.first_verdict).min(MAX_QUEUEING);
-        self.asked.insert(verifier, now + (patience * (1 << doublings)).max(queueing));
-        self.first_asked.entry(verifier).or_insert(now);
-        self.requests += 1;
-        Some((verifier, ToVerifier { height: self.header.height(), proof: self.proof.clone() }))
+        (patience * (1 << doublings)).max(queueing)
     }
 
     /// Machines differ, and every payment in a block waits for the slower of its two verifiers.

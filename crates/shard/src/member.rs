@@ -44,6 +44,7 @@ pub struct Member {
     prover: Prover,
     pulls: Pulls,
     leader: Option<Leader>,
+    may_lead: bool,
     last_pulse: (Moment, Pulse),
     last_rejection: Option<(Moment, String)>,
 }
@@ -79,6 +80,7 @@ impl Member {
             prover: Prover::default(),
             pulls: Pulls::default(),
             leader: None,
+            may_lead: true,
             last_pulse: Default::default(),
             last_rejection: None,
         }
@@ -145,9 +147,9 @@ impl Member {
                     leader.inbox.handle_nudge(&self.context, (shard, seat));
                 }
             }
-            (NodeId::Main(_), ToShard::Anchors(anchors)) => {
+            (NodeId::Main(seat), ToShard::Anchors(anchors)) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.anchoring.handle_anchors(&self.context, &self.chain, anchors);
+                    leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
                 }
             }
             // Its signature covers neither the block nor the prover, so it is not taken second-hand.
@@ -243,6 +245,11 @@ impl Member {
         }
     }
 
+    /// Says whether it may act as the leader when its committee has elected it.
+    pub fn set_may_lead(&mut self, may_lead: bool) {
+        self.may_lead = may_lead;
+    }
+
     /// Says whether the disk is nearly full.
     pub fn set_disk_low(&mut self, low: bool) {
         self.context.disk_low = low;
@@ -257,7 +264,8 @@ impl Member {
     /// Applies what is committed, and does whatever that, or the time, has made due.
     pub fn advance(&mut self, committee: &mut Committee, wall: Timestamp) {
         // This comes first: a leader must never take a successor's entries for its own.
-        if self.leader.as_ref().is_some_and(|leader| Some(leader.term) != committee.leading()) {
+        let leading = committee.leading().filter(|_| self.may_lead);
+        if self.leader.as_ref().is_some_and(|leader| Some(leader.term) != leading) {
             self.step_down(committee);
         }
         if let Err(Diverged(height)) = self.apply() {
@@ -265,7 +273,7 @@ impl Member {
         }
         let Self { context, backlog, chain, endorsements, prover, pulls, leader, .. } = self;
         committee.set_behind(backlog.bytes() > context.settings.limits.backlog_bytes / BEHIND);
-        if leader.is_none() && committee.leading() == Some(chain.applied().term) {
+        if leader.is_none() && leading == Some(chain.applied().term) {
             *leader = Some(Leader::new(context, chain));
         }
         pulls.advance(context, chain.outbox(), committee.leader());
@@ -347,9 +355,11 @@ impl Member {
             ToShard::Proved(candidate) => {
                 let height = candidate.header.height();
                 prover.handle_candidate(context, chain, *candidate);
-                if let Some(leader) = leader.as_mut().filter(|_| prover.candidate(height).is_some())
-                {
+                if let (Some(leader), Some(candidate)) = (leader, prover.candidate(height)) {
                     leader.turns.handle_proved(context, seat, height);
+                    if seat != context.seat {
+                        leader.anchoring.relay(context, candidate);
+                    }
                 }
             }
             ToShard::Pulse(pulse) => {

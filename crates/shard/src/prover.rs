@@ -158,6 +158,7 @@ impl Prover {
         height: Height,
         verdict: Verdict,
     ) {
+        self.experience.handle_verdict(context.now, verdict.verifier);
         let Some(Stage::Submitted(hearing)) = self.turns.get_mut(&height) else { return };
         if !verdict.finding.accepted && hearing.handle_rejection(verdict.verifier) {
             self.turns.remove(&height);
@@ -176,7 +177,7 @@ impl Prover {
     pub(crate) fn handle_candidate(&mut self, context: &Context, chain: &Chain, it: Candidate) {
         let height = it.header.height();
         if !self.candidates.contains_key(&height)
-            && chain.provable(height).is_some_and(|(block, _)| block.header == it.header)
+            && chain.has_unanchored(&it.header)
             && it.check(context.genesis.id(), &context.roster).is_ok()
         {
             self.candidates.insert(height, it);

@@ -42,6 +42,8 @@ pub enum Message {
     Gossip(Gossip),
     /// For any committee's member, from any other.
     Reach(Reach),
+    /// For a shard's member from a main member, or the other way round.
+    NewestAnchor(NewestAnchor),
 }
 
 /// Each kind of traffic has its own connection, so that a large message delays only its like.
@@ -71,7 +73,11 @@ impl Message {
     pub fn traffic(&self) -> Traffic {
         match self {
             Self::Committee(_) => Traffic::Consensus,
-            Self::Shard(_) | Self::Main(_) | Self::Gossip(_) | Self::Reach(_) => Traffic::Control,
+            Self::Shard(_)
+            | Self::Main(_)
+            | Self::Gossip(_)
+            | Self::Reach(_)
+            | Self::NewestAnchor(_) => Traffic::Control,
             Self::CatchUp(_) | Self::Verifier(_) => Traffic::Bulk,
         }
     }
@@ -228,6 +234,15 @@ pub enum Reach {
     Pong,
     /// To the leader: this one has answered the sender.
     Heard(NodeId),
+}
+
+/// How a member that has just started finds out whether its committee's disks are all old.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum NewestAnchor {
+    /// Asks for the newest anchor of the shard that the sender or the receiver belongs to.
+    Request,
+    /// The newest that the sender's committee had in its log when it was asked, if it had any.
+    Response(Option<Box<Anchor>>),
 }
 
 /// How a member gets from its colleagues what their logs no longer hold.

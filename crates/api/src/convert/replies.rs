@@ -196,6 +196,7 @@ impl TryFrom<proto::FeedPage> for Page<Recorded> {
 impl From<Status> for proto::NodeStatus {
     fn from(status: Status) -> Self {
         let readiness = match status.readiness {
+            Readiness::Empty => node_status::Readiness::Empty,
             Readiness::Waiting => node_status::Readiness::Waiting,
             Readiness::CatchingUp => node_status::Readiness::CatchingUp,
             Readiness::FillingHistory => node_status::Readiness::FillingHistory,
@@ -238,6 +239,7 @@ impl TryFrom<proto::NodeStatus> for Status {
         Ok(Self {
             node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
             readiness: match status.readiness() {
+                node_status::Readiness::Empty => Readiness::Empty,
                 node_status::Readiness::Waiting => Readiness::Waiting,
                 node_status::Readiness::CatchingUp => Readiness::CatchingUp,
                 node_status::Readiness::FillingHistory => Readiness::FillingHistory,

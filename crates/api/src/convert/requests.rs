@@ -28,6 +28,7 @@ impl TryFrom<&Request> for proto::Question {
             Request::Amend(ref signed) => Kind::Amend(signed.encode().into()),
             Request::Status => Kind::Status(Nothing {}),
             Request::Vouch => Kind::Vouch(Nothing {}),
+            Request::Bootstrap => Kind::Bootstrap(Nothing {}),
             Request::HandOver => Kind::HandOver(Nothing {}),
             Request::SetProofCost { cpu_ms, cpu_us_per_transfer } => {
                 Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer })
@@ -117,6 +118,7 @@ impl TryFrom<proto::Question> for Request {
             Kind::Amend(bytes) => Self::Amend(Signed::decode(&bytes)?.into()),
             Kind::Status(_) => Self::Status,
             Kind::Vouch(_) => Self::Vouch,
+            Kind::Bootstrap(_) => Self::Bootstrap,
             Kind::HandOver(_) => Self::HandOver,
             Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer }) => {
                 Self::SetProofCost { cpu_ms, cpu_us_per_transfer }

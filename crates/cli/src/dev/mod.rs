@@ -16,18 +16,19 @@ use std::{
     fmt::Display,
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{Amount, Edition, Limits, MAX_SHARDS, SEATS};
+use kedge_ledger::{Amount, Edition, Limits, MAX_SHARDS, Registry, SEATS};
 use kedge_node::{Assignment, StopSignals};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{fleet::Fleet, ports::Claim};
 use crate::{
-    output,
+    bootstrap, output,
     provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
     wait,
 };
@@ -44,6 +45,8 @@ const PID_FILE: &str = "dev.pid";
 const DATA: &str = "data";
 /// How much of a failed node's log is shown.
 const LOG_LINES: usize = 5;
+/// How long the main shard, once it is up, has to name the nodes that have been admitted.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -180,9 +183,8 @@ async fn supervise(
             }
         }
     };
-    // Once all have caught up, a script can kill any two members of each committee.
     tokio::select! {
-        ready = wait::until_all(&client, Readiness::FillingHistory) => ready?,
+        ready = bring_up(&ledger, &client) => ready?,
         (node, status) = first_death => {
             let log = fs::read_to_string(fleet.log_file(node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
@@ -206,6 +208,18 @@ async fn supervise(
             output::remark!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
         }
     }
+}
+
+/// Waits for the nodes of the genesis, and then for those that they know to have been admitted. Once
+/// all have caught up, a script can kill any two members of each committee.
+async fn bring_up(ledger: &Ledger, client: &Client) -> Result<()> {
+    let start = async |registry: &Registry| {
+        bootstrap::start_new_committees(ledger, client, registry, Duration::MAX).await?;
+        let nodes = Vec::from_iter(registry.nodes());
+        wait::until(client, &nodes, Readiness::FillingHistory, Duration::MAX).await
+    };
+    start(&ledger.genesis.registry).await?;
+    start(&client.with_timeout(ROSTER_TIMEOUT).roster().await?.roster).await
 }
 
 impl Args {

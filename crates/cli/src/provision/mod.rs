@@ -12,7 +12,7 @@ mod topology;
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::Write,
+    io::{ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -43,6 +43,8 @@ const OPERATOR_KEY: &str = "operator/operator.key";
 const ACCOUNTS_SEED: &str = "operator/accounts.seed";
 /// Every node's signing key follows from it, so a lost machine's key can be made again.
 const NODES_SEED: &str = "operator/nodes.seed";
+/// The committees that have been started from the genesis, one name on each line.
+const BOOTSTRAPPED: &str = "operator/bootstrapped";
 
 pub(crate) const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
@@ -115,6 +117,20 @@ impl Ledger {
 
     pub(crate) fn cluster_file(&self) -> PathBuf {
         self.folder.join(CLUSTER)
+    }
+
+    /// The names of the committees that have been started from the genesis.
+    pub(crate) fn bootstrapped(&self) -> Result<Vec<String>> {
+        let path = self.folder.join(BOOTSTRAPPED);
+        match fs::read_to_string(&path) {
+            Ok(text) => Ok(text.lines().map(String::from).collect()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    pub(crate) fn set_bootstrapped(&self, committees: &[String]) -> Result<()> {
+        write_file(&self.folder.join(BOOTSTRAPPED), committees.join("\n") + "\n", PUBLIC)
     }
 
     pub(crate) fn node_folder(&self, node: NodeId) -> PathBuf {

@@ -71,7 +71,9 @@ impl Committee {
     }
 
     fn receive_present(&mut self, from: Seat, question: Question, answer: Floor) {
-        if let Some(floor) = self.rejoin.hear_present(from, question, answer, self.own_floor()) {
+        let floor = self.rejoin.hear_present(from, question, answer, self.own_floor());
+        // Five empty disks look the same whether the committee is new or has lost them all (rule 8).
+        if let Some(floor) = floor.filter(|floor| !floor.is_empty()) {
             self.counters.roll_call_exits += 1;
             self.take_floor(floor);
         }

@@ -83,6 +83,8 @@ pub(crate) struct Cluster {
     pub(crate) record: Record,
     /// The sum over all processes that have stopped.
     pub(crate) counters: Counters,
+    /// Whether an operator bootstraps the members, until the first entry has committed.
+    pub(crate) is_bootstrapping: bool,
     last_number: u128,
 }
 
@@ -95,6 +97,7 @@ impl Cluster {
             wire: Vec::new(),
             record: Record::default(),
             counters: Counters::default(),
+            is_bootstrapping: true,
             last_number: u128::from(seed) << 64,
         }
     }
@@ -268,6 +271,9 @@ impl Cluster {
         let Machine { seat, now, disk, disk_delay, is_damaged, process, .. } =
             &mut self.machines[at];
         let Some(process) = process else { return };
+        if self.is_bootstrapping && self.record.committed.is_empty() {
+            process.committee.bootstrap(*now);
+        }
         while let Some(output) = process.committee.poll() {
             match output {
                 Output::Send { to, message } => {

@@ -285,6 +285,28 @@ fn a_floor_that_nobody_reaches_any_more_is_lowered() {
 }
 
 #[test]
+fn five_empty_disks_start_only_when_they_are_bootstrapped() {
+    let mut cluster = Cluster::new(0);
+    cluster.is_bootstrapping = false;
+    for &at in ALL {
+        cluster.restart(at);
+        // It comes before the roll call has ended, so it is forgotten.
+        cluster.call(at, |member, now| member.bootstrap(now));
+    }
+    cluster.wait(ALL, ms(5000), any);
+    for &at in ALL {
+        cluster.call(at, |member, now| member.vouch(now));
+    }
+    cluster.wait(ALL, ms(5000), any);
+    assert!(ALL.iter().all(|&at| cluster.status(at).standing == Standing::Empty));
+
+    for at in 0..3 {
+        cluster.call(at, |member, now| member.bootstrap(now));
+    }
+    cluster.settle();
+}
+
+#[test]
 fn four_members_wait_for_the_one_that_set_their_floor_until_they_are_vouched_for() {
     let mut cluster = Cluster::led_by_0(0);
     power_loss_with_a_tail(&mut cluster);

@@ -90,7 +90,8 @@ async fn each_scope_allows_what_it_names_and_no_more() {
         assert_eq!(node.submit(&rig.ledger.pay(pay)).await.map(drop), needs(Scope::Pay));
         let opened = node.submit(&rig.ledger.open([account(8)])).await.map(drop);
         let costed = node.set_proof_cost(1, 1).await;
-        for result in [opened, costed, node.vouch().await, node.hand_over().await] {
+        let (vouched, bootstrapped) = (node.vouch().await, node.bootstrap().await);
+        for result in [opened, costed, vouched, bootstrapped, node.hand_over().await] {
             assert_eq!(result, needs(Scope::Operate));
         }
     }

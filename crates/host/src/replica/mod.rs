@@ -17,6 +17,7 @@ mod lookout;
 mod reads;
 mod rebuild;
 mod refill;
+mod rollback;
 mod serve;
 mod writer;
 
@@ -35,6 +36,7 @@ use self::{
     checkpointer::Checkpointer,
     fetch::{Fetch, Received},
     lookout::Lookout,
+    rollback::RollbackCheck,
     serve::Served,
     writer::Writer,
 };
@@ -42,6 +44,7 @@ pub(crate) use self::{
     kind::{Checkpoint, Kind, Loaded, Record, slot_of},
     reads::{Queries, Reads},
     rebuild::Rebuild,
+    rollback::{Applied, Landmark, Presence},
 };
 use crate::{
     Lane, Now, OpenError, Settings, Storage, effect::Outlet, history::History, job::Outcome,
@@ -81,6 +84,7 @@ pub(crate) enum DiskOutcome {
     },
     /// With how many records were stored or indexed.
     Mended(Result<u64>),
+    Noted(Result<()>),
     Upkeep(Result<Upkeep>),
     Served(Seat, Served),
 }
@@ -94,6 +98,7 @@ impl From<DiskOutcome> for Outcome {
 pub(crate) struct Replica {
     pub(crate) committee: Committee,
     pub(crate) lookout: Lookout,
+    pub(crate) rollback: RollbackCheck,
     kind: Kind,
     seat: Seat,
     checkpoints: Arc<Checkpoints>,
@@ -132,8 +137,11 @@ impl Replica {
         let archive = Archive::open(disk.clone(), &settings.store)?;
         let history = Arc::new(History::open(&kind, archive, index)?);
         let top = loaded.as_ref().map_or(0, Loaded::slot);
+        let rollback_wait = Duration::from_millis(settings.disk.rollback_wait_ms.into());
+        let rollback = RollbackCheck::open(&kind, disk.clone(), rollback_wait);
         let stores = (history.clone(), disk, log.spares());
         let replica = Self {
+            rollback,
             committee: Committee::start(seat, boot, settings.committee, durable, now.moment),
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
             archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
@@ -206,9 +214,18 @@ impl Replica {
         }
     }
 
+    /// Whether `request` may be answered now. The operator's requests always may.
+    pub(crate) fn admits(&self, request: &Request) -> bool {
+        use Request::{Bootstrap, HandOver, SetProofCost, Vouch};
+        self.rollback.has_passed()
+            || matches!(request, Vouch | Bootstrap | HandOver | SetProofCost { .. })
+    }
+
     pub(crate) fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: &Request) {
         match request {
             Request::Vouch => self.committee.vouch(outlet.now.moment),
+            Request::Bootstrap if self.rollback.outstanding().is_some() => {}
+            Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
             Request::HandOver => self.committee.hand_over(outlet.now.moment),
             _ => return outlet.refuse(id, Refusal::WrongRole),
         }
@@ -239,6 +256,7 @@ impl Replica {
                 outlet.counters.add(Counter::RecordsMended, mended);
                 self.archivist.handle_mended(outlet, mended > 0);
             }
+            DiskOutcome::Noted(result) => drop(unless_full(outlet, result)),
             DiskOutcome::Upkeep(result) => {
                 let upkeep = unless_full(outlet, result);
                 self.archivist.handle_upkeep(upkeep.as_ref());
@@ -264,9 +282,11 @@ impl Replica {
         self.notices.pop_front()
     }
 
-    /// Does what is due, and tells whether there are more notices.
-    pub(crate) fn advance(&mut self, outlet: &mut Outlet) -> bool {
+    /// Does what is due, and tells whether the member on top must be advanced again.
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet, applied: &impl Applied) -> bool {
         self.now = outlet.now.moment;
+        let roster = &self.lookout.roster;
+        let has_changed = self.rollback.advance(outlet, &mut self.committee, roster, applied);
         let keeps_lagging =
             self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
         if self.writer.has_stalled(self.now) || keeps_lagging {
@@ -282,7 +302,7 @@ impl Replica {
         if self.checkpointer.wants_one(self.now) {
             self.notices.push_back(Notice::WantCheckpoint);
         }
-        !self.notices.is_empty()
+        has_changed || !self.notices.is_empty()
     }
 
     pub(crate) fn deadline(&self) -> Moment {
@@ -294,6 +314,10 @@ impl Replica {
         let committee = self.committee.status();
         (status.leader, status.term) = (committee.leader, committee.term.0);
         (status.readiness, status.waiting_for) = self.readiness(&committee);
+        self.rollback.report(status);
+        if committee.standing == Standing::Empty {
+            status.alarms.push(self.alarm_for_empty_disks());
+        }
         for seat in committee.twins {
             status.alarms.push(format!("two processes hold seat {seat}; stop the old one at once"));
         }
@@ -328,6 +352,9 @@ impl Replica {
                 let seats: Vec<_> = unanswered.iter().map(Seat::to_string).collect();
                 (Readiness::Waiting, format!("a leader, or else seats {}", seats.join(", ")))
             }
+            (Standing::Empty, _) => {
+                (Readiness::Empty, "`kedge bootstrap`, or a disk with its history".to_owned())
+            }
             (_, Some(seat)) => (Readiness::CatchingUp, format!("a checkpoint from seat {seat}")),
             (Standing::CatchingUp { floor }, None) => {
                 let (has, needs) = (committee.last.index, floor.index);
@@ -347,6 +374,19 @@ impl Replica {
         (readiness, Some(waiting_for))
     }
 
+    fn alarm_for_empty_disks(&self) -> String {
+        let advice = "see \"A committee has gone back in time\" in the runbook";
+        match self.rollback.outstanding() {
+            Some(landmark) => {
+                format!("all five disks are empty, yet {landmark} is final; {advice}")
+            }
+            None => format!(
+                "all five disks are empty. If the committee is new, run `kedge bootstrap`; if it \
+                 has run before, do not, and {advice}"
+            ),
+        }
+    }
+
     fn run_committee(&mut self, outlet: &mut Outlet) {
         if self.committee.deadline() <= outlet.now.moment {
             self.committee.handle_time(outlet.now.moment);
@@ -358,6 +398,12 @@ impl Replica {
                 Output::Committed(entry) => {
                     self.checkpointer.count(&entry);
                     self.notices.push_back(Notice::Committed(entry));
+                }
+                Output::ReadReady { id: rollback::READ, index } => {
+                    self.rollback.handle_read(outlet.now.moment, Some(index));
+                }
+                Output::ReadFailed { id: rollback::READ } => {
+                    self.rollback.handle_read(outlet.now.moment, None);
                 }
                 Output::ReadReady { id, index } => {
                     self.notices.push_back(Notice::Read(id, Some(index)))

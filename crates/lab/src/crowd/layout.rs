@@ -167,11 +167,11 @@ impl Layout {
         self.folder.join(format!("proofs-{shard}.bin"))
     }
 
-    /// A client that can ask the real nodes how they are doing.
+    /// A client that can bootstrap the real nodes, and ask how they are doing.
     pub(super) fn client(&self) -> Result<Client> {
         let network =
             Network::new(self.genesis.clone(), self.authority.certificate(), &self.clients())?;
-        let grant = Grant { id: 0, scope: Scope::Read };
+        let grant = Grant { id: 0, scope: Scope::Operate };
         Ok(Client::new(
             network,
             &Token::issue(self.genesis.id(), &self.secrets.key("operator"), grant),

@@ -102,8 +102,13 @@ async fn stand_in(layout: &Layout, shard: ShardId, manner: Manner) -> Result<Sta
 async fn await_leader(client: &Client) -> Result<()> {
     let deadline = Instant::now() + START_PATIENCE;
     while Instant::now() < deadline {
-        if let Ok(all) = statuses(client, Instant::now() + Duration::from_millis(100)).await
-            && all.iter().all(|status| status.readiness == Readiness::Healthy)
+        let Ok(all) = statuses(client, Instant::now() + Duration::from_millis(100)).await else {
+            continue;
+        };
+        for status in all.iter().filter(|status| status.readiness == Readiness::Empty) {
+            client.node(status.node).bootstrap().await?;
+        }
+        if all.iter().all(|status| status.readiness == Readiness::Healthy)
             && all.iter().any(|status| status.leading)
         {
             return Ok(());

@@ -12,7 +12,7 @@ use kedge_host::Event;
 use kedge_ledger::{Anchor, Candidate, Genesis, Height, NodeId, SEATS, Seat, ShardId, Verdict};
 use kedge_node::Switchboard;
 use kedge_shard::{Experience, Hearing, LimitSettings};
-use kedge_wire::{Message, ToMain, ToShard};
+use kedge_wire::{Message, NewestAnchor, ToMain, ToShard};
 use serde::{Deserialize, Serialize};
 
 use super::{player::Manner, proofs::Finished};
@@ -175,6 +175,10 @@ impl StandIn {
             Event::Message { message: Message::Shard(ToShard::Anchors(anchors)), .. } => {
                 anchors.iter().try_for_each(|anchor| self.handle_anchor(start, anchor))?;
             }
+            Event::Message { from, message: Message::NewestAnchor(NewestAnchor::Request) } => {
+                let leader = NodeId::Shard(self.shard, Seat::ALL[0]);
+                self.board.send(leader, from, NewestAnchor::Response(None));
+            }
             Event::LinkDown(node) => {
                 let Some(verifier) = node.verifier() else { return Ok(()) };
                 self.experience
@@ -188,9 +192,10 @@ impl StandIn {
     }
 
     fn handle_verdict(&mut self, start: Instant, block: usize, verdict: Verdict) {
-        let Some(hearing) = self.hearings.get_mut(&block) else { return };
         let (now, experience) =
             (Moment(start.elapsed()), &mut self.experience[prover(block).index()]);
+        experience.handle_verdict(now, verdict.verifier);
+        let Some(hearing) = self.hearings.get_mut(&block) else { return };
         let Some(candidate) = hearing.handle_verdict(now, verdict, experience) else { return };
         self.hearings.remove(&block);
         self.passages[block].accepted_us = Some(start.elapsed().as_micros() as u64);

@@ -95,6 +95,12 @@ impl Fleet {
         move |args| operate(&kedge, &folder, args)
     }
 
+    /// Starts a new ledger whose nodes are running from its genesis.
+    pub(crate) async fn bootstrap(&self) -> Result<()> {
+        let operate = self.operator();
+        tokio::task::spawn_blocking(move || operate(&["bootstrap", "--dir=."])).await?
+    }
+
     /// Addresses that no node has.
     pub(crate) fn spare_addresses(&self) -> impl Iterator<Item = String> + use<> {
         addresses(self.host).skip(self.nodes.len())

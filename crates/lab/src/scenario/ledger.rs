@@ -61,6 +61,7 @@ impl Ledger {
         fleet.cores = size.cores;
         let network = size.relayed.then(|| Network::interpose(&fleet)).transpose()?;
         cluster.nodes.keys().try_for_each(|&node| fleet.start(node))?;
+        fleet.bootstrap().await?;
 
         let client = Client::connect(&cluster)?.with_timeout(TIMEOUT);
         let give_up = Instant::now() + TIMEOUT;

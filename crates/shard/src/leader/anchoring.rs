@@ -1,12 +1,12 @@
 //! Seeing proved blocks through the main shard, and their anchors into the log.
 //!
 //! The prover sends a candidate and the main leader sends the anchor unasked, so in good times this
-//! only proposes. The rest is for when one of those messages is lost.
+//! need only propose. The rest is for when one of those messages is lost.
 
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Anchor, Height, NodeId, Seat};
+use kedge_ledger::{Anchor, Candidate, Height, NodeId, Seat};
 use kedge_service::Counter;
 use kedge_wire::ToMain;
 
@@ -24,6 +24,8 @@ pub(crate) struct Anchoring {
     chase_at: Moment,
     /// The last main member that was asked.
     asked: Seat,
+    /// The main member that was first with the latest anchor, which is nearly always their leader.
+    announcer: Option<Seat>,
     /// The block that was already proved, and next to be anchored, at the last chase.
     stuck: Option<Height>,
 }
@@ -35,6 +37,7 @@ impl Anchoring {
             reached: chain.finality().height,
             chase_at: context.now,
             asked: context.seat,
+            announcer: None,
             stuck: None,
         }
     }
@@ -43,17 +46,26 @@ impl Anchoring {
         &mut self,
         context: &Context,
         chain: &Chain,
+        from: Seat,
         anchors: Vec<Anchor>,
     ) {
         for anchor in anchors {
             let next = self.reached.next();
-            if (anchor.header.shard(), anchor.header.height()) == (context.shard, next)
-                && next <= chain.sealed()
+            if anchor.header.height() == next
+                && chain.has_unanchored(&anchor.header)
                 && anchor.check(&context.genesis).is_ok()
             {
                 self.reached = next;
+                self.announcer = Some(from);
                 self.received.push(anchor);
             }
+        }
+    }
+
+    /// Passes a colleague's candidate on, in case that colleague cannot reach the main shard's leader.
+    pub(crate) fn relay(&self, context: &mut Context, candidate: &Candidate) {
+        if let Some(seat) = self.announcer {
+            context.send(NodeId::Main(seat), ToMain::Candidate(Box::new(candidate.clone())));
         }
     }
 

@@ -86,9 +86,13 @@ impl Judge<'_> {
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
             | (Request::Roster, Reply::Roster(_))
-            | (Request::Vouch | Request::HandOver | Request::SetProofCost { .. }, Reply::Done) => {
-                Some(0)
-            }
+            | (
+                Request::Vouch
+                | Request::Bootstrap
+                | Request::HandOver
+                | Request::SetProofCost { .. },
+                Reply::Done,
+            ) => Some(0),
             _ => None,
         };
         Some(needed?.max(shown).max(self.floor))

@@ -12,6 +12,7 @@ mod links;
 mod moves;
 mod overload;
 mod retention;
+mod rollback;
 mod seeds;
 
 use std::time::Duration;

@@ -38,6 +38,8 @@ pub(crate) struct Machine {
     pub(crate) relocated_in: Edition,
     /// The edition that its own file of addresses is as of.
     pub(super) listed: Edition,
+    /// The earliest time at which the operator tries again to bootstrap it.
+    pub(super) bootstrap_at: Time,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
     pub(super) tap: Tap,
@@ -97,6 +99,7 @@ impl Machine {
             processor_slowness: 1,
             relocated_in: Edition(0),
             listed: Edition(0),
+            bootstrap_at: Time::ZERO,
             has_power: false,
             process: None,
             tap: Tap::default(),

@@ -12,7 +12,7 @@ mod power;
 mod tap;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
     sync::Arc,
     time::Duration,
@@ -42,6 +42,8 @@ use super::{
 
 /// The longest that a node takes to look at its inbox.
 const REACTION: Duration = Duration::from_micros(150);
+/// How often the operator tries to bootstrap a member.
+const BOOTSTRAP_INTERVAL: Duration = Duration::from_millis(20);
 /// A host that asks this often in a row to be woken at once is spinning.
 const MAX_SPINS: u32 = 100;
 /// A line of the trace is cut off here.
@@ -88,6 +90,8 @@ pub(super) struct World {
     pub(super) paths: Counters<Path>,
     pub(super) digest: u64,
     genesis: Arc<Genesis>,
+    /// The committees that have had a leader. The operator bootstraps all others.
+    bootstrapped: BTreeSet<Committee>,
     pub(super) settings: Settings,
     pub(super) keepers: usize,
     disk_time: Duration,
@@ -120,6 +124,7 @@ impl World {
             digest: 0,
             fixture,
             genesis,
+            bootstrapped: BTreeSet::new(),
             settings: plan.settings.clone(),
             keepers: plan.keepers,
             disk_time: plan.disk_time,
@@ -244,14 +249,31 @@ impl World {
         require!(process.spins < MAX_SPINS, "livelock", "{node} never sleeps");
 
         if process.readiness < Readiness::FillingHistory {
-            process.readiness = process.host.status().readiness;
-            if process.readiness >= Readiness::FillingHistory {
-                self.trace(node, format_args!("is ready"));
-                self.notices.push_back(Notice::Cue(Cue::Ready, node));
-            }
+            let status = process.host.status();
+            process.readiness = status.readiness;
+            self.note_start(&status);
         }
         self.wake_by(node, now + sleep + Duration::from_micros(1));
         effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
+    }
+
+    /// Follows a node until it is first ready, and plays the operator who bootstraps new committees.
+    fn note_start(&mut self, status: &Status) {
+        let node = status.node;
+        if status.readiness >= Readiness::FillingHistory {
+            self.trace(node, format_args!("is ready"));
+            self.notices.push_back(Notice::Cue(Cue::Ready, node));
+        }
+        let Some(committee) = Committee::of(node) else { return };
+        if status.leader.is_some() {
+            self.bootstrapped.insert(committee);
+        } else if status.readiness == Readiness::Empty
+            && !self.bootstrapped.contains(&committee)
+            && self.now >= self.machines[&node].bootstrap_at
+        {
+            self.machine(node).bootstrap_at = self.now + BOOTSTRAP_INTERVAL;
+            self.ask(node, Request::Bootstrap);
+        }
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) -> Check {
@@ -288,7 +310,7 @@ impl World {
         let process = machine.running();
         process.has_fetched |= matches!(message, Message::CatchUp(CatchUp::WantCheckpoint(_)));
         let cue = Cue::of(&message);
-        let votes_blind = cue == Some(Cue::Vote) && process.readiness == Readiness::Waiting;
+        let votes_blind = cue == Some(Cue::Vote) && process.readiness <= Readiness::Waiting;
         require!(!votes_blind, "P11", "{from} votes before it knows what it may have forgotten");
         self.notices.extend(cue.map(|cue| Notice::Cue(cue, from)));
         if cue == Some(Cue::Receipts) {

@@ -1,0 +1,326 @@
+//! Noticing that all five disks of a committee have gone back in time.
+//!
+//! Rejoining protects a committee against two old disks. If all five are old they agree with each
+//! other, and only the rest of the ledger can tell. So at every start a shard's member asks the main
+//! shard for the shard's newest anchor, and a main member asks every shard for theirs. The member
+//! serves nobody until they have answered, or until it has waited `disk.rollback_wait_ms` for those
+//! that it cannot reach. It goes on asking those, and checks their answers when they come.
+//!
+//! An anchor is signed by three main members, so nobody's word is taken. A member that lacks an
+//! anchored block may only be lagging, so it first confirms a linearizable read and applies the log
+//! that far. If the block is missing even then, the committee's log lacks it, and the member halts:
+//! it neither serves nor leads. It keeps the anchor on its disk, so that a restart does not lift that.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_committee::{Committee, LogIndex, Moment, ReadId};
+use kedge_ledger::{Anchor, Edition, Format, Genesis, NodeId, Roster, Seat, ShardId};
+use kedge_service::{Counter, Readiness, Status};
+use kedge_store::{Disk, read_note, write_note};
+use kedge_wire::NewestAnchor;
+
+use super::{DiskOutcome, Kind};
+use crate::{Lane, effect::Outlet};
+
+/// The read that this check makes. Clients' reads count up from zero.
+pub(super) const READ: ReadId = ReadId(u64::MAX);
+/// The file that holds an anchor which the log was found to lack.
+const FILE: &str = "missing-anchor";
+/// How soon an unanswered question is asked again, and a failed read is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Something that is known to be final, and so must be in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Landmark {
+    /// A shard's block, and the main block that anchored it.
+    Anchor(Box<Anchor>),
+    /// An edition of the roster, which a main block made.
+    Edition(Edition),
+}
+
+/// What a member's applied state says of a [`Landmark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Present,
+    Absent,
+    /// The block at that height is still being hashed.
+    Undecided,
+}
+
+/// The state that a member has built from its log.
+pub(crate) trait Applied {
+    /// The last entry that has been applied.
+    fn index(&self) -> LogIndex;
+    fn presence(&self, landmark: &Landmark) -> Presence;
+    /// The newest anchor in the log that concerns the committee of `asker`.
+    fn newest_anchor(&self, asker: NodeId) -> Option<Anchor>;
+}
+
+/// Work that needs a read which began after the work arrived.
+#[derive(Default)]
+struct Batch {
+    askers: BTreeSet<NodeId>,
+    /// The newest for each shard, and for the roster, that the member did not have when it came.
+    landmarks: BTreeMap<Option<ShardId>, Landmark>,
+}
+
+pub(crate) struct RollbackCheck {
+    genesis: Arc<Genesis>,
+    disk: Arc<dyn Disk>,
+    /// `None` in the main shard.
+    shard: Option<ShardId>,
+    /// The committees that have answered since this start. `None` is the main shard.
+    answered: BTreeSet<Option<ShardId>>,
+    ask_at: Moment,
+    read_at: Moment,
+    waiting: Batch,
+    /// The batch whose read is under way, and the read's index once that is confirmed.
+    reading: Option<(Batch, Option<LogIndex>)>,
+    wait: Duration,
+    /// When the member stops waiting for answers. It is set once the member has rejoined.
+    wait_until: Option<Moment>,
+    has_started: bool,
+    missing: Option<Landmark>,
+}
+
+impl RollbackCheck {
+    pub(super) fn open(kind: &Kind, disk: Arc<dyn Disk>, wait: Duration) -> Self {
+        let kept = read_note(&*disk, FILE).and_then(|bytes| Anchor::decode(&bytes).ok());
+        let mut waiting = Batch::default();
+        if let Some(anchor) = kept.filter(|anchor| anchor.check(&kind.genesis).is_ok()) {
+            waiting.add(Landmark::Anchor(Box::new(anchor)));
+        }
+        Self {
+            genesis: kind.genesis.clone(),
+            disk,
+            shard: kind.shard,
+            answered: BTreeSet::new(),
+            ask_at: Moment::default(),
+            read_at: Moment::default(),
+            waiting,
+            reading: None,
+            wait,
+            wait_until: None,
+            has_started: false,
+            missing: None,
+        }
+    }
+
+    /// Whether the member may serve clients and lead.
+    pub(crate) fn has_passed(&self) -> bool {
+        self.has_started && self.missing.is_none()
+    }
+
+    /// Whether the log has been found to lack something that is final.
+    pub(crate) fn is_halted(&self) -> bool {
+        self.missing.is_some()
+    }
+
+    /// Something that is final, and that this member does not have or has yet to reach.
+    pub(super) fn outstanding(&self) -> Option<&Landmark> {
+        let reading = self.reading.iter().flat_map(|(batch, _)| batch.landmarks.values());
+        self.missing.iter().chain(reading).chain(self.waiting.landmarks.values()).next()
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        applied: &impl Applied,
+        from: NodeId,
+        message: NewestAnchor,
+    ) {
+        let committee = match (from, self.shard) {
+            (NodeId::Main(_), Some(_)) => None,
+            (NodeId::Shard(shard, _), None) => Some(shard),
+            _ => return,
+        };
+        match message {
+            NewestAnchor::Request => {
+                self.waiting.askers.insert(from);
+            }
+            NewestAnchor::Response(anchor) => {
+                self.answered.insert(committee);
+                if let Some(anchor) = anchor {
+                    self.handle_anchor(applied, &anchor);
+                }
+            }
+        }
+    }
+
+    /// Takes an anchor from any message. Its signatures are checked only if it would matter.
+    pub(crate) fn handle_anchor(&mut self, applied: &impl Applied, anchor: &Anchor) {
+        let is_ours = self.shard.is_none_or(|shard| shard == anchor.header.shard());
+        let landmark = Landmark::Anchor(Box::new(anchor.clone()));
+        if is_ours
+            && applied.presence(&landmark) != Presence::Present
+            && anchor.check(&self.genesis).is_ok()
+        {
+            self.waiting.add(landmark);
+        }
+    }
+
+    /// Takes an edition whose evidence has been checked.
+    pub(crate) fn handle_edition(&mut self, edition: Edition) {
+        self.waiting.add(Landmark::Edition(edition));
+    }
+
+    /// Takes the index of this check's read, or `None` if the read failed.
+    pub(super) fn handle_read(&mut self, now: Moment, index: Option<LogIndex>) {
+        let Some((batch, _)) = self.reading.take() else { return };
+        if index.is_some() {
+            self.reading = Some((batch, index));
+        } else {
+            self.read_at = now + RETRY_INTERVAL;
+            self.waiting.askers.extend(batch.askers);
+            batch.landmarks.into_values().for_each(|landmark| self.waiting.add(landmark));
+        }
+    }
+
+    /// Does what is due, and tells whether that has changed [`has_passed`](Self::has_passed).
+    pub(super) fn advance(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        roster: &Roster,
+        applied: &impl Applied,
+    ) -> bool {
+        let (now, had_passed) = (outlet.now.moment, self.has_passed());
+        // A colleague's checkpoint can replace a state that only this member had wrong.
+        self.missing.take_if(|landmark| applied.presence(landmark) == Presence::Present);
+        self.waiting.drop_present(applied);
+        self.finish_read(outlet, committee, applied);
+        if committee.is_ready() {
+            self.wait_until.get_or_insert(now + self.wait);
+            if self.reading.is_none() && !self.waiting.is_empty() && now >= self.read_at {
+                self.reading = Some((mem::take(&mut self.waiting), None));
+                committee.read(now, READ);
+            }
+        }
+        if now >= self.ask_at {
+            self.ask_at = now + RETRY_INTERVAL;
+            for node in self.unanswered(roster) {
+                outlet.send(node, NewestAnchor::Request);
+            }
+        }
+        if !self.has_started && self.outstanding().is_none() {
+            let has_waited = |until| now >= until || self.unanswered(roster).next().is_none();
+            self.has_started = self.wait_until.is_some_and(has_waited);
+        }
+        self.has_passed() != had_passed
+    }
+
+    /// Fills in why the member does not serve, if this check is the reason.
+    pub(super) fn report(&self, status: &mut Status) {
+        if let Some(landmark) = &self.missing {
+            status.alarms.push(alarm(landmark));
+        }
+        if self.has_passed() || status.readiness <= Readiness::CatchingUp {
+            return;
+        }
+        status.readiness = Readiness::CatchingUp;
+        status.waiting_for = Some(match (self.outstanding(), self.shard) {
+            (Some(landmark), _) => format!("its committee's log to reach {landmark}"),
+            (None, Some(_)) => "the main shard to name this shard's newest anchor".to_owned(),
+            (None, None) => "the shards to name their newest anchors".to_owned(),
+        });
+    }
+
+    fn finish_read(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        applied: &impl Applied,
+    ) {
+        let Some((batch, index)) = &mut self.reading else { return };
+        batch.drop_present(applied);
+        let is_decided = |landmark| applied.presence(landmark) != Presence::Undecided;
+        if index.is_none_or(|index| index > applied.index())
+            || !batch.landmarks.values().all(is_decided)
+        {
+            return;
+        }
+        let Batch { askers, landmarks } = mem::take(batch);
+        self.reading = None;
+        for asker in askers {
+            outlet.send(asker, NewestAnchor::Response(applied.newest_anchor(asker).map(Box::new)));
+        }
+        if let Some(landmark) = landmarks.into_values().next().filter(|_| self.missing.is_none()) {
+            self.halt(outlet, committee, landmark);
+        }
+    }
+
+    fn halt(&mut self, outlet: &mut Outlet, committee: &mut Committee, landmark: Landmark) {
+        tracing::error!("{}", alarm(&landmark));
+        outlet.counters.count(Counter::RollbacksFound);
+        // If only this member's state is wrong, a colleague can go on.
+        committee.hand_over(outlet.now.moment);
+        // Every node keeps the roster on its disk already.
+        if let Landmark::Anchor(anchor) = &landmark {
+            let (disk, bytes) = (self.disk.clone(), anchor.encode());
+            outlet.run(Lane::Archive, move |_| {
+                DiskOutcome::Noted(write_note(&*disk, FILE, &bytes)).into()
+            });
+        }
+        self.missing = Some(landmark);
+    }
+
+    /// The members of the committees that have yet to answer.
+    fn unanswered<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = NodeId> + 'a {
+        let shards = roster.shards().filter(|_| self.shard.is_none()).map(Some);
+        let main = self.shard.map(|_| None);
+        let committees = shards.chain(main).filter(|it| !self.answered.contains(it));
+        committees.flat_map(|committee| {
+            Seat::ALL.map(|seat| committee.map_or(NodeId::Main(seat), |it| NodeId::Shard(it, seat)))
+        })
+    }
+}
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.askers.is_empty() && self.landmarks.is_empty()
+    }
+
+    fn add(&mut self, landmark: Landmark) {
+        let (subject, number) = landmark.rank();
+        if self.landmarks.get(&subject).is_none_or(|known| known.rank().1 < number) {
+            self.landmarks.insert(subject, landmark);
+        }
+    }
+
+    fn drop_present(&mut self, applied: &impl Applied) {
+        self.landmarks.retain(|_, landmark| applied.presence(landmark) != Presence::Present);
+    }
+}
+
+impl Landmark {
+    /// The shard that it is about, if any, and how new it is among those about the same.
+    fn rank(&self) -> (Option<ShardId>, u64) {
+        match self {
+            Self::Anchor(anchor) => (Some(anchor.header.shard()), anchor.header.height().0),
+            Self::Edition(edition) => (None, edition.0),
+        }
+    }
+}
+
+impl std::fmt::Display for Landmark {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Anchor(anchor) => {
+                let (shard, height) = (anchor.header.shard(), anchor.header.height());
+                write!(out, "block {height} of shard {shard}")
+            }
+            Self::Edition(edition) => write!(out, "edition {edition} of the roster"),
+        }
+    }
+}
+
+fn alarm(missing: &Landmark) -> String {
+    format!(
+        "halted: {missing} is final, and this committee's log lacks it, so its disks are old. Stop \
+         all five members, and see \"A committee has gone back in time\" in the runbook"
+    )
+}

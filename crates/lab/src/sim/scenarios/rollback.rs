@@ -1,0 +1,167 @@
+//! Committees whose five disks all come back empty, or equally old.
+
+use kedge_ledger::{NodeId, testing::account};
+use kedge_service::{Counter, Readiness, Refusal, Request};
+use kedge_store::MemoryDisk;
+
+use super::{Check, Committee, Plan, Run, Stop, committee, refusal, ticket};
+use crate::sim::agenda::{Time, millis, seconds};
+
+impl Run {
+    fn copy_disks(&mut self, committee: Committee) -> [MemoryDisk; 5] {
+        committee.members().map(|node| self.world.machine(node).disk.fork())
+    }
+
+    /// Restarts all five members on `disks`, and gives those that they had.
+    fn swap_disks(&mut self, of: Committee, mut disks: [MemoryDisk; 5]) -> Check<[MemoryDisk; 5]> {
+        of.members().into_iter().try_for_each(|node| self.world.stop(node, Stop::Crash))?;
+        for (node, disk) in of.members().into_iter().zip(&mut disks) {
+            let machine = self.world.machine(node);
+            std::mem::swap(&mut machine.disk, disk);
+            machine.index = Default::default();
+        }
+        of.members().into_iter().try_for_each(|node| self.world.start(node))?;
+        Ok(disks)
+    }
+
+    /// No member serves or leads, and each has an alarm with these words.
+    fn assert_stopped(&mut self, committee: Committee, words: &str) -> Check {
+        for node in committee.members() {
+            let status = self.world.status(node).expect("it stays up, to say what is wrong");
+            assert!(status.alarms.iter().any(|alarm| alarm.contains(words)), "{status:?}");
+            assert!(status.readiness <= Readiness::CatchingUp && !status.leading);
+            let question = match node {
+                NodeId::Shard(shard, _) => Request::Account(account(shard.get())),
+                _ => Request::Cut(None),
+            };
+            assert_eq!(refusal(&self.call(node, question)?), Some(Refusal::CatchingUp));
+        }
+        Ok(())
+    }
+
+    fn others(&self, committee: Committee) -> Vec<NodeId> {
+        self.world.nodes().into_iter().filter(|&it| Committee::of(it) != Some(committee)).collect()
+    }
+}
+
+/// A ledger that has made payments since `committee`'s disks were copied, and those copies.
+fn with_old_disks(committee: Committee) -> Check<(Run, [MemoryDisk; 5])> {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.run_loaded(seconds(1))?;
+    run.calm()?;
+    let old = run.copy_disks(committee);
+    run.run_loaded(seconds(2))?;
+    run.calm()?;
+    Ok((run, old))
+}
+
+#[test]
+fn five_empty_disks_never_start_by_themselves_nor_on_the_operators_word() -> Check {
+    for wiped in [committee(0), Committee::Main] {
+        let (mut run, _) = with_old_disks(wiped)?;
+        let real = run.swap_disks(wiped, Default::default())?;
+        run.run_for(seconds(10))?;
+        for request in [Request::Vouch, Request::Bootstrap] {
+            for node in wiped.members() {
+                run.call(node, request.clone())?;
+            }
+        }
+        run.run_for(seconds(5))?;
+        run.assert_stopped(wiped, "all five disks are empty, yet")?;
+        let terms = wiped.members().map(|node| run.world.status(node).map(|it| it.term));
+        assert_eq!(terms, [Some(0); 5]);
+
+        run.swap_disks(wiped, real)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn five_empty_disks_do_not_start_when_nobody_can_tell_them_of_their_past() -> Check {
+    let (mut run, _) = with_old_disks(committee(0))?;
+    run.cut_power(&run.others(committee(0)))?;
+    let real = run.swap_disks(committee(0), Default::default())?;
+    run.run_for(seconds(30))?;
+    run.assert_stopped(committee(0), "all five disks are empty. If the committee is new")?;
+
+    run.swap_disks(committee(0), real)?;
+    run.finish()
+}
+
+#[test]
+fn five_equally_old_disks_halt_their_committee_before_it_answers_anybody() -> Check {
+    for rolled_back in [committee(0), Committee::Main] {
+        let (mut run, old) = with_old_disks(rolled_back)?;
+        let real = run.swap_disks(rolled_back, old)?;
+        // The oracle judges every answer, so this also shows that none came from the old state.
+        run.run_loaded(seconds(5))?;
+        run.assert_stopped(rolled_back, "this committee's log lacks it")?;
+
+        run.swap_disks(rolled_back, real)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_halted_shard_stops_no_other_and_stays_halted_when_it_restarts_alone() -> Check {
+    let (mut run, old) = with_old_disks(committee(0))?;
+    let real = run.swap_disks(committee(0), old)?;
+    run.run_for(seconds(3))?;
+    let block = run.pay(1, 3)?.place.height;
+    let shard = kedge_ledger::testing::shard(1);
+    run.wait_for(|run| (run.world.oracle.final_height(shard) < block).then(|| "not final".into()))?;
+
+    run.cut_power(&run.world.nodes())?;
+    committee(0).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(10))?;
+    run.assert_stopped(committee(0), "this committee's log lacks it")?;
+
+    run.swap_disks(committee(0), real)?;
+    run.finish()
+}
+
+#[test]
+fn old_disks_that_start_out_of_reach_of_the_others_halt_at_first_contact() -> Check {
+    for rolled_back in [committee(0), Committee::Main] {
+        let (mut run, old) = with_old_disks(rolled_back)?;
+        let heals_at = run.world.now + seconds(5);
+        let others = run.others(rolled_back);
+        run.world.network.separate(&rolled_back.members(), &others, heals_at);
+        let real = run.swap_disks(rolled_back, old)?;
+        run.run_for(seconds(5))?;
+        assert!(run.world.leader(rolled_back).is_some(), "it goes on without them");
+
+        run.run_for(millis(300))?;
+        run.assert_stopped(rolled_back, "this committee's log lacks it")?;
+        run.swap_disks(rolled_back, real)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ledger_that_lost_all_power_restarts_by_itself_without_a_shard_that_stays_down() -> Check {
+    let mut run = Run::started(Plan::quiet(3))?;
+    run.run_loaded(seconds(2))?;
+    run.calm()?;
+    run.cut_power(&run.world.nodes())?;
+    run.others(committee(2)).into_iter().try_for_each(|node| run.world.start(node))?;
+
+    let sent = ticket(run.pay(0, 1)?);
+    run.await_arrival(sent)?;
+    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
+
+#[test]
+fn a_member_that_only_lags_behind_an_anchor_does_not_halt() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [lagging, others @ ..]) = run.leader_and_followers(committee(0))?;
+    run.world.network.separate(&[lagging], &[&others[..], &[leader]].concat(), Time::MAX);
+    run.run_loaded(seconds(5))?;
+    run.calm()?;
+    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
