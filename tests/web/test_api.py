@@ -29,7 +29,9 @@ def test_a_payment_between_shards_is_made_once_at_whichever_node_it_is_repeated(
     again = payer.pay(0, payee.number, 250, reference=reference, node="shard-1-3")
     asked = ledger.get(f"/v1/payments/{payer.number}/0").json()
     assert again["record"]["place"] == asked["record"]["place"] == first["record"]["place"]
-    assert payer.pay(0, payee.number, 251)["state"] == "conflict"
+    other = payer.pay(0, payee.number, 251)
+    assert other["state"] == "conflict"
+    assert [it["replayed"] for it in (first, again, asked, other)] == [False, True, False, False]
     assert (payer.balance(), payee.balance()) == ("750", "250")
 
 

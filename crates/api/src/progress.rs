@@ -28,6 +28,10 @@ pub struct Progress {
     pub is_final: bool,
     /// Where the money ended up, once it has, if it left the payer's shard.
     pub delivery: Option<Recorded>,
+    /// Whether the ledger had this same order already when it got the attempt that it answered. If
+    /// not, this call made the payment. If so, an earlier attempt did: another call's, or one of
+    /// this call's own whose answer was lost with a leader. A read never sets it.
+    pub replayed: bool,
 }
 
 /// Where an acknowledged order's money is.
@@ -68,7 +72,7 @@ impl Outcome {
 impl Progress {
     /// What an acknowledgement alone tells.
     pub fn new(recorded: Recorded) -> Self {
-        Self { recorded, is_final: recorded.anchored.is_some(), delivery: None }
+        Self { recorded, is_final: recorded.anchored.is_some(), delivery: None, replayed: false }
     }
 
     /// Where the money is.

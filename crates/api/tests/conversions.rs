@@ -104,6 +104,7 @@ fn replies() -> Vec<Reply> {
     vec![
         Reply::Orders(vec![
             Answer::Recorded(records[6]),
+            Answer::Replayed(records[6]),
             Answer::Conflict(records[1]),
             Answer::Used,
             Answer::Elsewhere(Home { shard: shard(0), epoch: Epoch(0) }),

@@ -135,7 +135,10 @@ fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
         let (until, deadline) = (Stage::Acknowledged, Instant::now() + common::PATIENCE);
         pipeline.submit(Submission { tag: 0, orders, until, give_up: None, deadline });
         let event = events.recv().await.unwrap().remove(0);
-        assert!(matches!((event.index, &event.kind), (1, EventKind::Acknowledged(_))), "{event:?}");
+        assert!(
+            matches!((event.index, &event.kind), (1, EventKind::Acknowledged { .. })),
+            "{event:?}"
+        );
     });
 }
 

@@ -54,7 +54,9 @@ impl Fate {
     /// Takes in the order's next event.
     pub fn update(&mut self, event: EventKind) {
         match (event, &mut *self) {
-            (EventKind::Acknowledged(it), _) => *self = Self::Acknowledged(Progress::new(it)),
+            (EventKind::Acknowledged { recorded, replayed }, _) => {
+                *self = Self::Acknowledged(Progress { replayed, ..Progress::new(recorded) });
+            }
             (EventKind::Conflict(recorded), _) => *self = Self::Conflict(recorded),
             (EventKind::Refused(error), _) => *self = Self::Refused(error),
             (EventKind::NotKept, _) => *self = Self::NotKept,

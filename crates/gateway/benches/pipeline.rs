@@ -213,7 +213,7 @@ fn main() {
     let mut waits = Vec::new();
     for event in std::iter::from_fn(|| events.blocking_recv()).flatten() {
         match event.kind {
-            EventKind::Acknowledged(_) => waits.push(event.at - due(event.tag)),
+            EventKind::Acknowledged { .. } => waits.push(event.at - due(event.tag)),
             EventKind::Final | EventKind::Credited(_) => {}
             other => panic!("{other:?}"),
         }

@@ -87,11 +87,13 @@ impl Recorded {
     }
 }
 
-/// What became of a submitted order. It is the same however often the order is sent.
+/// What became of a submitted order. Its record is the same however often the order is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
-    /// This order took the nonce, now or earlier.
+    /// This submission made the order take its nonce. No other submission is told so.
     Recorded(Recorded),
+    /// The shard had the same order already, so this submission changed nothing.
+    Replayed(Recorded),
     /// A different order took the nonce, so this one never will.
     Conflict(Recorded),
     /// Some order took the nonce, and this member has not got that part of the archive. Another
@@ -108,6 +110,14 @@ impl Answer {
             Self::Recorded(recorded)
         } else {
             Self::Conflict(recorded)
+        }
+    }
+
+    /// The answer to an `order` whose nonce was taken before it was submitted.
+    pub fn to_repeat(order: &Order, recorded: Recorded) -> Self {
+        match Self::to(order, recorded) {
+            Self::Recorded(recorded) => Self::Replayed(recorded),
+            conflict => conflict,
         }
     }
 }

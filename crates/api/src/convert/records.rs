@@ -242,6 +242,7 @@ impl From<Progress> for proto::Payment {
             is_final: progress.is_final,
             record: Some(progress.recorded.into()),
             delivery: progress.delivery.map(Into::into),
+            replayed: progress.replayed,
         }
     }
 }

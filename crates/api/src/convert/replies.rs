@@ -106,14 +106,17 @@ impl TryFrom<proto::Reply> for Reply {
 impl From<Vec<Answer>> for proto::OrderAnswers {
     fn from(answers: Vec<Answer>) -> Self {
         let convert = |answer| {
+            let replayed = matches!(answer, Answer::Replayed(_));
             let (recorded, conflict, home) = match answer {
-                Answer::Recorded(recorded) => (Some(recorded), false, None),
+                Answer::Recorded(recorded) | Answer::Replayed(recorded) => {
+                    (Some(recorded), false, None)
+                }
                 Answer::Conflict(recorded) => (Some(recorded), true, None),
                 Answer::Used => (None, false, None),
                 Answer::Elsewhere(home) => (None, false, Some(home)),
             };
             let (record, elsewhere) = (recorded.map(Into::into), home.map(Into::into));
-            order_answers::Answer { record, conflict, elsewhere }
+            order_answers::Answer { record, conflict, elsewhere, replayed }
         };
         Self { answers: answers.into_iter().map(convert).collect() }
     }
@@ -124,7 +127,11 @@ impl TryFrom<proto::OrderAnswers> for Vec<Answer> {
 
     fn try_from(message: proto::OrderAnswers) -> Result<Self, Malformed> {
         list(message.answers, ("answers", MAX_BATCH), |answer| {
-            let kind = if answer.conflict { Answer::Conflict } else { Answer::Recorded };
+            let kind = match (answer.conflict, answer.replayed) {
+                (true, _) => Answer::Conflict,
+                (false, true) => Answer::Replayed,
+                (false, false) => Answer::Recorded,
+            };
             let unrecorded = optional(answer.elsewhere)?.map_or(Answer::Used, Answer::Elsewhere);
             Ok(optional(answer.record)?.map_or(unrecorded, kind))
         })

@@ -147,7 +147,7 @@ pub(crate) fn payment(args: PaymentArgs) -> Result<()> {
                 format!("no order has taken {id} yet; `kedge cancel` makes sure that none will")
             });
         };
-        let Progress { recorded, is_final, delivery } = progress;
+        let Progress { recorded, is_final, delivery, .. } = progress;
         let (recorded, delivery) =
             (RecordedView::from(&recorded), delivery.as_ref().map(RecordedView::from));
         let outcome = progress.outcome().to_string();

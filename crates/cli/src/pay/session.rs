@@ -38,6 +38,8 @@ pub(super) struct Followed {
     payer: AccountId,
     nonce: Nonce,
     outcome: String,
+    /// Whether the ledger had the same order already.
+    replayed: bool,
     acknowledged_ms: Option<f64>,
     final_ms: Option<f64>,
     credited_ms: Option<f64>,
@@ -103,6 +105,7 @@ impl<'a> Session<'a> {
             payer: id.payer,
             nonce: id.nonce,
             outcome: "unknown".into(),
+            replayed: false,
             acknowledged_ms: None,
             final_ms: None,
             credited_ms: None,
@@ -152,15 +155,17 @@ impl Followed {
     /// Notes an event, and gives its name, what more there is to say, and whether it is a failure.
     fn advance(&mut self, event: &Event, waited_ms: f64) -> (&'static str, String, Option<Unpaid>) {
         let (stage, detail, unpaid) = match &event.kind {
-            EventKind::Acknowledged(recorded) => {
+            EventKind::Acknowledged { recorded, replayed } => {
                 let outcome = Outcome::after(&recorded.record);
                 self.acknowledged_ms = Some(waited_ms);
                 self.credited_ms = (outcome == Outcome::Credited).then_some(waited_ms);
                 self.outcome = outcome.to_string();
                 let unpaid = matches!(outcome, Outcome::Declined(_)).then_some(Unpaid::Declined);
+                self.replayed = *replayed;
+                let replay = if self.replayed { "; it had already been made" } else { "" };
                 return (
                     "acknowledged",
-                    format!("{outcome}; in block {}", recorded.place.height),
+                    format!("{outcome}; in block {}{replay}", recorded.place.height),
                     unpaid,
                 );
             }

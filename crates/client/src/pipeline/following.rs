@@ -113,6 +113,9 @@ impl Following {
                 Answer::Recorded(it) | Answer::Conflict(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
                 }
+                Answer::Replayed(it) => {
+                    self.taken(self.next_id, followed, Answer::to_repeat(&order, it), at, out);
+                }
                 Answer::Used => {
                     self.lookups.push((self.next_id, order, followed.deadline));
                     self.keep(self.next_id, followed);
@@ -187,8 +190,9 @@ impl Following {
     }
 
     fn taken(&mut self, id: u64, mut it: Followed, answer: Answer, at: Instant, out: &mut Reports) {
-        let recorded = match answer {
-            Answer::Recorded(recorded) => recorded,
+        let (recorded, replayed) = match answer {
+            Answer::Recorded(recorded) => (recorded, false),
+            Answer::Replayed(recorded) => (recorded, true),
             Answer::Conflict(other) => return it.report(EventKind::Conflict(other), at, true, out),
             Answer::Used | Answer::Elsewhere(_) => {
                 return it.report(EventKind::Unknown, at, true, out);
@@ -196,7 +200,7 @@ impl Following {
         };
         let is_done = it.until == Stage::Acknowledged;
         it.is_acknowledged = true;
-        it.report(EventKind::Acknowledged(recorded), at, is_done, out);
+        it.report(EventKind::Acknowledged { recorded, replayed }, at, is_done, out);
         if is_done {
             return;
         }

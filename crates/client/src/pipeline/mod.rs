@@ -76,7 +76,12 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// It took its nonce. If the record is `Paid`, the payee is credited as of now.
-    Acknowledged(Recorded),
+    Acknowledged {
+        /// What came of it.
+        recorded: Recorded,
+        /// Whether an earlier attempt had brought it: see [`Progress::replayed`](crate::Progress::replayed).
+        replayed: bool,
+    },
     /// This different order took the nonce.
     Conflict(Recorded),
     /// Its block is anchored.

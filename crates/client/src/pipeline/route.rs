@@ -356,7 +356,9 @@ async fn look_up(access: Access, (id, order): (u64, Order), turns: Arc<Semaphore
     let _turn = turns.acquire().await;
     loop {
         match access.order(order.id()).await {
-            Ok(Some(recorded)) => return Message::LookedUp(id, Answer::to(&order, recorded)),
+            Ok(Some(recorded)) => {
+                return Message::LookedUp(id, Answer::to_repeat(&order, recorded));
+            }
             Err(Error::Refused(Refusal::NotKept)) => return Message::NotKept(id),
             Err(error) if error.retry_after().is_none() => {
                 return Message::LookedUp(id, Answer::Used);

@@ -32,8 +32,12 @@ pub(super) struct Payment {
     /// - `unknown`: it is not known whether this order took the nonce. Send it again.
     #[schema(examples("credited"))]
     state: String,
-    /// Whether `record` is final.
+    /// Whether `record` is final. It does not say that the payee has the money: `state` does.
     is_final: bool,
+    /// Whether the ledger had this same order already when it got the attempt that it answered. If
+    /// not, this call made the payment. If so, an earlier attempt did: another call's, or one of
+    /// this call's own whose answer was lost with a leader. It is false in a read, and in a conflict.
+    replayed: bool,
     /// What took the nonce, on the payer's shard.
     #[serde(skip_serializing_if = "Option::is_none")]
     record: Option<Record>,
@@ -47,6 +51,7 @@ impl From<proto::Payment> for Payment {
         Self {
             state: word(payment.state().as_str_name()),
             is_final: payment.is_final,
+            replayed: payment.replayed,
             record: payment.record.map(Into::into),
             delivery: payment.delivery.map(Into::into),
         }

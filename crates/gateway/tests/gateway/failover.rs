@@ -25,7 +25,7 @@ async fn payments_outlive_their_leader<T>(mood: Mood, strike: impl FnOnce(&mut R
     let mut tags = Vec::new();
     while tags.len() < 50 {
         let event = events.next().await;
-        assert!(matches!(event.kind, Acknowledged(_)), "{event:?}");
+        assert!(matches!(event.kind, Acknowledged { .. }), "{event:?}");
         tags.push(event.tag);
     }
     assert_eq!((tags, rig.balance(2)), ((0..50).collect(), FUNDS + 50));
@@ -203,7 +203,7 @@ async fn a_recalled_order_is_refused_at_once_unless_it_is_in_doubt() {
         if failure == Failure::Unknown {
             assert_eq!((event.kind, event.last), (InDoubt, false));
             rig.world().relent();
-            assert!(matches!(events.recv().await.unwrap()[0].kind, Acknowledged(_)));
+            assert!(matches!(events.recv().await.unwrap()[0].kind, Acknowledged { .. }));
         } else {
             assert!(matches!((event.kind, event.last), (Refused(_), true)));
         }

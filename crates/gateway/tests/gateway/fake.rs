@@ -222,9 +222,11 @@ impl World {
             }
         }
         shard.blocks.push(self.ledger.block(&mut shard.state, [input.clone()]).block);
-        let answer = |order: &Order| match mood {
-            Mood::Forgetful => Answer::Used,
-            _ => Answer::to(order, shard.order(order.id()).unwrap()),
+        let height = shard.state.summary().height;
+        let answer = |order: &Order| match (mood, shard.order(order.id()).unwrap()) {
+            (Mood::Forgetful, _) => Answer::Used,
+            (_, recorded) if recorded.place.height < height => Answer::to_repeat(order, recorded),
+            (_, recorded) => Answer::to(order, recorded),
         };
         let opened = |it: &Opening| match shard.state.account(it.account) {
             Some(account) if account.owner == it.owner => Opened::Open,

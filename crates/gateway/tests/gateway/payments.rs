@@ -16,7 +16,7 @@ async fn a_payment_across_shards_is_acknowledged_then_final_then_credited() {
     let rig = Rig::new();
     let (pipeline, mut events) = rig.pipeline();
     pipeline.submit(rig.submission(transfer(0, 0, 1, 30)));
-    assert!(matches!(events.kind().await, (Acknowledged(_), false)));
+    assert!(matches!(events.kind().await, (Acknowledged { .. }, false)));
     rig.until(|world| world.shards[1].waits.len() == 1).await;
     assert!(events.is_quiet());
 
@@ -80,7 +80,7 @@ async fn what_the_leader_has_forgotten_is_looked_up_at_another_member() {
     let rig = Rig::new();
     let first = rig.pay(transfer(0, 0, 2, 1)).await;
     (0..4).for_each(|seat| rig.set_mood(member(0, seat), Mood::Forgetful));
-    assert_eq!(rig.pay(transfer(0, 0, 2, 1)).await, first);
+    assert_eq!(rig.pay(transfer(0, 0, 2, 1)).await, Progress { replayed: true, ..first });
     let other = rig.client.submit(rig.signed(transfer(0, 0, 2, 9)), Stage::Final).await;
     assert_eq!(other, [Fate::Conflict(first.recorded)]);
 }
@@ -92,7 +92,7 @@ async fn an_acknowledged_payment_that_is_never_anchored_ends_at_its_deadline() {
     let (pipeline, mut events) = rig.pipeline();
     let deadline = Instant::now() + SHORT;
     pipeline.submit(Submission { deadline, ..rig.submission(transfer(0, 1, 1, 1)) });
-    assert!(matches!(events.kind().await, (Acknowledged(_), false)));
+    assert!(matches!(events.kind().await, (Acknowledged { .. }, false)));
     assert_eq!(events.kind().await, (Expired, true));
 }
 

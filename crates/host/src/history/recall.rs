@@ -99,7 +99,7 @@ fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Resu
         // Some of these orders may have just been applied, so this must never be a refusal.
         Recall::Orders(orders) => {
             let answer = |(order, known): &(Order, Option<Answer>)| {
-                let recalled = || Some(Answer::to(order, find(Key::Order(order.id()))?));
+                let recalled = || Some(Answer::to_repeat(order, find(Key::Order(order.id()))?));
                 known.or_else(recalled).unwrap_or(Answer::Used)
             };
             return Ok(Reply::Orders(orders.iter().map(answer).collect()));

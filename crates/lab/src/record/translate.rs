@@ -90,7 +90,9 @@ pub(super) fn fact(record: Record) -> Fact {
 
 pub(super) fn answer(answer: &Result<service::Answer, Error>) -> Answer {
     match answer {
-        Ok(service::Answer::Recorded(it)) => Answer::Recorded(entry(*it)),
+        Ok(service::Answer::Recorded(it) | service::Answer::Replayed(it)) => {
+            Answer::Recorded(entry(*it))
+        }
         Ok(service::Answer::Conflict(it)) => Answer::Conflict(entry(*it)),
         Ok(service::Answer::Used) => Answer::Used,
         Ok(service::Answer::Elsewhere(home)) => {

@@ -124,7 +124,9 @@ impl Call<'_> {
                 let id = attempt.orders.body.0[event.index as usize].id();
                 let arrived = |outcome, it| self.note_progress(id, false, Some(outcome), Some(it));
                 match event.kind {
-                    EventKind::Acknowledged(it) => *slot = Some(Ok(Answer::Recorded(it))),
+                    EventKind::Acknowledged { recorded, .. } => {
+                        *slot = Some(Ok(Answer::Recorded(recorded)));
+                    }
                     EventKind::Conflict(it) => *slot = Some(Ok(Answer::Conflict(it))),
                     EventKind::Refused(error) => *slot = Some(Err(error)),
                     EventKind::Unknown => *slot = Some(Err(Error::Unknown)),
@@ -148,7 +150,9 @@ impl Call<'_> {
         let pairs =
             pairs.map(|(order, answer)| (translate::order(*order), translate::answer(answer)));
         self.note(Seen::Submit { orders: pairs.collect(), forged: *forged });
-        if let Some(&Ok(Answer::Recorded(recorded))) = answers.last().filter(|_| !forged) {
+        if let Some(&Ok(Answer::Recorded(recorded) | Answer::Replayed(recorded))) =
+            answers.last().filter(|_| !forged)
+        {
             self.session.remember(Memory { orders: orders.clone(), recorded });
         }
     }

@@ -160,7 +160,7 @@ impl Book {
         let (payer, shard) = (row.payment.payer, self.rules.map.shard_of(row.payment.payer));
         entry.finished = event.last;
         match event.kind {
-            EventKind::Acknowledged(recorded) => {
+            EventKind::Acknowledged { recorded, .. } => {
                 row.acked_us = Some(at_us);
                 entry.crosses = match recorded.record {
                     Record::Paid(_) => false,

@@ -73,12 +73,18 @@ fn rows_come_out_in_the_order_due_and_the_credits_block_is_awaited() {
     let (crossing, local) = (transfer(2, 0, 3, 1), transfer(4, 0, 6, 1));
     let ticket = Ticket { source: shard(0), destination: shard(1), sequence: Sequence(0) };
     let sent = at_height(5, Record::Sent(crossing, ticket));
-    tell(&mut book, &drafts[0], 10, EventKind::Acknowledged(sent), false);
+    tell(
+        &mut book,
+        &drafts[0],
+        10,
+        EventKind::Acknowledged { recorded: sent, replayed: false },
+        false,
+    );
     tell(
         &mut book,
         &drafts[1],
         11,
-        EventKind::Acknowledged(at_height(5, Record::Paid(local))),
+        EventKind::Acknowledged { recorded: at_height(5, Record::Paid(local)), replayed: false },
         false,
     );
     tell(&mut book, &drafts[0], 20, EventKind::Final, false);

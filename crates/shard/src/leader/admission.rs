@@ -29,7 +29,8 @@ struct Waiter {
 }
 
 enum Asked {
-    Orders(Vec<Order>),
+    /// With the ascending positions of those orders that will not take their nonces by this submission.
+    Orders(Vec<Order>, Vec<usize>),
     Openings(Vec<Opening>),
 }
 
@@ -138,7 +139,7 @@ impl Admission {
         while let Some((_, waiters)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
             for waiter in waiters {
                 self.pending -= waiter.asked.len();
-                if let Asked::Orders(orders) = &waiter.asked {
+                if let Asked::Orders(orders, _) = &waiter.asked {
                     orders.iter().for_each(|order| self.forget_nonce(order.id()));
                 }
                 waiter.answer(context, chain);
@@ -192,7 +193,9 @@ impl Admission {
     ) -> Result<(Novelty, Asked), Refusal> {
         let (novelty, asked) = match input.sound()? {
             Input::Orders(signed) => {
-                (self.judge_orders(chain, signed)?, Asked::Orders(signed.body.0.clone()))
+                let mut repeats = Vec::new();
+                let novelty = self.judge_orders(chain, signed, &mut repeats)?;
+                (novelty, Asked::Orders(signed.body.0.clone(), repeats))
             }
             Input::Openings(signed) => {
                 (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
@@ -216,7 +219,12 @@ impl Admission {
 
     /// Admits only orders that will take their nonces, or whose nonces are taken by then. Payers who
     /// live elsewhere are passed over: a move may have parted them since they were signed for.
-    fn judge_orders(&self, chain: &Chain, signed: &Signed<Orders>) -> Result<Novelty, Refusal> {
+    fn judge_orders(
+        &self,
+        chain: &Chain,
+        signed: &Signed<Orders>,
+        repeats: &mut Vec<usize>,
+    ) -> Result<Novelty, Refusal> {
         let (mut moved, mut all_applied) = (FxHashMap::default(), true);
         moved.reserve(signed.body.0.len());
         let mut homes = signed.body.0.iter().map(|it| chain.map().home(it.id().payer.bucket()));
@@ -225,12 +233,15 @@ impl Admission {
         {
             return Err(Refusal::Elsewhere(home));
         }
-        for order in &signed.body.0 {
+        for (index, order) in signed.body.0.iter().enumerate() {
             let id = order.id();
             if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
                 return Err(Refusal::ZeroAmount);
             }
-            let Ok(payer) = chain.account(id.payer) else { continue };
+            let Ok(payer) = chain.account(id.payer) else {
+                repeats.push(index);
+                continue;
+            };
             let payer = payer.ok_or(Refusal::NoSuchAccount(id.payer))?;
             if payer.owner != signed.signer {
                 return Err(Refusal::NotOwner(id.payer));
@@ -242,6 +253,8 @@ impl Admission {
             }
             if id.nonce == next {
                 moved.insert(id.payer, next.next());
+            } else {
+                repeats.push(index);
             }
             all_applied &= id.nonce < payer.nonce;
         }
@@ -298,17 +311,17 @@ fn refusal_counter(cause: Overload) -> Counter {
 impl Asked {
     fn len(&self) -> u64 {
         match self {
-            Self::Orders(orders) => orders.len() as u64,
+            Self::Orders(orders, _) => orders.len() as u64,
             Self::Openings(openings) => openings.len() as u64,
         }
     }
 }
 
 impl Waiter {
-    /// Answers from the state alone, so the first answer and every later one are the same.
+    /// Answers from the state alone, so the first answer and every later one show the same record.
     fn answer(self, context: &mut Context, chain: &Chain) {
         let action = match self.asked {
-            Asked::Orders(orders) => answer_orders(chain, self.id, orders),
+            Asked::Orders(orders, repeats) => answer_orders(chain, self.id, orders, &repeats),
             Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
         };
         // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.
@@ -318,14 +331,20 @@ impl Waiter {
 
 /// Gives nothing unless every nonce is taken, or its payer lives elsewhere. Outcomes that have left
 /// memory are recalled from the archive.
-fn answer_orders(chain: &Chain, id: RequestId, orders: Vec<Order>) -> Option<Action> {
+fn answer_orders(
+    chain: &Chain,
+    id: RequestId,
+    orders: Vec<Order>,
+    repeats: &[usize],
+) -> Option<Action> {
     let mut found = Vec::with_capacity(orders.len());
-    for order in orders {
+    for (index, order) in orders.into_iter().enumerate() {
+        let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
         let answer = match chain.account(order.id().payer) {
             Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
             payer => match chain.order(order.id(), &payer.ok()??) {
                 Lookup::NotYet => return None,
-                Lookup::Found(recorded) => Some(Answer::to(&order, recorded)),
+                Lookup::Found(recorded) => Some(to(&order, recorded)),
                 Lookup::Archived => None,
             },
         };

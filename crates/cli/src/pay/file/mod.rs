@@ -53,7 +53,7 @@ struct Report<'a> {
     amount: Amount,
     reference: &'a str,
     nonce: Option<Nonce>,
-    /// Whether the ledger had it already, so that this run did not send it.
+    /// Whether the ledger had it already: in its statement, or as a replay.
     earlier: bool,
     outcome: String,
     #[serde(skip)]

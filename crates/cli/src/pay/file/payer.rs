@@ -51,7 +51,7 @@ impl Payer {
     }
 
     /// Pays `request` unless its reference is paid. Gives the transfer that stands for it, what
-    /// became of that, and whether it was found in the ledger rather than sent.
+    /// became of that, and whether the ledger had it already.
     pub(super) async fn pay(
         &mut self,
         client: &Client,
@@ -72,10 +72,12 @@ impl Payer {
                     ensure!(self.unseen == unseen, "the statement of {} has a gap", self.id);
                 }
                 fate => {
+                    let mut replayed = false;
                     if let Fate::Acknowledged(progress) = &fate {
                         self.note(progress.recorded);
+                        replayed = progress.replayed;
                     }
-                    return Ok((transfer, fate, false));
+                    return Ok((transfer, fate, replayed));
                 }
             }
         }

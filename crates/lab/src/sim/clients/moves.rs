@@ -111,7 +111,7 @@ impl Clients {
                                 left.push(index);
                             }
                             Answer::Used => next.push(Errand::Ask(shard, Query::Taken(id))),
-                            Answer::Recorded(_) | Answer::Conflict(_) => {}
+                            Answer::Recorded(_) | Answer::Replayed(_) | Answer::Conflict(_) => {}
                         }
                     }
                     next.extend((!left.is_empty()).then(|| Errand::Submit {

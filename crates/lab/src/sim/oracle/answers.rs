@@ -4,7 +4,7 @@
 //! earliest instant at which it is true, not before that of any answer that preceded its question.
 //! One that has no such instant is stale or false.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
     AccountId, Anchor, Bundle, Checked, Claim, Epoch, Evidence, Height, Input, Move, Order, Place,
@@ -41,6 +41,21 @@ pub(super) fn check(
         };
         if shown.last().is_none_or(|last| last.1 < instant) {
             shown.push((number, instant));
+        }
+    }
+    check_replays(exchanges)
+}
+
+/// However often an order is sent, at most one answer says that it is no replay.
+fn check_replays(exchanges: &[(Question, Result<Reply, Failure>)]) -> Check {
+    let mut made = BTreeSet::new();
+    for (question, answer) in exchanges {
+        let Ok(Reply::Orders(answers)) = answer else { continue };
+        for answer in answers {
+            if let Answer::Recorded(it) = answer {
+                let is_first = made.insert((it.shard, it.place));
+                require!(is_first, "contract", "{question:?} is a replay, and is not told so");
+            }
         }
     }
     Ok(())
@@ -151,7 +166,7 @@ impl Judge<'_> {
         let order = |(order, answer): (&Order, &Answer)| {
             let id = order.id();
             let (shown, has_won) = match answer {
-                Answer::Recorded(shown) => (shown, true),
+                Answer::Recorded(shown) | Answer::Replayed(shown) => (shown, true),
                 Answer::Conflict(shown) => (shown, false),
                 Answer::Used => {
                     return self

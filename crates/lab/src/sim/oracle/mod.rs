@@ -272,7 +272,9 @@ impl Oracle {
 /// Every record that a reply shows.
 pub(super) fn records_in(reply: &Reply) -> Vec<Recorded> {
     let recorded = |answer: &Answer| match *answer {
-        Answer::Recorded(recorded) | Answer::Conflict(recorded) => Some(recorded),
+        Answer::Recorded(recorded) | Answer::Replayed(recorded) | Answer::Conflict(recorded) => {
+            Some(recorded)
+        }
         Answer::Used | Answer::Elsewhere(_) => None,
     };
     match reply {
