@@ -1,6 +1,7 @@
 """The HTTP API keeps the promises of docs/api.md."""
 
 import json
+import re
 import struct
 import subprocess
 from functools import partial
@@ -73,6 +74,28 @@ def test_refusals_say_why_and_whether_to_try_again(ledger):
     assert problem(early) == (409, "refused", "nonce_gap")
     assert (early.json()["nonce"], early.headers["Retry-After"]) == (0, "1")
     assert payer.balance() == "10"
+
+
+def test_every_route_refuses_a_query_parameter_that_it_does_not_know(ledger):
+    paths = ledger.get("/v1/openapi.json").json()["paths"]
+    routes = [(method, re.sub("{.*?}", "0", path)) for path in paths for method in paths[path]]
+    others = ["/", "/console/main.js", "/console/overview", "/livez", "/readyz", "/metrics"]
+    for method, path in [*routes, *(("get", it) for it in [*others, "/v1/openapi.json"])]:
+        url, headers = ledger.url(path), {"Authorization": f"Bearer {ledger.token}"}
+        answer = requests.request(method, f"{url}?order=desc", headers=headers, stream=True)
+        assert answer.status_code == 400, path
+        assert problem(answer) == (400, "refused", "malformed")
+        assert "`order`" in answer.json()["detail"], path
+    assert ledger.get("/v1/shards/0/feed?from=0.0&limit=1").status_code == 200
+    assert ledger.get("/v1/shards/0/feed/events?limit=1", stream=True).status_code == 400
+
+
+def test_a_batch_is_not_atomic(ledger):
+    near, far = ledger.open(0, funds=10), ledger.open(1)
+    batch = near.orders(range(3), far.number, 6)
+    near.pay(0, far.number, 1)
+    answers = ledger.settle("/v1/payments", {**batch, "wait_for": "credited"})["payments"]
+    assert [it["state"] for it in answers] == ["conflict", "credited", "declined"]
 
 
 def test_a_payment_that_may_have_been_taken_is_unknown_and_never_refused(ledger):

@@ -8,6 +8,7 @@ mod console;
 mod json;
 mod metrics;
 mod overview;
+mod parameters;
 mod problem;
 mod records;
 
@@ -21,7 +22,7 @@ use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
-    middleware::{Next, from_fn_with_state, map_response},
+    middleware::{Next, from_fn, from_fn_with_state, map_response},
     response::Response,
     routing::get,
 };
@@ -72,6 +73,9 @@ pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
             "/v1/openapi.json",
             get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
         )
+        .layer(from_fn(parameters::refuse_unknown))
+        // A wrong method is told so, whatever its parameters.
+        .method_not_allowed_fallback(async || StatusCode::METHOD_NOT_ALLOWED)
         .layer(map_response(problem::explain))
 }
 
