@@ -58,6 +58,7 @@ fn requests() -> Vec<Request> {
         Query::SnapshotAt(Height(0)),
         Query::InFlightAt { height, received: vec![(shard(2), Sequence(11))] },
         Query::RecordEvidence(from),
+        Query::Included { height: from.height, signature: kedge_ledger::Signature([7; 64]) },
         Query::BalanceInclusion { height, account },
     ];
     let others = [
@@ -131,6 +132,7 @@ fn replies() -> Vec<Reply> {
         Reply::Cut(vec![anchor]),
         Reply::Status(status.into()),
         Reply::Map { map: BucketMap::dealt(3), populations: (0..).take(BUCKETS).collect() },
+        Reply::Included(true),
         Reply::Departure(None),
         Reply::Departure(Some((Height(0), shard(3)))),
         Reply::Done,

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, thread};
 
 use common::{BALANCE, Dev, eventually, kedge, refuse, succeed};
 use rustix::process::Signal;
@@ -116,6 +116,39 @@ fn a_nonce_is_used_once_and_each_kind_of_no_has_its_exit_code() {
     };
     assert_eq!(stream("1 2 1\n3,4,1,rent\n\n1 3 1\n"), (0, json!([4, 0, 5])));
     assert_eq!(stream("1 2 1\nnonsense\n1 2 1\n"), (1, json!([6])));
+}
+
+#[test]
+fn identical_commands_at_once_each_make_a_payment_of_their_own() {
+    let dev = Dev::start(&[]);
+    fs::write(dev.path().join("lines"), "1 2 250 rent\n".repeat(5)).unwrap();
+    let run = |line: &str| {
+        let lines = fs::File::open(dev.path().join("lines")).unwrap();
+        let (code, value) = attempt(command(&dev, line).args(["--timeout", "100"]).stdin(lines));
+        assert_eq!(code, 0, "{line}: {value}");
+        value["payments"].as_array().cloned().unwrap_or_else(|| vec![value])
+    };
+    let lines = ["pay 1 2 250", "pay 1 2 250 --reference rent", "pay --stdin"].repeat(5);
+    let payments: Vec<_> = thread::scope(|scope| {
+        let runs: Vec<_> = lines.iter().map(|line| scope.spawn(|| run(line))).collect();
+        runs.into_iter().flat_map(|run| run.join().unwrap()).collect()
+    });
+    assert!(payments.iter().all(|it| it["outcome"] == "credited" && it["replayed"] == false));
+    let mut nonces: Vec<_> = payments.iter().map(|it| it["nonce"].as_u64().unwrap()).collect();
+    nonces.sort_unstable();
+    assert_eq!(nonces, Vec::from_iter(0..35));
+    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], BALANCE + 35 * 250);
+}
+
+#[test]
+fn a_payment_that_is_sent_again_says_that_it_had_already_been_made() {
+    let dev = Dev::start(&[]);
+    assert!(!read(&dev, "pay 1 2 5").contains("already"));
+    assert!(read(&dev, "pay 1 2 5 --nonce 0").contains("it had already been made"));
+    let replayed = |line| ask(&dev, line)["replayed"].clone();
+    assert_eq!(["pay 1 2 5 --nonce 1"; 2].map(replayed), [false, true]);
+    assert_eq!(["cancel 1 2"; 2].map(replayed), [false, true]);
+    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], BALANCE + 10);
 }
 
 #[test]

@@ -26,6 +26,7 @@ mod homes;
 mod member;
 mod network;
 mod pipeline;
+mod race;
 mod roster;
 mod wallet;
 
@@ -37,4 +38,5 @@ pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenE
 pub use member::Member;
 pub use network::{ConnectError, Network};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
+pub use race::Race;
 pub use wallet::{PayError, Payment, Wallet};

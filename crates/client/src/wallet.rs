@@ -15,14 +15,17 @@ use kedge_ledger::{
 };
 use kedge_service::{Recorded, Refusal};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use crate::{Client, EventKind, Fate, network::Committee};
+use crate::{Client, EventKind, Events, Fate, Race, network::Committee};
 
 /// Pays from one account. Clones share their nonces, and can pay at the same time.
 ///
-/// Two wallets made for one account do not, and get [`PayError::Conflict`] when they collide. But
-/// the very same transfer from both is one payment, which both report, so give each a reference.
+/// Other wallets and processes may pay from the account too. Each call of [`pay`](Self::pay) is a
+/// payment of its own, even if another is identical: the loser of a [`Race`] takes the next nonce.
 #[derive(Clone, Debug)]
 pub struct Wallet {
     client: Client,
@@ -40,14 +43,21 @@ struct Nonces {
     next: Nonce,
     /// Those below `next` whose orders were refused.
     free: BTreeSet<Nonce>,
-    unsettled: BTreeMap<Nonce, Transfer>,
+    unsettled: BTreeMap<Nonce, Attempt>,
+}
+
+/// A transfer, with the salt that tells it from an identical one.
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    transfer: Transfer,
+    salt: [u8; 16],
 }
 
 /// A payment on its way. It goes on whether or not it is waited for.
 #[derive(Clone, Debug)]
 pub struct Payment {
-    transfer: Transfer,
-    fate: watch::Receiver<Fate>,
+    /// Its latest transfer, and what has become of that.
+    news: watch::Receiver<(Transfer, Fate)>,
 }
 
 /// Why a wait for a payment did not end well.
@@ -62,8 +72,9 @@ pub enum PayError {
     /// It may have been paid long ago, so paying again could pay twice. Only your own books can tell.
     #[error("the nonce of payment {0} is used, and its outcome is no longer kept")]
     NotKept(OrderId),
-    /// This different order took its nonce. Paying again is safe.
-    #[error("a different order took the payment's nonce")]
+    /// This other order took its nonce, and no later nonce was tried: the other order is a
+    /// cancellation, or time ran out, or this was a resend. Paying again is safe.
+    #[error("another order took the payment's nonce")]
     Conflict(Box<Recorded>),
     /// It was declined or returned, and the payer has the money.
     #[error("the payment was {}", .0.outcome())]
@@ -79,7 +90,9 @@ impl Wallet {
         Self { client, account, key: Arc::new(key), nonces, learning }
     }
 
-    /// Signs a transfer with the next nonce and sends it. After an error, nothing was sent.
+    /// Makes a new payment with the next nonce. After an error, nothing was sent.
+    ///
+    /// Its progress is never [`replayed`](Progress::replayed), since no other call can have made it.
     pub async fn pay(
         &self,
         payee: AccountId,
@@ -89,28 +102,36 @@ impl Wallet {
         if amount == Amount::ZERO {
             return Err(Refusal::ZeroAmount.into());
         }
-        self.learn().await?;
-        // The lock is held until the transfer is queued, so that nonces leave in order.
-        let mut nonces = self.nonces.lock();
-        let transfer =
-            Transfer { payer: self.account, nonce: nonces.take(), payee, amount, reference };
-        Ok(self.send(transfer, false))
+        let draft = Transfer { payer: self.account, nonce: Nonce(0), payee, amount, reference };
+        let first = self.send_with_next_nonce(draft).await?;
+        let (publish, news) = watch::channel((first.0.transfer, Fate::Unknown));
+        self.client.pipeline().0.spawn(self.clone().race(first, publish));
+        Ok(Payment { news })
     }
 
     /// The transfers whose outcome is unknown, in order.
     pub fn unsettled(&self) -> Vec<Transfer> {
-        self.nonces.lock().unsettled.values().copied().collect()
+        self.nonces.lock().unsettled.values().map(|attempt| attempt.transfer).collect()
     }
 
     /// Sends an unsettled transfer again. It takes effect at most once.
     pub fn resend(&self, nonce: Nonce) -> Option<Payment> {
-        let transfer = *self.nonces.lock().unsettled.get(&nonce)?;
-        Some(self.send(transfer, true))
+        let attempt = *self.nonces.lock().unsettled.get(&nonce)?;
+        let (wallet, events) = (self.clone(), self.send(attempt, true));
+        let (publish, news) = watch::channel((attempt.transfer, Fate::Unknown));
+        self.client.pipeline().0.spawn(async move {
+            let publish = |fate| drop(publish.send_replace((attempt.transfer, fate)));
+            wallet.follow(attempt, events, publish).await;
+        });
+        Some(Payment { news })
     }
 
-    /// Races for `nonce`, and gives the winner: the cancellation, or the transfer after all.
+    /// Races for `nonce`, and gives the winner: the cancellation, or a transfer after all.
+    ///
+    /// A winner that looks like this wallet's unsettled transfer may be another process's. The
+    /// nonce then stays unsettled, and [`resend`](Self::resend) tells whose it is.
     pub async fn cancel(&self, nonce: Nonce) -> Result<Recorded, Error> {
-        let orders = self.sign(Order::Cancel(OrderId { payer: self.account, nonce }));
+        let orders = self.sign(Orders(vec![Order::Cancel(OrderId { payer: self.account, nonce })]));
         let winner = match self.client.submit(orders, Stage::Acknowledged).await.pop() {
             Some(Fate::Acknowledged(Progress { recorded, .. }) | Fate::Conflict(recorded)) => {
                 recorded
@@ -122,8 +143,73 @@ impl Wallet {
             }
             Some(Fate::Unknown) | None => return Err(Error::Unknown),
         };
-        self.nonces.lock().used(nonce);
+        let mut nonces = self.nonces.lock();
+        let own = nonces.unsettled.get(&nonce).map(|attempt| Order::Pay(attempt.transfer));
+        if own != winner.record.order() {
+            nonces.used(nonce);
+        }
         Ok(winner)
+    }
+
+    /// Follows a new payment, and gives it another nonce whenever it has certainly lost its own.
+    async fn race(mut self, first: (Attempt, Events), publish: watch::Sender<(Transfer, Fate)>) {
+        let ((mut attempt, mut events), mut race) = (first, Race::default());
+        let client = self.client.clone();
+        let remaining = client.countdown();
+        loop {
+            let publish_unless_lost = |fate| {
+                let fate = match fate {
+                    Fate::Conflict(_) => return,
+                    Fate::Acknowledged(it) => {
+                        Fate::Acknowledged(Progress { replayed: false, ..it })
+                    }
+                    fate => fate,
+                };
+                publish.send_replace((attempt.transfer, fate));
+            };
+            let Fate::Conflict(winner) = self.follow(attempt, events, publish_unless_lost).await
+            else {
+                return;
+            };
+            let next = async {
+                sleep(race.lost_to(&winner, remaining().access.timeout)?).await;
+                self.client = remaining();
+                self.send_with_next_nonce(attempt.transfer).await.ok()
+            };
+            let Some(next) = next.await else {
+                return drop(publish.send_replace((attempt.transfer, Fate::Conflict(winner))));
+            };
+            (attempt, events) = next;
+            publish.send_replace((attempt.transfer, Fate::Unknown));
+        }
+    }
+
+    /// Keeps the nonces up to date with what becomes of `attempt`, and gives its last fate.
+    async fn follow(&self, attempt: Attempt, mut events: Events, publish: impl Fn(Fate)) -> Fate {
+        let mut fate = Fate::Unknown;
+        while let Some(batch) = events.recv().await {
+            // The batch's second order is the salt.
+            for event in
+                batch.into_iter().filter(|it| it.index == 0 && it.kind != EventKind::InDoubt)
+            {
+                fate.update(event.kind);
+                self.nonces.lock().note(attempt, &fate);
+                publish(fate.clone());
+                if event.last {
+                    return fate;
+                }
+            }
+        }
+        fate
+    }
+
+    async fn send_with_next_nonce(&self, draft: Transfer) -> Result<(Attempt, Events), Error> {
+        self.learn().await?;
+        // The lock is held until the transfer is queued, so that nonces leave in order.
+        let mut nonces = self.nonces.lock();
+        let transfer = Transfer { nonce: nonces.take(), ..draft };
+        let attempt = Attempt { transfer, salt: rand::random() };
+        Ok((attempt, self.send(attempt, false)))
     }
 
     async fn learn(&self) -> Result<(), Error> {
@@ -145,32 +231,20 @@ impl Wallet {
         Ok(())
     }
 
-    fn sign(&self, order: Order) -> Signed<Orders> {
-        Signed::new(self.client.genesis().id(), Orders(vec![order]), &self.key)
+    fn sign(&self, orders: Orders) -> Signed<Orders> {
+        Signed::new(self.client.genesis().id(), orders, &self.key)
     }
 
-    fn send(&self, transfer: Transfer, uncertain: bool) -> Payment {
-        let (pipeline, mut events) = self.client.pipeline();
-        let submission = self.client.submission(self.sign(Order::Pay(transfer)), Stage::Credited);
+    fn send(&self, Attempt { transfer, salt }: Attempt, uncertain: bool) -> Events {
+        let (pipeline, events) = self.client.pipeline();
+        let orders = self.sign(Orders::salted(transfer, salt));
+        let submission = self.client.submission(orders, Stage::Credited);
         if uncertain {
             pipeline.resubmit(submission)
         } else {
             pipeline.submit(submission)
         }
-
-        let (publish, fate) = watch::channel(Fate::Unknown);
-        let nonces = self.nonces.clone();
-        pipeline.spawn(async move {
-            let mut fate = Fate::Unknown;
-            while let Some(batch) = events.recv().await {
-                for event in batch.into_iter().filter(|event| event.kind != EventKind::InDoubt) {
-                    fate.update(event.kind);
-                    nonces.lock().note(transfer, &fate);
-                    publish.send_replace(fate.clone());
-                }
-            }
-        });
-        Payment { transfer, fate }
+        events
     }
 }
 
@@ -183,7 +257,8 @@ impl Nonces {
         })
     }
 
-    fn note(&mut self, transfer: Transfer, fate: &Fate) {
+    fn note(&mut self, attempt: Attempt, fate: &Fate) {
+        let transfer = attempt.transfer;
         match fate {
             Fate::Acknowledged(_) => self.used(transfer.nonce),
             Fate::Conflict(_) | Fate::NotKept => {
@@ -191,7 +266,7 @@ impl Nonces {
                 self.is_current = false;
             }
             Fate::Refused(_) => drop(self.free.insert(transfer.nonce)),
-            Fate::Unknown => drop(self.unsettled.insert(transfer.nonce, transfer)),
+            Fate::Unknown => drop(self.unsettled.insert(transfer.nonce, attempt)),
         }
     }
 
@@ -208,17 +283,21 @@ impl Nonces {
 }
 
 impl Payment {
-    /// What was signed. Keep its [id](Transfer::id) in order to ask about it later.
-    pub fn transfer(&self) -> &Transfer {
-        &self.transfer
+    /// What was signed. Keep its [id](Transfer::id) in order to ask about it later. Its
+    /// nonce can still change until [`wait`](Self::wait) has returned.
+    pub fn transfer(&self) -> Transfer {
+        self.news.borrow().0
     }
 
     /// Waits for `stage`, until the client's timeout has passed since the payment was sent.
+    ///
+    /// Only success at [`Stage::Credited`] means that the payee has the money. A payment that is
+    /// acknowledged, or final, can still be returned.
     pub async fn wait(&self, stage: Stage) -> Result<Progress, PayError> {
-        let mut fate = self.fate.clone();
+        let mut news = self.news.clone();
         // The channel closes once nothing more will be learned.
-        let _ = fate.wait_for(|fate| fate.reached(stage)).await;
-        let fate = fate.borrow().clone();
+        let _ = news.wait_for(|(_, fate)| fate.reached(stage)).await;
+        let (transfer, fate) = news.borrow().clone();
         match fate {
             Fate::Acknowledged(progress) => match progress.outcome() {
                 Outcome::Declined(_) | Outcome::Returned | Outcome::Cancelled => {
@@ -229,8 +308,8 @@ impl Payment {
             },
             Fate::Conflict(recorded) => Err(PayError::Conflict(recorded.into())),
             Fate::Refused(error) => Err(PayError::Refused(error)),
-            Fate::NotKept => Err(PayError::NotKept(self.transfer.id())),
-            Fate::Unknown => Err(PayError::Unknown(self.transfer.id())),
+            Fate::NotKept => Err(PayError::NotKept(transfer.id())),
+            Fate::Unknown => Err(PayError::Unknown(transfer.id())),
         }
     }
 }

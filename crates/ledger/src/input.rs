@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BUCKETS, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH, MAX_SHARDS,
-    MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, SignatureBatch, Signed, Timestamp,
-    at_most, encoded_length, formats,
+    MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Signature, SignatureBatch, Signed,
+    Timestamp, at_most, encoded_length, formats,
 };
 
 /// The most operations that a block of any ledger can hold, and so a bound on most lists.
@@ -26,6 +26,16 @@ pub enum Input {
     Move(Arc<MoveOrder>),
     /// Another shard's word that it holds some buckets.
     Homes(Arc<Evidence<MapPage>>),
+}
+
+impl Piece {
+    /// The signature of each [salted](Orders::salted) batch in it.
+    pub fn salted_signatures(&self) -> impl Iterator<Item = Signature> {
+        self.inputs.iter().filter_map(|input| match input {
+            Input::Orders(signed) if signed.body.is_salted() => Some(signed.signature),
+            _ => None,
+        })
+    }
 }
 
 impl Input {

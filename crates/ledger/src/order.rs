@@ -77,9 +77,27 @@ impl Order {
     }
 }
 
-/// What an owner signs: 1 to [`MAX_BATCH`] orders, whose payers share that owner and a shard.
+/// What an owner signs: 1 to [`MAX_BATCH`] orders, whose payers share that owner. Each succeeds or
+/// fails by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Orders(#[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")] pub Vec<Order>);
+
+impl Orders {
+    /// `transfer`, in a batch whose signature is unlike that of any other batch with the same transfer.
+    ///
+    /// The second order is the **salt**. It has the nonce of the first, so it can never execute.
+    pub fn salted(transfer: Transfer, salt: [u8; 16]) -> Self {
+        let (payee, amount, reference) = (transfer.payer, Amount(1), Reference(salt));
+        let salt = Transfer { payee, amount, reference, ..transfer };
+        Self(vec![Order::Pay(transfer), Order::Pay(salt)])
+    }
+
+    /// Whether [`salted`](Self::salted) could have made this batch.
+    pub fn is_salted(&self) -> bool {
+        matches!(self.0[..], [Order::Pay(transfer), Order::Pay(salt)]
+            if *self == Self::salted(transfer, salt.reference.0))
+    }
+}
 
 /// A new account, with no money.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -49,6 +49,8 @@ pub enum Reply {
     },
     /// The block that handed the bucket over, and to whom, if one has.
     Departure(Option<(Height, ShardId)>),
+    /// Whether the block holds the batch.
+    Included(bool),
     /// One anchor for each shard, in order, all to the same main block.
     Cut(Vec<Anchor>),
     /// Who makes up the ledger.

@@ -2,7 +2,7 @@
 
 use kedge_ledger::{
     AccountId, Amendment, BucketId, Checked, Epoch, Height, MainHeight, OrderId, Place, Sequence,
-    ShardId, Signed, Ticket,
+    ShardId, Signature, Signed, Ticket,
 };
 
 use crate::Cursor;
@@ -111,6 +111,14 @@ pub enum Query {
     /// What took this nonce on this shard, wherever the payer lives now.
     /// Gives [`Reply::Record`](crate::Reply::Record).
     Taken(OrderId),
+    /// Whether a block, sealed or open, holds a [salted](kedge_ledger::Orders::salted) batch.
+    /// Gives [`Reply::Included`](crate::Reply::Included).
+    Included {
+        /// The block.
+        height: Height,
+        /// The batch's signature.
+        signature: Signature,
+    },
     /// Evidence for a record of an anchored block.
     /// Gives [`Reply::RecordEvidence`](crate::Reply::RecordEvidence).
     RecordEvidence(Place),

@@ -143,6 +143,13 @@ impl Chain {
             snapshot: self.executor.closed().clone(),
             open_records: self.executor.open().records().to_vec(),
             open_stamps: self.executor.open().stamps().to_vec(),
+            open_salted: self
+                .executor
+                .open()
+                .pieces()
+                .iter()
+                .flat_map(Piece::salted_signatures)
+                .collect(),
             open_map: self.map().clone(),
             adopted: self.adopted(),
         })

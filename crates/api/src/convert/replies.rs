@@ -47,6 +47,7 @@ impl TryFrom<Reply> for proto::Reply {
                 height: it.map(|(height, _)| height.0),
                 destination: it.map_or(0, |(_, shard)| shard.get() as u32),
             }),
+            Reply::Included(it) => Kind::Included(it),
             Reply::Cut(anchors) => {
                 let anchors = anchors.iter().map(|anchor| anchor.encode().into()).collect();
                 Kind::Cut(Anchors { anchors })
@@ -93,6 +94,7 @@ impl TryFrom<proto::Reply> for Reply {
             Kind::Departure(Departure { height, destination }) => {
                 Self::Departure(height.map(Height).zip(Some(number(destination)?)))
             }
+            Kind::Included(it) => Self::Included(it),
             Kind::Cut(Anchors { anchors }) => {
                 Self::Cut(list(anchors, ("anchors", MAX_SHARDS), |it| Ok(Anchor::decode(&it)?))?)
             }

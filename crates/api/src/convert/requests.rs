@@ -1,14 +1,14 @@
 //! Every request but a submission, which has a message of its own.
 
-use kedge_ledger::{Epoch, Format, Height, MAX_SHARDS, MainHeight, Sequence, Signed};
+use kedge_ledger::{Epoch, Format, Height, MAX_SHARDS, MainHeight, Sequence, Signature, Signed};
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Query, Request};
 
-use super::{Malformed, list, missing, number};
+use super::{Malformed, copy, exactly, list, missing, number};
 use crate::proto::{
     self, Nothing, StatementRequest,
     question::{
-        AccountsAt, BalanceInclusion, Cut, Departure, Feed, InFlightAt, Kind, Map, ProofCost,
-        Received,
+        AccountsAt, BalanceInclusion, Cut, Departure, Feed, InFlightAt, Included, Kind, Map,
+        ProofCost, Received,
     },
 };
 
@@ -63,6 +63,9 @@ impl From<&Query> for Kind {
                 Self::Departure(Departure { bucket: bucket.get() as u32, epoch: epoch.0 })
             }
             Query::Taken(id) => Self::Taken(id.into()),
+            Query::Included { height, signature } => {
+                Self::Included(Included { height: height.0, signature: copy(&signature.0) })
+            }
             Query::RecordEvidence(place) => Self::RecordEvidence(place.into()),
             Query::BalanceInclusion { height, account } => {
                 let (height, account) = (height.0, account.get());
@@ -108,6 +111,10 @@ impl TryFrom<proto::Question> for Request {
                 Self::Query(Query::Departure(number(it.bucket)?, Epoch(it.epoch)))
             }
             Kind::Taken(id) => Self::Query(Query::Taken(id.try_into()?)),
+            Kind::Included(Included { height, signature }) => {
+                let signature = Signature(exactly(&signature, "signature")?);
+                Self::Query(Query::Included { height: Height(height), signature })
+            }
             Kind::RecordEvidence(place) => Self::Query(Query::RecordEvidence(place.into())),
             Kind::BalanceInclusion(BalanceInclusion { height, account }) => {
                 let (height, account) = (Height(height), number(account)?);

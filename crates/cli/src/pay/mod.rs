@@ -26,8 +26,10 @@ const MAX_UNDER_WAY: usize = 256;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exit codes: 0 paid, 3 declined or returned, 4 refused (certainly no effect), \
-5 acknowledged but\nnot further in time, 6 unknown (it may yet take effect), 7 too old to tell."
+    after_help = "Without --nonce or --file, each run and each line is a new payment, even if another \
+is identical.\n\nExit codes: 0 it reached the stage of --wait (only `credited` means that the payee has \
+the money),\n3 declined or returned, 4 refused (certainly no effect), 5 acknowledged but not further in \
+time,\n6 unknown (it may yet take effect), 7 too old to tell."
 )]
 pub(crate) struct Args {
     /// Who pays
@@ -41,7 +43,8 @@ pub(crate) struct Args {
     /// Up to 16 bytes of text, or 32 hexadecimal digits, for both statements
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<Reference>,
-    /// Use this nonce. The same payment with the same nonce is made only once [default: the next]
+    /// Use this nonce. The same payment with the same nonce is made only once, and a repeat says
+    /// that it had already been made [default: the next that is free]
     #[arg(long)]
     nonce: Option<Nonce>,
     /// Read many payments, each a line of PAYER PAYEE AMOUNT and perhaps a REFERENCE
@@ -122,7 +125,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
         };
         let request =
             Request { payer, payee, amount, reference: args.reference.unwrap_or_default() };
-        request.send(&mut session, args.nonce).await?;
+        match args.nonce {
+            Some(nonce) => session.submit(Order::Pay(request.with_nonce(nonce)))?,
+            None => session.pay(&request).await?,
+        }
         session.finish(|payments| json!(payments.first())).await
     })
 }
@@ -163,8 +169,9 @@ pub(crate) fn payment(args: PaymentArgs) -> Result<()> {
     })
 }
 
-/// Sends the payments on stdin in order. It stops reading at a bad line, or at the first that is
-/// refused or unknown, since the nonces after that one would wait for it.
+/// Sends the payments on stdin in order, though one that loses its nonce to another process goes
+/// behind later lines. It stops reading at a bad line, or at the first payment that is refused or
+/// unknown, since the nonces after that one would wait for it.
 async fn stream(session: &mut Session<'_>) -> Result<()> {
     let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
     thread::spawn(move || io::stdin().lines().try_for_each(|line| sender.blocking_send(line)));
@@ -176,7 +183,7 @@ async fn stream(session: &mut Session<'_>) -> Result<()> {
                 let Some(line) = line.transpose()? else { break };
                 number += 1;
                 if !line.trim().is_empty() {
-                    let sent = async { line.parse::<Request>()?.send(session, None).await }.await;
+                    let sent = async { session.pay(&line.parse()?).await }.await;
                     sent.with_context(|| format!("nothing was sent from line {number} on"))?;
                 }
             }
@@ -192,14 +199,6 @@ impl OrderArgs {
 }
 
 impl Request {
-    async fn send(self, session: &mut Session<'_>, nonce: Option<Nonce>) -> Result<()> {
-        let nonce = match nonce {
-            Some(nonce) => nonce,
-            None => session.next_nonce(self.payer).await?,
-        };
-        session.submit(Order::Pay(self.with_nonce(nonce)))
-    }
-
     fn with_nonce(&self, nonce: Nonce) -> Transfer {
         let Self { payer, payee, amount, reference } = *self;
         Transfer { payer, nonce, payee, amount, reference }

@@ -6,11 +6,11 @@ use std::{
 };
 
 use kedge_api::{Outcome, Stage};
-use kedge_ledger::{Height, Order, ShardId};
+use kedge_ledger::{Height, ShardId};
 use kedge_service::{Answer, Recorded};
 use rustc_hash::FxHashMap;
 
-use super::{Event, EventKind, Job, Reports, Sink, watches::Watch};
+use super::{Event, EventKind, Job, Reports, Sink, lookup::Lookup, watches::Watch};
 
 /// Looking for missed deadlines goes through every order, so it is done no more often than this.
 const SWEEP: Duration = Duration::from_millis(50);
@@ -26,8 +26,8 @@ pub(super) struct Following {
     sweep_at: Option<Instant>,
     /// Receipts to be waited for at their destinations.
     pub(super) watches: Vec<Watch>,
-    /// Orders whose answers are to be looked up at other members, with their ids and deadlines.
-    pub(super) lookups: Vec<(u64, Order, Instant)>,
+    /// Orders whose answers are to be looked up at other members.
+    pub(super) lookups: Vec<Lookup>,
 }
 
 /// The orders of one block that is not final.
@@ -96,6 +96,7 @@ impl Following {
     /// elsewhere.
     pub(super) fn start(&mut self, job: Job, answers: Vec<Answer>, at: Instant, out: &mut Reports) {
         let Job { submission, sink, .. } = &job;
+        let salted = submission.orders.body.is_salted().then_some(submission.orders.signature);
         for (index, &order) in job.open() {
             let followed = Followed {
                 sink: sink.clone(),
@@ -113,11 +114,12 @@ impl Following {
                 Answer::Recorded(it) | Answer::Conflict(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
                 }
-                Answer::Replayed(it) => {
+                Answer::Replayed(it) if salted.is_none() => {
                     self.taken(self.next_id, followed, Answer::to_repeat(&order, it), at, out);
                 }
-                Answer::Used => {
-                    self.lookups.push((self.next_id, order, followed.deadline));
+                Answer::Replayed(_) | Answer::Used => {
+                    let (id, deadline) = (self.next_id, followed.deadline);
+                    self.lookups.push(Lookup { id, order, salted, deadline });
                     self.keep(self.next_id, followed);
                 }
             }

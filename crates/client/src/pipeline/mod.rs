@@ -16,6 +16,7 @@
 
 mod following;
 mod leader;
+mod lookup;
 mod parking;
 mod queue;
 mod route;
@@ -82,7 +83,8 @@ pub enum EventKind {
         /// Whether an earlier attempt had brought it: see [`Progress::replayed`](crate::Progress::replayed).
         replayed: bool,
     },
-    /// This different order took the nonce.
+    /// This different order took the nonce. For a [salted](Orders::salted) batch, an identical
+    /// transfer from another batch counts as a different order.
     Conflict(Recorded),
     /// Its block is anchored.
     Final,

@@ -10,7 +10,7 @@ use kedge_api::{
     Error,
     proto::{self, answers::item::Kind},
 };
-use kedge_ledger::{BucketId, BucketMap, Epoch, Height, Order, OrderId, ShardId};
+use kedge_ledger::{BucketId, BucketMap, Epoch, Height, OrderId, ShardId};
 use kedge_service::{Answer, Recorded, Refusal};
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// How often deadlines and pauses are looked at, while there is work.
-const TICK: Duration = Duration::from_millis(10);
+pub(super) const TICK: Duration = Duration::from_millis(10);
 /// While answers are awaited, submissions gather for this long. A message costs thirty times what
 /// a submission in it does.
 const LINGER: Duration = Duration::from_millis(2);
@@ -338,32 +338,16 @@ impl Route {
         for watch in self.following.watches.drain(..) {
             router.send(watch.ticket.destination, Message::Watch(watch));
         }
-        for (id, order, deadline) in self.following.lookups.drain(..) {
+        for lookup in self.following.lookups.drain(..) {
             let (shard, router) = (self.shard, self.router.clone());
-            let lookup = look_up(self.access.clone(), (id, order), self.lookups.clone());
+            let deadline = lookup.deadline;
+            let lookup = lookup.run(self.access.clone(), self.lookups.clone());
             tokio::spawn(async move {
                 let news = timeout_at(deadline.into(), lookup).await;
                 if let (Ok(news), Some(router)) = (news, router.upgrade()) {
                     router.send(shard, news);
                 }
             });
-        }
-    }
-}
-
-/// Asks the payer's homes what took the nonce of `order`, for as long as asking may help.
-async fn look_up(access: Access, (id, order): (u64, Order), turns: Arc<Semaphore>) -> Message {
-    let _turn = turns.acquire().await;
-    loop {
-        match access.order(order.id()).await {
-            Ok(Some(recorded)) => {
-                return Message::LookedUp(id, Answer::to_repeat(&order, recorded));
-            }
-            Err(Error::Refused(Refusal::NotKept)) => return Message::NotKept(id),
-            Err(error) if error.retry_after().is_none() => {
-                return Message::LookedUp(id, Answer::Used);
-            }
-            Ok(None) | Err(_) => sleep(TICK).await,
         }
     }
 }

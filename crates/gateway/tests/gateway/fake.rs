@@ -212,7 +212,12 @@ impl World {
         })
     }
 
-    fn execute(&mut self, shard: usize, input: &Input, mood: Mood) -> Result<Reply, Refusal> {
+    pub(crate) fn execute(
+        &mut self,
+        shard: usize,
+        input: &Input,
+        mood: Mood,
+    ) -> Result<Reply, Refusal> {
         let shard = &mut self.shards[shard];
         if let Input::Orders(signed) = input {
             let id = signed.body.0[0].id();
@@ -263,6 +268,10 @@ impl World {
                 let anchor = shard.anchors.get(block).ok_or(Refusal::NotYet)?.clone();
                 let inclusion = shard.blocks[block].prove_record(index).unwrap();
                 Reply::RecordEvidence(inclusion.anchored(anchor).into())
+            }
+            Query::Included { height, signature } => {
+                let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
+                Reply::Included(pieces.flat_map(Piece::salted_signatures).any(|it| it == signature))
             }
             Query::BalanceInclusion { height, account } => {
                 Reply::BalanceInclusion(at(height).prove_balance(account).map(Box::new))

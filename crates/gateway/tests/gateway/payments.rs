@@ -121,12 +121,13 @@ async fn a_wallet_gives_concurrent_payments_a_nonce_each() {
 }
 
 #[tokio::test]
-async fn a_wallet_uses_a_nonce_again_after_a_refusal_and_moves_on_after_a_conflict() {
+async fn a_wallet_uses_a_nonce_again_after_a_refusal_and_takes_the_next_after_a_conflict() {
     let rig = Rig::new();
     let wallet = rig.wallet(&rig.client, 0);
     let pay = async |amount| {
         let payment = wallet.pay(account(2), Amount(amount), BLANK).await.unwrap();
-        (payment.transfer().nonce.0, payment.wait(Stage::Acknowledged).await)
+        let outcome = payment.wait(Stage::Acknowledged).await;
+        (payment.transfer().nonce.0, outcome)
     };
     assert!(matches!(pay(FUNDS + 1).await, (0, Err(PayError::NotPaid(_)))));
     rig.set_mood(member(0, 0), Mood::Fails(Refusal::TooLarge.into()));
@@ -136,8 +137,54 @@ async fn a_wallet_uses_a_nonce_again_after_a_refusal_and_moves_on_after_a_confli
 
     rig.pay(transfer(0, 2, 4, 1)).await;
     rig.pay(transfer(0, 3, 4, 1)).await;
-    assert!(matches!(pay(3).await, (2, Err(PayError::Conflict(_)))));
     assert!(matches!(pay(3).await, (4, Ok(_))));
+}
+
+#[tokio::test]
+async fn identical_payments_from_several_wallets_are_each_made() {
+    let rig = Rig::new();
+    let pay = async |_| {
+        let wallet = rig.wallet(&rig.client, 0);
+        let payment = wallet.pay(account(2), Amount(1), Reference([7; 16])).await.unwrap();
+        assert!(!payment.wait(Stage::Credited).await.unwrap().replayed);
+    };
+    join_all((0..10).map(pay)).await;
+    assert_eq!(rig.balance(2), FUNDS + 10);
+}
+
+/// A wallet's payment is left with a leader in this mood, and the next leader gets an identical
+/// transfer from somebody else first. Gives the nonce that the wallet's payment ends with.
+async fn nonce_after_a_lost_answer(mood: Mood) -> u64 {
+    let mut rig = Rig::new();
+    rig.set_mood(member(0, 0), mood);
+    let payment = rig.wallet(&rig.client, 0).pay(account(2), Amount(1), BLANK).await.unwrap();
+    rig.until(|world| !world.attempts.is_empty()).await;
+    {
+        let (mut world, twin) = (rig.world(), Input::Orders(rig.signed(transfer(0, 0, 2, 1))));
+        world.execute(0, &twin, Mood::Helpful).unwrap();
+        world.elect(0, 3);
+    }
+    rig.kill(member(0, 0));
+    assert!(!payment.wait(Stage::Credited).await.unwrap().replayed);
+    assert_eq!(rig.balance(2), FUNDS + payment.transfer().nonce.0 + 1);
+    payment.transfer().nonce.0
+}
+
+#[tokio::test]
+async fn a_wallet_tells_its_own_payment_from_an_identical_one_after_a_failover() {
+    assert_eq!(nonce_after_a_lost_answer(Mood::Mute).await, 0, "its own had been executed");
+    assert_eq!(nonce_after_a_lost_answer(Mood::Hoards).await, 1, "the other took the nonce");
+}
+
+#[tokio::test]
+async fn a_payment_that_is_cancelled_does_not_take_another_nonce() {
+    let rig = Rig::new();
+    let wallet = rig.wallet(&rig.client, 0);
+    let pay = async || wallet.pay(account(2), Amount(1), BLANK).await.unwrap();
+    pay().await.wait(Stage::Credited).await.unwrap();
+    rig.wallet(&rig.client, 0).cancel(Nonce(1)).await.unwrap();
+    assert!(matches!(pay().await.wait(Stage::Credited).await, Err(PayError::Conflict(_))));
+    assert_eq!(rig.balance(2), FUNDS + 1);
 }
 
 #[tokio::test]

@@ -5,8 +5,8 @@ mod moves;
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Place,
-    Record, Sequence, ShardId, Snapshot, Stamp, Standing,
+    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Piece,
+    Place, Record, Sequence, ShardId, Signature, Snapshot, Stamp, Standing,
 };
 use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::{SealedBlock, View};
@@ -52,9 +52,9 @@ fn answer_once(history: &History, view: &View, query: &Query) -> Result<Reply> {
         Query::Map(height) => past.map(height)?,
         Query::Departure(bucket, epoch) => Reply::Departure(past.stay(bucket, epoch)?.end),
         Query::Taken(id) => Reply::Record(past.taken(id)?),
-        Query::RecordEvidence(Place { height: Height(0), .. }) => {
-            return Err(Refusal::NoSuchRecord);
-        }
+        Query::RecordEvidence(Place { height: Height(0), .. })
+        | Query::Included { height: Height(0), .. } => return Err(Refusal::NoSuchRecord),
+        Query::Included { height, signature } => Reply::Included(past.includes(height, signature)?),
         Query::RecordEvidence(Place { height, index }) => {
             let sealed = past.block(height)?;
             let record = sealed.block.prove_record(index).ok_or(Refusal::NoSuchRecord)?;
@@ -185,6 +185,14 @@ impl Past<'_> {
             },
             found => Ok(found),
         }
+    }
+
+    fn includes(&self, height: Height, signature: Signature) -> Result<bool> {
+        if height == self.open().height {
+            return Ok(self.view.open_salted.contains(&signature));
+        }
+        let sealed = self.block(height)?;
+        Ok(sealed.block.pieces.iter().flat_map(Piece::salted_signatures).any(|it| it == signature))
     }
 
     fn feed(&self, from: Place, limit: u32) -> Result<Page<Recorded>> {

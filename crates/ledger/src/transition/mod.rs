@@ -167,6 +167,11 @@ impl OpenBlock {
         &self.records
     }
 
+    /// What has gone in so far.
+    pub fn pieces(&self) -> &[Piece] {
+        &self.pieces
+    }
+
     /// When it happened.
     pub fn stamps(&self) -> &[Stamp] {
         &self.stamps
