@@ -31,6 +31,10 @@ def python_client(ledger, record, over):
                 told = wallet.pay(payee=payee, amount=1, reference=reference, timeout=timeout).state
             except (kedge.Refused, kedge.Unknown, kedge.Pending) as error:
                 told = type(error).__name__.lower()
+            except kedge.NotPaid as error:
+                told = error.payment.state
+            except kedge.NotKept:
+                told = "not_kept"
             except kedge.ReadFailed:
                 told = "refused"
             record.write("claim", payer=LIBRARY, reference=reference.hex(), reply=str(told))

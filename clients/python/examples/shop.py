@@ -13,7 +13,8 @@ from pathlib import Path
 import kedge
 
 
-def charge(client: kedge.Client, key: kedge.Key, order: str, bill: kedge.Transfer) -> kedge.Payment:
+def charge(client: kedge.Client, key: kedge.Key, order: str, bill: kedge.Transfer) -> None:
+    """Returns only once the shop has been credited with this bill."""
     books = sqlite3.connect("shop.db", isolation_level=None)  # Each statement commits by itself.
     books.execute("CREATE TABLE IF NOT EXISTS charges (id TEXT PRIMARY KEY, transfer TEXT)")
     while True:
@@ -23,14 +24,20 @@ def charge(client: kedge.Client, key: kedge.Key, order: str, bill: kedge.Transfe
         )
         rows = books.execute("SELECT transfer FROM charges WHERE id = ?", (order,)).fetchall()
         if not rows:
-            continue  # Another run has just found a conflict.
+            continue  # Another run has just found that it failed.
         saved = rows[0][0]
-        signed = client.sign(key, kedge.Transfer.model_validate_json(saved))
-        [payment] = client.submit(signed, wait_for="credited")
-        if payment.state != "conflict":
-            return payment
-        # Something else took the nonce, so this transfer never can. Only now is another safe.
-        books.execute("DELETE FROM charges WHERE id = ? AND transfer = ?", (order, saved))
+        transfer = kedge.Transfer.model_validate_json(saved)
+        if transfer != bill.model_copy(update={"nonce": transfer.nonce}):
+            terms = f"{transfer.amount} from {transfer.payer} to {transfer.payee}"
+            sys.exit(f"{order} has already been billed differently, as {terms}")
+        try:
+            client.submit(client.sign(key, transfer), wait_for="credited")
+            return
+        except kedge.NotPaid as error:
+            # The nonce is used, so this transfer can never be paid. Only now is another safe.
+            books.execute("DELETE FROM charges WHERE id = ? AND transfer = ?", (order, saved))
+            if not isinstance(error, kedge.Conflict):
+                raise
 
 
 def ship(order: str) -> None:
@@ -40,20 +47,25 @@ def ship(order: str) -> None:
 
 
 def main(cluster: str, key_file: str, order: str, customer: str, shop: str, price: str) -> None:
-    # The reference tells this order from another of the same price.
-    bill = kedge.Transfer(
-        payer=int(customer), nonce=0, payee=int(shop), amount=int(price), reference=order.encode()
-    )
-    with kedge.Client(cluster) as client:
-        try:
-            payment = charge(client, kedge.Key.load(key_file), order, bill)
-        except kedge.KedgeError as error:
-            # Even `Refused` speaks only for this run. An earlier one may have got through.
-            sys.exit(f"{order} is not settled, so run this again: {error}")
-    if payment.state == "not_kept":
+    try:
+        bill = kedge.Transfer(
+            payer=int(customer),
+            nonce=0,
+            payee=int(shop),
+            amount=int(price),
+            reference=kedge.reference(order),  # It tells this order from another of the same price.
+        )
+        with kedge.Client(cluster) as client:
+            charge(client, kedge.Key.load(key_file), order, bill)
+    except kedge.InvalidArgument as error:
+        sys.exit(error.detail)
+    except kedge.NotPaid as error:
+        sys.exit(f"{order} was not paid, and the customer has the money: {error}")
+    except kedge.NotKept:
         sys.exit(f"{order} is too old for the ledger to tell, and may have been paid")
-    if payment.state != "credited":
-        sys.exit(f"{order} was {payment.state}, and the customer has the money")
+    except kedge.KedgeError as error:
+        # Even `Refused` speaks only for this run. An earlier one may have got through.
+        sys.exit(f"{order} is not settled, so run this again: {error}")
     ship(order)
     print(f"{order} is paid and shipped")
 

@@ -1,5 +1,6 @@
 """Each call, against a running ledger."""
 
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
 import pytest
@@ -23,10 +24,46 @@ def test_a_payment_reaches_each_stage_and_has_evidence(bank, tmp_path):
     assert "tea" in bank.ledger.kedge("verify", tmp_path / "evidence")
 
 
-def test_a_no_from_the_ledger_is_a_state_and_a_mistake_is_an_error(bank):
+def test_identical_payments_from_several_wallets_are_each_made(bank):
+    payer, payee = bank.open(0, funds=100), bank.open(1)
+    with ThreadPoolExecutor(10) as pool:
+        payments = list(pool.map(lambda _: bank.wallet(payer).pay(payee, 3, "rent"), range(20)))
+    assert sorted(it.record.transfer.nonce for it in payments) == list(range(20))
+    assert not any(it.replayed for it in payments)
+    assert bank.balances(payer, payee) == [40, 60]
+
+
+def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
+    salted = client.sign_salted(bank.key, transfer)
+    for stage in "acknowledged", "final":
+        assert not client.submit(salted, stage)[0].replayed
+        assert client.submit(kedge.Submission(salted.orders, salted._call), stage)[0].replayed
+        assert client.submit(client.sign(bank.key, transfer), stage)[0].replayed
+        with pytest.raises(kedge.Conflict):
+            client.submit(client.sign_salted(bank.key, transfer))
+    assert bank.balances(payer) == [9]
+
+
+def test_a_batch_that_fails_in_part_is_not_called_unpaid(bank):
+    client, payers = bank.client, [bank.open(0, funds=10), bank.open(1, funds=1)]
+    batch = [kedge.Transfer(payer=it, nonce=0, payee=2, amount=5) for it in payers]
+    with pytest.raises(kedge.PartlyPaid) as raised:
+        client.submit(client.sign(bank.key, *batch))
+    assert [it.state for it in raised.value.submission.payments] == ["credited", "declined"]
+
+
+def test_a_payment_that_fails_raises_and_has_reached_no_stage(bank):
     payer = bank.open(0, funds=10)
-    assert bank.wallet(payer).pay(1, 11).record.reason == "insufficient_funds"
-    assert bank.wallet(payer).pay(999_999, 5).state == "returned"
+    with pytest.raises(kedge.Declined, match="insufficient_funds") as declined:
+        bank.wallet(payer).pay(1, 11)
+    with pytest.raises(kedge.Returned) as returned:
+        bank.wallet(payer).pay(999_999, 5)
+    for payment in declined.value.payment, returned.value.payment:
+        assert not any(map(payment.has_reached, ["acknowledged", "final", "credited"]))
+    with pytest.raises(kedge.InvalidArgument):
+        bank.wallet(payer).pay(1, 1, wait_for="credted")
     with pytest.raises(kedge.Refused, match="not_owner"):
         kedge.Wallet(bank.client, payer, kedge.Key.generate()).pay(1, 1)
     with pytest.raises(kedge.ReadFailed, match="no_such_account"):
@@ -40,7 +77,8 @@ def test_whichever_of_a_payment_and_its_cancellation_comes_first_wins(bank):
     client, payer = bank.client, bank.open(0, funds=10)
     late = client.sign(bank.key, kedge.Transfer(payer=payer, nonce=0, payee=2, amount=1))
     assert client.cancel(bank.key, payer, 0).state == "cancelled"
-    assert client.submit(late)[0].state == "conflict"
+    with pytest.raises(kedge.Conflict):
+        client.submit(late)
     bank.wallet(payer).pay(2, 3)
     assert client.cancel(bank.key, payer, 1).state == "credited"
     assert bank.balances(payer) == [7]

@@ -94,5 +94,22 @@ def test_a_wallet_reuses_a_refused_nonce_but_sees_an_unknown_one_through():
         with pytest.raises(failure):
             wallet.pay(2, amount)
     assert wallet.pay(2, 4).state == "credited"
-    orders = [(order["nonce"], order["amount"]) for _, [order] in sent]
+    orders = [(order["nonce"], order["amount"]) for _, [order, _salt] in sent]
     assert orders == [(0, "1"), *[(0, "2")] * 4, (1, "4")]
+
+
+def lost_to(kind):
+    record = {"kind": kind, "shard": 0, "place": "1.0", "time_us": 0}
+    payment = {"state": "conflict", "is_final": False, "record": record}
+    return httpx.Response(200, json={"payments": [payment, payment]})
+
+
+def test_a_wallet_takes_the_next_nonce_after_a_conflict_but_not_after_a_cancellation():
+    doubt = DOUBTS["a broken connection"]
+    client, sent = scripted(doubt, lost_to("paid"), states("credited"), lost_to("cancelled"))
+    wallet = kedge.Wallet(client, 1, KEY)
+    assert wallet.pay(2, 3).state == "credited"
+    assert [order["nonce"] for _, [order, _salt] in sent] == [0, 0, 1]
+    assert sent[0][1] == sent[1][1]
+    with pytest.raises(kedge.Conflict):
+        wallet.pay(2, 3)

@@ -23,8 +23,9 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
                 return oldest > float(first.record.place) + 1
 
             eventually(is_pruned_everywhere)
-            [again] = client.submit(client.sign(bank.key, old))
-            assert (again.state, bank.balances(payer)) == ("not_kept", [93])
+            with pytest.raises(kedge.NotKept):
+                client.submit(client.sign(bank.key, old))
+            assert bank.balances(payer) == [93]
             assert client.cancel(bank.key, payer, 0).state == "not_kept"
             with pytest.raises(kedge.ReadFailed, match="not_kept"):
                 client.payment(payer, 0)

@@ -80,6 +80,14 @@ def test_killed_with_the_money_in_flight_it_has_not_shipped(shop, bank):
     assert bank.balances(shop.customer) == [995]
 
 
-def test_it_does_not_ship_what_was_declined(shop):
+def test_it_does_not_ship_what_was_declined_until_the_customer_can_pay(shop, bank):
     assert shop.sell("yacht", 1001) == 1
     assert shop.shipped() == []
+    bank.ledger.kedge("pay", 0, shop.customer, 1, "--timeout", PATIENCE)
+    assert shop.sell("yacht", 1001) == 0
+    assert shop.shipped() == shop.credited() == ["yacht"]
+
+
+def test_an_order_that_was_paid_at_one_price_is_not_called_paid_at_another(shop, bank):
+    assert [shop.sell("tea", 450), shop.sell("tea", 900), shop.sell("tea", 450)] == [0, 1, 0]
+    assert bank.balances(shop.customer) == [550]

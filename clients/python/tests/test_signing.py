@@ -1,6 +1,7 @@
 import json
 import re
 import subprocess
+from uuid import uuid4
 
 import pytest
 from ledger import KEDGE, ROOT
@@ -30,10 +31,22 @@ def test_the_example_in_the_guide_is_the_first_vector():
     assert digits.replace(" ", "") == VECTORS[0]["signing_bytes"]
 
 
-@pytest.mark.parametrize("flaw", [{"amount": -1}, {"amount": 2.5}, {"reference": bytes(17)}])
+FLAWS = [{"amount": -1}, {"amount": 2.5}, {"note": "tea"}]
+FLAWS += [{"reference": it} for it in (bytes(17), "ab" * 16, 7)]
+
+
+@pytest.mark.parametrize("flaw", FLAWS)
 def test_what_does_not_fit_is_not_cut_to_fit(flaw):
-    with pytest.raises(ValueError):
+    with pytest.raises(kedge.InvalidArgument):
         kedge.Transfer(**{"payer": 1, "nonce": 0, "payee": 2, "amount": 3, **flaw})
+
+
+def test_a_reference_is_text_or_a_uuid_and_never_hexadecimal():
+    uuid = uuid4()
+    for given, signed in [("123456", b"123456"), (uuid, uuid.bytes), (str(uuid), uuid.bytes)]:
+        transfer = kedge.Transfer(payer=1, nonce=0, payee=2, amount=3, reference=given)
+        assert transfer.reference == signed.ljust(16, b"\0")
+        assert kedge.Transfer.model_validate_json(transfer.model_dump_json()) == transfer
 
 
 def test_key_files_are_those_of_the_command_line(tmp_path):

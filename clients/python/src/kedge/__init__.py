@@ -1,7 +1,21 @@
 """A client for the Kedge payments ledger. `Client` reads and submits, and `Wallet` picks nonces."""
 
 from .client import Client, Submission
-from .errors import KedgeError, Pending, Pruned, ReadFailed, Refused, Unknown
+from .errors import (
+    Conflict,
+    Declined,
+    InvalidArgument,
+    KedgeError,
+    NotKept,
+    NotPaid,
+    PartlyPaid,
+    Pending,
+    Pruned,
+    ReadFailed,
+    Refused,
+    Returned,
+    Unknown,
+)
 from .model import (
     Account,
     Balances,
@@ -15,6 +29,7 @@ from .model import (
     Stage,
     StatementPage,
     Transfer,
+    reference,
 )
 from .nodes import Cluster
 from .signing import Key
@@ -26,22 +41,30 @@ __all__ = [
     "Cancellation",
     "Client",
     "Cluster",
+    "Conflict",
+    "Declined",
     "FeedPage",
+    "InvalidArgument",
     "KedgeError",
     "Key",
     "Ledger",
     "Line",
+    "NotKept",
+    "NotPaid",
     "Opening",
+    "PartlyPaid",
     "Payment",
     "Pending",
     "Pruned",
     "ReadFailed",
     "Record",
     "Refused",
+    "Returned",
     "Stage",
     "StatementPage",
     "Submission",
     "Transfer",
     "Unknown",
     "Wallet",
+    "reference",
 ]

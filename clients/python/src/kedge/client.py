@@ -1,5 +1,6 @@
 """The calls of the API. Each ends within its `timeout`, in seconds."""
 
+import secrets
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -9,8 +10,20 @@ from typing import Any, Self, TypeVar
 import httpx
 
 from . import model
-from .errors import KedgeError, Pending, Pruned, ReadFailed, Refused, Unknown
-from .model import Cancellation, Opening, Order, Payment, Stage
+from .errors import (
+    Conflict,
+    Declined,
+    KedgeError,
+    NotKept,
+    PartlyPaid,
+    Pending,
+    Pruned,
+    ReadFailed,
+    Refused,
+    Returned,
+    Unknown,
+)
+from .model import Cancellation, Opening, Order, Payment, Stage, Transfer
 from .nodes import Call, Cluster, M, Nodes
 from .signing import Items, Key, Name
 
@@ -31,7 +44,38 @@ class Submission:
     """The latest answer, with one for each order. It is empty until there has been one."""
 
     def has_reached(self, stage: Stage) -> bool:
+        """Whether the money of every order has come that far."""
         return bool(self.payments) and all(it.has_reached(stage) for it in self.payments)
+
+    def _is_wait_over(self, stage: Stage) -> bool:
+        return bool(self.payments) and all(it.is_wait_over(stage) for it in self.payments)
+
+    def _note(self, news: list[Payment]) -> None:
+        def merge(old: Payment, new: Payment) -> Payment:
+            if "unknown" in (old.state, new.state):
+                return old if new.state == "unknown" else new
+            # Waiting for a later stage sends the order again, so only the first answer can tell.
+            return new.model_copy(update={"replayed": old.replayed})
+
+        news = news[: len(self.orders)]  # The answer to a salt says nothing.
+        self.payments = [merge(*pair) for pair in zip(self.payments or news, news, strict=True)]
+
+    def _raise_for_failure(self) -> None:
+        states = [payment.state for payment in self.payments]
+        failed = [it for it in states if it not in ("in_flight", "credited", "cancelled")]
+        if not failed:
+            return
+        if "not_kept" in failed:
+            raise NotKept("not_kept", "the outcome is no longer kept, and may be a payment", self)
+        if len(failed) < len(states):
+            detail = f"{len(failed)} of {len(states)} orders failed, and the others stand"
+            raise PartlyPaid("partly_paid", detail, self)
+        if failed[0] == "conflict":
+            raise Conflict("conflict", "another order took the nonce", self)
+        if failed[0] == "returned":
+            raise Returned("no_such_payee", "the payer has the money again", self)
+        record = self.payments[0].record
+        raise Declined((record and record.reason) or "declined", "no money moved", self)
 
 
 class Client:
@@ -64,33 +108,51 @@ class Client:
         return self._nodes.current
 
     def sign(self, key: Key, *orders: Order, timeout: float | None = None) -> Submission:
-        """Signs orders whose payers share an owner and a shard. It does not send them."""
+        """Signs orders whose payers share an owner. It does not send them."""
         body = self._sign(key, "orders", orders, self._deadline(timeout))
         return Submission(orders, Call("payments", body))
+
+    def sign_salted(
+        self, key: Key, transfer: Transfer, *, timeout: float | None = None
+    ) -> Submission:
+        """Signs a transfer for a nonce that another process may have picked too.
+
+        If that process's transfer takes the nonce, this one gets `Conflict` even if they are
+        identical. The salt is random, so only this very submission can be sent again.
+        """
+        fields = {"payee": transfer.payer, "amount": 1, "reference": secrets.token_bytes(16)}
+        salted = self.sign(key, transfer, transfer.model_copy(update=fields), timeout=timeout)
+        return Submission([transfer], salted._call)
 
     def submit(
         self, submission: Submission, wait_for: Stage = "credited", *, timeout: float | None = None
     ) -> list[Payment]:
-        """Sends orders until all reach the stage, or raises `Refused`, `Unknown` or `Pending`.
+        """Sends orders until all reach the stage. It returns only if none has failed.
+
+        It raises `Refused`, `Unknown` or `Pending` if it cannot get that far, and `NotPaid`,
+        `PartlyPaid` or `NotKept` for an outcome other than success. A batch is not atomic.
 
         Repeating it is always safe. If the same orders may have been sent in some other way, as
         before a restart, then `Refused` says nothing of that.
         """
+        model.check_stage(wait_for)
         signed = submission._call
         call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
         answers = self._nodes.answers(call, model.Payments, self._deadline(timeout))
         try:
-            while not submission.has_reached(wait_for):
-                news = next(answers).payments
-                known = zip(submission.payments or news, news, strict=True)
-                submission.payments = [old if new.state == "unknown" else new for old, new in known]
+            while not submission._is_wait_over(wait_for):
+                submission._note(next(answers).payments)
         except KedgeError as error:
-            failure = Pending if submission.has_reached("acknowledged") else _failure(call)
+            failure = Pending if submission._is_wait_over("acknowledged") else _failure(call)
             raise failure(error.reason, error.detail, submission) from None
+        submission._raise_for_failure()
         return submission.payments
 
     def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
-        """Races a payment for its nonce, and gives whichever won. That answer is definite."""
+        """Races a payment for its nonce, and gives whichever won. That answer is definite.
+
+        If a transfer won, it may be another process's. Submitting your own again tells.
+        """
         deadline = self._deadline(timeout)
         body = self._sign(key, "orders", [Cancellation(payer=payer, nonce=nonce)], deadline)
         del body["orders"]

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from .client import Submission
+    from .model import Payment
 
 
 class KedgeError(Exception):
@@ -19,6 +20,14 @@ class KedgeError(Exception):
         return f"{self.reason}: {self.detail}"
 
 
+class InvalidArgument(KedgeError):
+    """An argument is no good. Nothing was sent."""
+
+    def __init__(self, detail: str) -> None:
+        super().__init__("invalid_argument", detail)
+        self.args = (detail,)
+
+
 class Refused(KedgeError):
     """No attempt had any effect, or ever will."""
 
@@ -29,6 +38,39 @@ class Unknown(KedgeError):
 
 class Pending(KedgeError):
     """It is acknowledged and will go on, but did not reach the stage in time."""
+
+
+class NotPaid(KedgeError):
+    """The nonce is used, and the payee did not get the money. Paying again is safe."""
+
+    @property
+    def payment(self) -> "Payment":
+        """The ledger's answer. For a batch, all of whose orders failed, it is the first order's."""
+        assert self.submission is not None
+        return self.submission.payments[0]
+
+
+class Declined(NotPaid):
+    """No money moved. `reason` says why, such as `insufficient_funds`."""
+
+
+class Returned(NotPaid):
+    """The payee does not exist, and the payer has the money again."""
+
+
+class Conflict(NotPaid):
+    """Another order took the nonce. The record of `payment` is that order's."""
+
+
+class NotKept(KedgeError):
+    """The nonce is used, and its outcome is pruned. It may have been paid: go by your own books."""
+
+
+class PartlyPaid(KedgeError):
+    """Some orders of a batch took effect, and some did not. Signing all of them again pays twice.
+
+    `submission.payments` has the state of each.
+    """
 
 
 class ReadFailed(KedgeError):

@@ -1,8 +1,22 @@
 """What is sent and received. Each is the schema of the same name in `/v1/openapi.json`."""
 
-from typing import Annotated, Literal
+import re
+from typing import Annotated, Any, Literal, Self, get_args
+from uuid import UUID
 
-from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializer
+from pydantic import (
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    ModelWrapValidatorHandler,
+    PlainSerializer,
+    ValidationError,
+    ValidationInfo,
+    model_validator,
+)
+
+from .errors import InvalidArgument
 
 Stage = Literal["acknowledged", "final", "credited"]
 State = Literal[
@@ -21,14 +35,57 @@ AccountId = Annotated[int, Field(ge=0, lt=2**40)]
 Nonce = Annotated[int, Field(ge=0, lt=2**64)]
 Amount = Annotated[int, Field(ge=0, lt=2**64), PlainSerializer(str, when_used="json")]
 PublicKey = Annotated[bytes, Field(min_length=32, max_length=32)]
-Reference = Annotated[bytes, Field(max_length=16), AfterValidator(lambda it: it.ljust(16, b"\0"))]
+
+UUID_TEXT = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
+
+
+def reference(value: bytes | str | UUID) -> bytes:
+    """The 16 bytes that a reference is signed as. A short one is padded with zeros.
+
+    A `str` is text, in UTF-8, and never hexadecimal. Only a UUID with its hyphens, which is too long
+    to be text, stands for its 16 bytes.
+    """
+    if isinstance(value, str):
+        value = UUID(value) if UUID_TEXT.fullmatch(value) else value.encode()
+    if isinstance(value, UUID):
+        return value.bytes
+    if not isinstance(value, bytes) or len(value) > 16:
+        raise InvalidArgument(f"a reference is a UUID, or up to 16 bytes of text or data: {value!r}")
+    return value.ljust(16, b"\0")
+
+
+def _read_reference(value: Any, info: ValidationInfo) -> Any:
+    """JSON has a reference in hexadecimal, like all bytes."""
+    return value if info.mode == "json" else reference(value)
+
+
+Reference = Annotated[bytes, Field(min_length=16, max_length=16), BeforeValidator(_read_reference)]
 
 
 class Model(BaseModel):
     model_config = ConfigDict(frozen=True, val_json_bytes="hex", ser_json_bytes="hex")
 
 
-class Transfer(Model):
+class Signable(Model):
+    """What callers build. A mistake in it is an `InvalidArgument`, and a node's is not."""
+
+    @model_validator(mode="wrap")
+    @classmethod
+    def _check(
+        cls, fields: Any, build: ModelWrapValidatorHandler[Self], info: ValidationInfo
+    ) -> Self:
+        if info.mode == "json":
+            return build(fields)
+        if isinstance(fields, dict) and (unknown := fields.keys() - cls.model_fields.keys()):
+            raise InvalidArgument(f"{cls.__name__} has no field {min(unknown)}")
+        try:
+            return build(fields)
+        except ValidationError as error:
+            flaws = (f"{'.'.join(map(str, it['loc']))}: {it['msg']}" for it in error.errors())
+            raise InvalidArgument("; ".join(flaws)) from None
+
+
+class Transfer(Signable):
     """An order to move money. (payer, nonce) is its idempotency key."""
 
     kind: Literal["pay"] = "pay"
@@ -39,7 +96,7 @@ class Transfer(Model):
     reference: Reference = bytes(16)
 
 
-class Cancellation(Model):
+class Cancellation(Signable):
     """An order that takes a nonce and does nothing, so that no transfer can."""
 
     kind: Literal["cancel"] = "cancel"
@@ -50,7 +107,7 @@ class Cancellation(Model):
 Order = Transfer | Cancellation
 
 
-class Opening(Model):
+class Opening(Signable):
     """A new account, and the public key that will spend from it."""
 
     account: AccountId
@@ -90,16 +147,32 @@ class Payment(Model):
 
     state: State
     is_final: bool
+    replayed: bool = False
+    """Whether an earlier attempt had brought the same order: another call's, or one of this
+    submission's own whose answer was lost. If it is false, this submission made the payment."""
     record: Record | None = None
     delivery: Record | None = None
 
     def has_reached(self, stage: Stage) -> bool:
-        """Whether there is nothing more to wait for, which is also so of a decline."""
+        """Whether the money has come that far. It is false of a payment that has failed.
+
+        Ship only at `credited`: a payment that is acknowledged, or final, can still be returned.
+        """
+        return self.state in ("in_flight", "credited") and self.is_wait_over(stage)
+
+    def is_wait_over(self, stage: Stage) -> bool:
+        """Whether there is nothing more to wait for, which is also so of a failure."""
+        check_stage(stage)
         if self.state in ("unknown", "unused"):
             return False
         if self.state in ("conflict", "not_kept") or stage == "acknowledged":
             return True
         return self.is_final if stage == "final" else self.state != "in_flight"
+
+
+def check_stage(stage: Stage) -> None:
+    if stage not in get_args(Stage):
+        raise InvalidArgument(f"a stage is one of {', '.join(get_args(Stage))}, not {stage!r}")
 
 
 class Payments(Model):

@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar
 import httpx
 from pydantic import ValidationError
 
-from .errors import KedgeError, Pruned
+from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
 
 # These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
@@ -38,9 +38,12 @@ class Cluster:
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
-        file = tomllib.loads(Path(path).read_text())
-        authority = (Path(path).parent / file["authority"]).resolve(strict=True)
-        return cls(file["nodes"], authority, file["token"])
+        try:
+            file = tomllib.loads(Path(path).read_text())
+            authority = (Path(path).parent / file["authority"]).resolve(strict=True)
+            return cls(file["nodes"], authority, file["token"])
+        except (OSError, ValueError, KeyError) as error:
+            raise InvalidArgument(f"{path} is not the path of a cluster.toml: {error!r}") from None
 
 
 @dataclass

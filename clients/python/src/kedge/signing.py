@@ -9,6 +9,7 @@ from typing import Any, Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .errors import InvalidArgument
 from .model import Cancellation, Opening, Order, Transfer
 
 MAX_BATCH = 4096
@@ -21,6 +22,8 @@ class Key:
     """A secret key. Its files are those of `kedge key new`."""
 
     def __init__(self, secret: bytes) -> None:
+        if not isinstance(secret, bytes) or len(secret) != 32:
+            raise InvalidArgument("a secret key is 32 bytes")
         self._key = Ed25519PrivateKey.from_private_bytes(secret)
         self.public: bytes = self._key.public_key().public_bytes_raw()
 
@@ -32,8 +35,10 @@ class Key:
     def load(cls, path: str | Path) -> Self:
         try:
             return cls(bytes.fromhex(Path(path).read_text()))
-        except ValueError:
-            raise ValueError(f"{path} is not a key; `kedge key new` makes one") from None
+        except OSError as error:
+            raise InvalidArgument(f"cannot read a key: {error}") from None
+        except (ValueError, InvalidArgument):
+            raise InvalidArgument(f"{path} is not a key; `kedge key new` makes one") from None
 
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
@@ -43,16 +48,17 @@ class Key:
 
     def sign(self, ledger_id: bytes, name: Name, items: Items) -> dict[str, Any]:
         """The body of a request that carries these items."""
+        signature = self._key.sign(signing_bytes(ledger_id, name, items))
         return {
             name: [item.model_dump(mode="json") for item in items],
             "signer": self.public.hex(),
-            "signature": self._key.sign(signing_bytes(ledger_id, name, items)).hex(),
+            "signature": signature.hex(),
         }
 
 
 def signing_bytes(ledger_id: bytes, name: Name, items: Items) -> bytes:
     if not 1 <= len(items) <= MAX_BATCH:
-        raise ValueError(f"one signature covers 1 to {MAX_BATCH} items, not {len(items)}")
+        raise InvalidArgument(f"one signature covers 1 to {MAX_BATCH} items, not {len(items)}")
     head = f"kedge/{name}\0".encode() + ledger_id + struct.pack("<BI", 1, len(items))
     return head + b"".join(_encode(item) for item in items)
 
@@ -65,3 +71,4 @@ def _encode(it: Order | Opening) -> bytes:
             return struct.pack("<B2Q", 1, it.payer, it.nonce)
         case Opening():
             return struct.pack("<Q32s", it.account, it.owner)
+    raise InvalidArgument(f"{it!r} is neither an order nor an opening")

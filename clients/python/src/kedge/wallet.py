@@ -1,16 +1,25 @@
 """Payments from one account, with their nonces looked after."""
 
+import random
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from threading import Lock
+from uuid import UUID
 
+from . import model
 from .client import Client, Submission
-from .errors import KedgeError, Refused
+from .errors import Conflict, KedgeError, NotKept, NotPaid, Refused
 from .model import Payment, Stage, Transfer
+from .nodes import FIRST_PAUSE, LEAST_FOR_RETRY, LONGEST_PAUSE
 from .signing import Key
+
+# Gives the seconds that a call has left.
+Countdown = Callable[[], float]
 
 
 class Wallet:
-    """Keep one for each account, and share it between threads.
+    """Pays from one account. Threads may share it, and other processes may have their own.
 
     Payments are acknowledged one at a time, and then wait for their stage side by side. It keeps
     nothing on disk: to survive a restart, write the nonce down first, as examples/shop.py does.
@@ -25,16 +34,21 @@ class Wallet:
         self,
         payee: int,
         amount: int,
-        reference: bytes = b"",
+        reference: bytes | str | UUID = b"",
         wait_for: Stage = "credited",
         *,
         timeout: float | None = None,
     ) -> Payment:
-        """Makes a *new* payment, or raises `Refused`, `Unknown` or `Pending`.
+        """Makes a *new* payment, even if another call makes an identical one at the same time.
 
-        After either of the last two, give the error's `submission` to `Client.submit`. Calling
-        this again would pay twice.
+        It raises `Refused` or a `NotPaid` if the payee has certainly got nothing. After `Unknown` or
+        `Pending`, give the error's `submission` to `Client.submit`: calling this again pays twice.
         """
+        model.check_stage(wait_for)
+        reference = model.reference(reference)
+        draft = Transfer(
+            payer=self._account, nonce=0, payee=payee, amount=amount, reference=reference
+        )
         timeout = self._client.timeout if timeout is None else timeout
         deadline = time.monotonic() + timeout
 
@@ -44,28 +58,48 @@ class Wallet:
         if not self._turn.acquire(timeout=max(timeout, 0)):
             raise Refused("queue_full", "the payments before this one took all its time")
         try:
-            try:
-                payer, nonce = self._account, self._free_nonce(deadline)
-                transfer = Transfer(
-                    payer=payer, nonce=nonce, payee=payee, amount=amount, reference=reference
-                )
-                submission = self._latest = self._client.sign(self._key, transfer, timeout=left())
-            except KedgeError as error:
-                raise Refused(error.reason, f"this payment was not sent: {error.detail}") from error
-            try:
-                self._client.submit(submission, "acknowledged", timeout=left())
-            except Refused as error:
-                # The nonce is free again, so nobody is to be handed this submission.
-                self._latest = error.submission = None
-                raise
+            won = self._race(draft, left)
         finally:
             self._turn.release()
-        return self._client.submit(submission, wait_for, timeout=left())[0]
+        # The transfer is known to be this call's own, so it needs no salt from here on.
+        following = self._client.sign(self._key, *won.orders)
+        following.payments = [won.payments[0].model_copy(update={"replayed": False})]
+        return self._client.submit(following, wait_for, timeout=left())[0]
 
-    def _free_nonce(self, deadline: float) -> int:
+    def _race(self, draft: Transfer, left: Countdown) -> Submission:
+        """Gets the transfer acknowledged. It takes another nonce only after a certain conflict."""
+        backoff = FIRST_PAUSE
+        while True:
+            try:
+                return self._send_with_next_nonce(draft, left)
+            except Conflict as lost:
+                pause, backoff = random.uniform(0, backoff), min(2 * backoff, LONGEST_PAUSE)
+                # Whoever cancelled the nonce has been told that this payment will not be made.
+                is_cancelled = lost.payment.record and lost.payment.record.kind == "cancelled"
+                if is_cancelled or left() < pause + LEAST_FOR_RETRY:
+                    raise
+                time.sleep(pause)
+
+    def _send_with_next_nonce(self, draft: Transfer, left: Countdown) -> Submission:
+        try:
+            transfer = draft.model_copy(update={"nonce": self._free_nonce(left)})
+            submission = self._client.sign_salted(self._key, transfer, timeout=left())
+        except KedgeError as error:
+            raise Refused(error.reason, f"this payment was not sent: {error.detail}") from error
+        self._latest = submission
+        try:
+            self._client.submit(submission, "acknowledged", timeout=left())
+        except Refused as error:
+            # The nonce is free again, so nobody is to be handed this submission.
+            self._latest = error.submission = None
+            raise
+        return submission
+
+    def _free_nonce(self, left: Countdown) -> int:
         """A nonce that may be in use is never given out. Its payment is seen through first."""
-        nonce = self._client.account(self._account, timeout=deadline - time.monotonic()).nonce
+        nonce = self._client.account(self._account, timeout=left()).nonce
         if self._latest is None or self._latest.orders[0].nonce != nonce:
             return nonce
-        self._client.submit(self._latest, "acknowledged", timeout=deadline - time.monotonic())
+        with suppress(NotPaid, NotKept):
+            self._client.submit(self._latest, "acknowledged", timeout=left())
         return nonce + 1
