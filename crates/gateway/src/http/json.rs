@@ -82,7 +82,7 @@ impl From<Hex> for String {
     }
 }
 
-/// Orders whose payers share an owner and a shard, under one signature.
+/// Orders whose payers share an owner, under one signature. Each succeeds or fails by itself.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct PayRequest {

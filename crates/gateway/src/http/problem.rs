@@ -40,7 +40,7 @@ const STATUSES: &[(u16, &[Code], &str)] = &[
     (
         409,
         &[Code::FailedPrecondition, Code::OutOfRange],
-        "It does not fit the ledger as it stands: a nonce or a height has not been reached or is no longer kept, or the payers live on several shards.",
+        "It does not fit the ledger as it stands: a nonce or a height has not been reached or is no longer kept.",
     ),
     (413, &[], "The body is over 1 MiB."),
     (415, &[], "The body is not `application/json`."),
