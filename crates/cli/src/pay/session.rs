@@ -241,7 +241,11 @@ impl Followed {
                 self.outcome = outcome.to_string();
                 let unpaid = matches!(outcome, Outcome::Declined(_)).then_some(Unpaid::Declined);
                 self.replayed = *replayed && self.picked.is_none();
-                let replay = if self.replayed { "; it had already been made" } else { "" };
+                let replay = match outcome {
+                    _ if !self.replayed => "",
+                    Outcome::Declined(_) => "; it had already been declined",
+                    _ => "; it had already been made",
+                };
                 return (
                     "acknowledged",
                     format!("{outcome}; in block {}{replay}", recorded.place.height),
