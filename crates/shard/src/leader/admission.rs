@@ -26,7 +26,12 @@ const QUEUE_RETRY: Duration = millis(50);
 struct Waiter {
     id: RequestId,
     asked: Asked,
+    /// What this submission put in `next_nonces`. That is all that it may take out again, because
+    /// its other orders can name any payer of another shard, whose bucket may since have come here.
+    reserved: NextNonces,
 }
+
+type NextNonces = FxHashMap<AccountId, Nonce>;
 
 enum Asked {
     /// With the ascending positions of those orders that will not take their nonces by this submission.
@@ -49,7 +54,7 @@ enum Novelty {
     /// Nothing: the rest is on its way.
     Pending,
     /// Something. These payers' next nonces would move on to here.
-    New(FxHashMap<AccountId, Nonce>),
+    New(NextNonces),
     /// It cannot be told yet.
     Early(Gap),
 }
@@ -62,7 +67,7 @@ pub(crate) struct Admission {
     /// Orders and openings that waiters have asked about.
     pending: u64,
     /// The next nonce of each payer who has orders that are drafted or proposed.
-    next_nonces: FxHashMap<AccountId, Nonce>,
+    next_nonces: NextNonces,
 }
 
 impl Admission {
@@ -139,9 +144,7 @@ impl Admission {
         while let Some((_, waiters)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
             for waiter in waiters {
                 self.pending -= waiter.asked.len();
-                if let Asked::Orders(orders, _) = &waiter.asked {
-                    orders.iter().for_each(|order| self.forget_nonce(order.id()));
-                }
+                self.release(&waiter.reserved);
                 waiter.answer(context, chain);
             }
         }
@@ -164,24 +167,24 @@ impl Admission {
         room: &Room,
         submission: Submission,
     ) -> Vec<OrderId> {
-        let id = submission.id;
+        let (id, mut awaited) = (submission.id, Vec::new());
         match self.judge(context, chain, room, &submission.input) {
             Err(Refusal::NoSuchAccount(account)) => context.act(Action::ConfirmAbsent(id, account)),
             Err(refusal) => context.fail(id, refusal),
             Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
-            Ok((Novelty::Applied, asked)) => Waiter { id, asked }.answer(context, chain),
-            Ok((Novelty::Pending, asked)) => self.wait(Waiter { id, asked }),
-            Ok((Novelty::New(next_nonces), asked)) => {
-                self.draft(submission.input);
-                self.wait(Waiter { id, asked });
-                self.next_nonces.extend(&next_nonces);
+            Ok((Novelty::Applied, asked)) => Waiter::new(id, asked).answer(context, chain),
+            Ok((Novelty::Pending, asked)) => self.wait(Waiter::new(id, asked)),
+            Ok((Novelty::New(reserved), asked)) => {
+                self.next_nonces.extend(&reserved);
                 if !self.early.is_empty() {
-                    let next = |(payer, nonce)| OrderId { payer, nonce };
-                    return next_nonces.into_iter().map(next).collect();
+                    awaited
+                        .extend(reserved.iter().map(|(&payer, &nonce)| OrderId { payer, nonce }));
                 }
+                self.draft(submission.input);
+                self.wait(Waiter { id, asked, reserved });
             }
         }
-        Vec::new()
+        awaited
     }
 
     fn judge(
@@ -219,6 +222,7 @@ impl Admission {
 
     /// Admits only orders that will take their nonces, or whose nonces are taken by then. Payers who
     /// live elsewhere are passed over: a move may have parted them since they were signed for.
+    /// Nothing about those has been checked, not even their owner, so nothing here may depend on them.
     fn judge_orders(
         &self,
         chain: &Chain,
@@ -247,7 +251,8 @@ impl Admission {
                 return Err(Refusal::NotOwner(id.payer));
             }
             let next = moved.get(&id.payer).or(self.next_nonces.get(&id.payer));
-            let next = next.copied().unwrap_or(payer.nonce);
+            // An order that was passed over executes after all if its payer arrives first.
+            let next = next.map_or(payer.nonce, |&next| next.max(payer.nonce));
             if id.nonce > next {
                 return Ok(Novelty::Early(Gap { early: id, next }));
             }
@@ -284,9 +289,12 @@ impl Admission {
         last.expect("what is pending is in a draft or a proposal").push(waiter);
     }
 
-    fn forget_nonce(&mut self, applied: OrderId) {
-        if self.next_nonces.get(&applied.payer) == Some(&applied.nonce.next()) {
-            self.next_nonces.remove(&applied.payer);
+    /// Forgets the payers for whom no later submission has reserved a nonce.
+    fn release(&mut self, reserved: &NextNonces) {
+        for (payer, next) in reserved {
+            if self.next_nonces.get(payer) == Some(next) {
+                self.next_nonces.remove(payer);
+            }
         }
     }
 }
@@ -318,6 +326,11 @@ impl Asked {
 }
 
 impl Waiter {
+    /// One that adds nothing to the log.
+    fn new(id: RequestId, asked: Asked) -> Self {
+        Self { id, asked, reserved: NextNonces::default() }
+    }
+
     /// Answers from the state alone, so the first answer and every later one show the same record.
     fn answer(self, context: &mut Context, chain: &Chain) {
         let action = match self.asked {

@@ -14,6 +14,7 @@ mod overload;
 mod retention;
 mod rollback;
 mod seeds;
+mod strangers;
 
 use std::time::Duration;
 
