@@ -42,7 +42,8 @@ fn answer_once(history: &History, view: &View, query: &Query) -> Result<Reply> {
             return Err(Refusal::TooLarge);
         }
         Query::AccountsAt { height, ref accounts } => {
-            let standing = |&account| past.standing(account, past.sealed(height)?);
+            let height = past.sealed(height)?;
+            let standing = |&account| past.standing(account, height);
             Reply::Standings(accounts.iter().map(standing).collect::<Result<_>>()?)
         }
         Query::SnapshotAt(height) => Reply::Snapshot(past.snapshot(height)?),
