@@ -203,11 +203,13 @@ impl Judge<'_> {
             }
             (Input::Move(order), Reply::Done) => {
                 let Move { destination, buckets } = &order.signed.body;
-                let has_left =
-                    |&(bucket, epoch): &(_, Epoch)| match self.shard.stay(bucket, epoch)? {
-                        (start, _) if *destination == self.shard.id => Some(start),
-                        (_, end) => end,
-                    };
+                let has_left = |&(bucket, epoch): &(_, Epoch)| match self.shard.stay(bucket, epoch)
+                {
+                    Some((start, _)) if *destination == self.shard.id => Some(start),
+                    Some((_, end)) => end,
+                    // It was another shard's to hand over, and this one has heard that it did.
+                    None => holds(self.model.home(bucket, epoch.next()).is_some()),
+                };
                 buckets.iter().map(has_left).collect()
             }
             _ => None,

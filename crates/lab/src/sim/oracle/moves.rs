@@ -37,7 +37,11 @@ impl Judge<'_> {
             Request::Submit(input) => holds(match input.as_ref() {
                 Input::Orders(signed) => signed.body.0.iter().all(|it| is_real(it.id().payer)),
                 Input::Openings(signed) => signed.body.0.iter().any(|it| is_real(it.account)),
-                _ => false,
+                Input::Move(order) => order.signed.body.buckets.iter().any(|&(bucket, epoch)| {
+                    let was_there = self.model.home(bucket, epoch) == Some(home.shard);
+                    was_there && epoch == home.epoch && home.shard != self.shard.id
+                }),
+                Input::Bundle(_) | Input::Homes(_) => false,
             }),
             &Request::Query(Query::Statement { account, from, .. }) => {
                 holds(is_real(account) && from.epoch == home.epoch && home.shard != self.shard.id)
