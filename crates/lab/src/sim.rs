@@ -10,6 +10,7 @@
 //! | `clients` | payments, each pursued until it is complete, and every kind of read |
 //! | `nemesis` | the faults, at random times or at the worst ones |
 //! | `liars` | what a dishonest member or verifier makes of the messages that it sends |
+//! | `hostile` | in place of the clients and the faults: signed requests with every field at its edges |
 //! | `oracle` | the promises, checked as things happen and again over the whole history |
 //! | `run` | a storm, then a calm in which everything must complete, then an audit |
 //!
@@ -21,6 +22,7 @@ mod audit;
 mod clients;
 mod coverage;
 mod dice;
+mod hostile;
 mod liars;
 mod nemesis;
 mod operator;
@@ -60,6 +62,9 @@ pub struct Options {
     /// Print every event to stderr. It is meant for one seed.
     #[arg(long)]
     pub trace: bool,
+    /// Send hostile requests, in place of faults and honest load.
+    #[arg(long)]
+    pub hostile: bool,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -69,13 +74,14 @@ pub struct Options {
 pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let (threads, trace) = (if options.trace { 1 } else { threads }, options.trace);
+    let play = if options.hostile { play_hostile } else { play_storm };
     let (sender, outcomes) = mpsc::channel();
     let (mut seeds, mut running) = (options.seeds.clone(), BTreeMap::new());
-    let mut report = Report::default();
+    let mut report = Report { is_hostile: options.hostile, ..Report::default() };
     loop {
         for seed in seeds.by_ref().take(threads - running.len()) {
             let sender = sender.clone();
-            thread::spawn(move || sender.send((seed, run_seed(seed, trace))).is_ok());
+            thread::spawn(move || sender.send((seed, run_seed(play, seed, trace))).is_ok());
             running.insert(seed, Instant::now());
         }
         let Some((&oldest, since)) = running.first_key_value() else { return report };
@@ -89,8 +95,24 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     }
 }
 
-fn run_seed(seed: u64, trace: bool) -> Outcome {
-    let run = AssertUnwindSafe(|| Run::new(Plan::draw(seed), trace).play());
+/// Sends a ledger the hostile requests that `script` stands for, and panics if that breaks anything.
+/// It is the body of a fuzz target.
+pub fn fuzz(script: &[u8]) {
+    if let Some(failure) = hostile::play(script, false).failure {
+        panic!("{failure}");
+    }
+}
+
+fn play_storm(seed: u64, trace: bool) -> Outcome {
+    Run::new(Plan::draw(seed), trace).play()
+}
+
+fn play_hostile(seed: u64, trace: bool) -> Outcome {
+    hostile::play(&hostile::script(seed), trace)
+}
+
+fn run_seed(play: fn(u64, bool) -> Outcome, seed: u64, trace: bool) -> Outcome {
+    let run = AssertUnwindSafe(|| play(seed, trace));
     panic::catch_unwind(run).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();

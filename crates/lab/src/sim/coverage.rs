@@ -11,6 +11,9 @@ use super::{nemesis::Fault, world::Cue};
 pub(crate) enum Injected {
     #[strum(to_string = "{0}")]
     Nemesis(Fault),
+    /// A hostile request that reached a node, by its kind.
+    #[strum(to_string = "hostile_{0}")]
+    Hostile(&'static str),
     AmendmentForged,
     AmendmentReplayed,
     AmendmentRival,
@@ -36,6 +39,7 @@ pub(crate) enum Injected {
     MessageLost,
     NodeRelocated,
     PowerLossWhileStarting,
+    RequestStoppedAtGateway,
     ShardAdmitted,
     Siege,
     VerifierAdmitted,

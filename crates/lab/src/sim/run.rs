@@ -57,6 +57,10 @@ impl Run {
 
     pub(super) fn play(mut self) -> Outcome {
         let result = self.play_phases();
+        self.conclude(result)
+    }
+
+    pub(super) fn conclude(self, result: Check) -> Outcome {
         let mut world = self.world;
         world.nodes().into_iter().for_each(|node| world.collect_counters(node));
         world.paths.add(Path::SimulatedSeconds, world.now.as_secs());

@@ -7,21 +7,38 @@ use super::{Check, Plan, Run, committee};
 use crate::sim::{
     Options,
     agenda::{Time, seconds},
-    run, run_seed,
+    play_hostile, play_storm, run,
 };
 
 #[test]
 fn every_promise_holds_in_a_few_dozen_storms() {
-    let options = Options { seeds: 0..36, trace: false, threads: None };
+    let options = Options { seeds: 0..36, trace: false, hostile: false, threads: None };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let outcomes = [100, 101, 102, 103].map(|seed| run_seed(seed, false));
-    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| run_seed(seed, false)));
+    let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, false));
+    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, false)));
     assert_ne!(outcomes[0].digest, outcomes[1].digest);
+}
+
+#[test]
+fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
+    let options = Options { seeds: 0..36, trace: false, hostile: true, threads: None };
+    let report = run(&options, &ProgressBar::hidden());
+    assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
+    // Requests that were all refused would show nothing.
+    let records = ["paid", "credited", "returned", "no_funds", "cancelled", "opened", "adopted"];
+    for path in records.map(|it| format!("records_{it}")) {
+        assert!(report.paths.contains_key(&path), "nothing leads to {path}:\n{report}");
+    }
+}
+
+#[test]
+fn a_hostile_script_replays_exactly() {
+    assert_eq!(play_hostile(100, false), play_hostile(100, false));
 }
 
 /// An operator who vouches for an empty disk is outside the fault model, and does lose a payment.
