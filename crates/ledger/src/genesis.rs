@@ -35,6 +35,7 @@ impl Limits {
 
     /// Whether two full bundles, each with the longest possible evidence, fit a block, and nothing
     /// exceeds the maximum.
+    #[expect(clippy::arithmetic_side_effects, reason = "`bundle_receipts` is bounded first")]
     fn are_workable(&self) -> bool {
         const EVIDENCE_BYTES: u64 = 4096;
         // A hand-over is one byte longer. The longest evidence leaves room for that.

@@ -80,6 +80,7 @@ impl Size {
 impl Add for Size {
     type Output = Self;
 
+    #[expect(clippy::arithmetic_side_effects, reason = "a size is measured, and never decoded")]
     fn add(self, other: Self) -> Self {
         Self { operations: self.operations + other.operations, bytes: self.bytes + other.bytes }
     }
@@ -141,7 +142,7 @@ impl<I: AsRef<Input>> Piece<I> {
     pub fn size(&self) -> Size {
         let inputs: Size = self.inputs.iter().map(|input| input.as_ref().size()).sum();
         let frame = encoded_length(&(self.time, &self.busy, 0u32));
-        Size { operations: inputs.operations.max(1), bytes: frame + inputs.bytes }
+        inputs + Size { operations: u64::from(inputs.operations == 0), bytes: frame }
     }
 }
 

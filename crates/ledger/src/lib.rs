@@ -14,6 +14,7 @@
 //! A bucket travels the same way, as a [`HandOver`] in a bundle.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod account;
 mod amendment;

@@ -69,7 +69,7 @@ impl MapPage {
         shard: ShardId,
         map: &BucketMap,
     ) -> impl Iterator<Item = (BucketId, Home)> {
-        let first = u64::from(position) * Self::LINES as u64;
+        let first = u64::from(position).saturating_mul(Self::LINES as u64);
         let lines = (first..).map_while(|number| BucketId::new(number).ok()).zip(self.0);
         lines.filter(move |&(id, home)| home.shard == shard && home.epoch > map.home(id).epoch)
     }

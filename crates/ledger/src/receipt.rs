@@ -87,7 +87,7 @@ impl Bundle {
 
     /// The number of the first receipt after these.
     pub fn end(&self) -> Sequence {
-        Sequence(self.first.0.saturating_add(self.count() as u64))
+        self.first.plus(self.count() as u64)
     }
 
     /// The money in it.
@@ -111,7 +111,7 @@ impl Tally {
     pub(crate) fn add(&mut self, amount: Amount) -> Sequence {
         let sequence = self.count;
         self.count = sequence.next();
-        self.amount += u128::from(amount);
+        self.amount = self.amount.checked_add(amount.into()).expect("there are under 2^64 amounts");
         sequence
     }
 }

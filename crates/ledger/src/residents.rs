@@ -75,6 +75,7 @@ impl Residents {
         Parcel { hand_over, first, accounts, is_last: rest.next().is_none() }
     }
 
+    #[expect(clippy::arithmetic_side_effects, reason = "it counts slots, which have 28 bits")]
     pub(crate) fn set(&mut self, slot: u32, account: Option<Account>) {
         let before = self.slots.set(slot, account);
         self.count = self.count + u32::from(account.is_some()) - u32::from(before.is_some());
@@ -124,7 +125,7 @@ impl BorshDeserialize for Residents {
                 return Err(io::Error::other("a slot is out of order, or out of range"));
             }
             residents.set(slot, Some(account));
-            next = slot + 1;
+            next = slot.saturating_add(1);
         }
         Ok(residents)
     }
@@ -216,6 +217,7 @@ impl Staged {
     }
 
     /// Gives whether the slots were in order.
+    #[expect(clippy::arithmetic_side_effects, reason = "`total` is a sum of at most 2^28 amounts")]
     fn add(&mut self, accounts: &[(u32, Account)]) -> bool {
         for &(slot, account) in accounts {
             if !(self.next..BucketId::SLOTS).contains(&slot) {

@@ -51,7 +51,7 @@ pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
 /// A machine that is named after `node`, with this port for peers and the next for clients.
 pub fn location(node: NodeId, port: u16) -> Location {
     let at = |port| format!("{node}:{port}").try_into().expect("a node's name is a host's");
-    Location { peers: at(port), clients: at(port + 1) }
+    Location { peers: at(port), clients: at(port.wrapping_add(1)) }
 }
 
 /// Gives `state` the accounts of all the buckets that `block` handed over to its shard.

@@ -15,6 +15,9 @@ pub const BUCKETS: usize = 4096;
 /// The most shards that a ledger can grow to.
 pub const MAX_SHARDS: usize = 1024;
 
+/// How far apart the numbers of one bucket's accounts are.
+const STRIDE: u64 = BUCKETS as u64;
+
 /// A number was too large for what it names.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadNumber {
@@ -42,6 +45,9 @@ macro_rules! quantity {
 }
 
 /// A quantity that counts up from zero.
+///
+/// Nothing is ever counted to the end of the range, but anybody can name that end in a message. So
+/// these operations stop there, where there is nothing to find, and neither panic nor go round.
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
         quantity!($(#[$doc])* $name);
@@ -50,7 +56,18 @@ macro_rules! counter {
             /// The one after this.
             #[must_use]
             pub const fn next(self) -> Self {
-                Self(self.0 + 1)
+                self.plus(1)
+            }
+
+            /// The one that is `count` after this.
+            #[must_use]
+            pub const fn plus(self, count: u64) -> Self {
+                Self(self.0.saturating_add(count))
+            }
+
+            /// How far this is after `earlier`, or zero if that is in fact later.
+            pub const fn since(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
             }
         }
     };
@@ -175,19 +192,20 @@ impl AccountId {
 
     /// The bucket that holds this account.
     pub const fn bucket(self) -> BucketId {
-        BucketId((self.0 % BUCKETS as u64) as u16)
+        BucketId((self.0 % STRIDE) as u16)
     }
 
     /// This account's place in its bucket's tree.
     pub const fn slot(self) -> u32 {
-        (self.0 / BUCKETS as u64) as u32
+        (self.0 / STRIDE) as u32
     }
 }
 
 impl BucketId {
     /// The account at `slot` in this bucket.
+    #[expect(clippy::arithmetic_side_effects, reason = "32 bits and 12 bits make 44")]
     pub const fn account(self, slot: u32) -> Result<AccountId, BadNumber> {
-        AccountId::new(slot as u64 * BUCKETS as u64 + self.0 as u64)
+        AccountId::new(slot as u64 * STRIDE + self.0 as u64)
     }
 }
 
@@ -198,7 +216,7 @@ impl Seat {
     /// The seat after this one, going round.
     #[must_use]
     pub const fn next(self) -> Self {
-        Self((self.0 + 1) % SEATS as u8)
+        Self::ALL[(self.index() + 1) % SEATS]
     }
 
     /// The other four seats, starting with the next.

@@ -268,7 +268,8 @@ impl<A: PriorState> Step<'_, A> {
         if bundle.first != self.block.books.channel(source).received.count {
             return Err(Void::OutOfSequence);
         }
-        if u128::from(self.block.books.balances) + bundle.total() > self.supply.into() {
+        let room = self.supply.checked_sub(self.block.books.balances);
+        if room.is_none_or(|room| bundle.total() > room.into()) {
             return Err(Void::Impossible);
         }
         match (&bundle.hand_overs[..], &bundle.receipts[..]) {

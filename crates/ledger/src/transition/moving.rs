@@ -6,7 +6,7 @@
 //! home, and a receipt neither loops nor overtakes its bucket.
 
 use super::{PriorState, Step, Void};
-use crate::{Amount, BucketId, Epoch, Evidence, HandOver, Home, MapPage, Record, ShardId, Ticket};
+use crate::{BucketId, Epoch, Evidence, HandOver, Home, MapPage, Record, ShardId, Ticket};
 
 impl<A: PriorState> Step<'_, A> {
     /// A hand-over names the bucket's root, which is known only at a block's start.
@@ -59,7 +59,7 @@ impl<A: PriorState> Step<'_, A> {
             self.witness(hand_over.bucket);
             let (books, total) = (&mut self.block.books, hand_over.summary.total);
             books.map.learn(hand_over.bucket, Home { shard: destination, epoch: hand_over.epoch });
-            books.balances = Amount(books.balances.0 + total.0);
+            books.balances = books.balances.checked_add(total).expect("it is within the supply");
             let sequence = books.channel_mut(source).received.add(total);
             let ticket = Ticket { source, destination, sequence };
             self.block.records.push(Record::Adopted(hand_over, ticket));

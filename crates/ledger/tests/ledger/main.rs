@@ -6,4 +6,5 @@ mod genesis;
 mod roster;
 mod signatures;
 mod state;
+mod units;
 mod vectors;
