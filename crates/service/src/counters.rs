@@ -181,7 +181,8 @@ impl<K: Ord + Copy> Counters<K> {
 
     /// Counts `counter` `times` more.
     pub fn add(&mut self, counter: K, times: u64) {
-        *self.0.entry(counter).or_default() += times;
+        let count = self.0.entry(counter).or_default();
+        *count = count.saturating_add(times);
     }
 
     /// How often `counter` was counted.

@@ -8,6 +8,7 @@
 //! names a block of every shard, and each shard is asked about its block.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod counters;
 mod failure;

@@ -19,7 +19,7 @@ pub struct Waits {
     pub finality: Histogram,
 }
 
-/// Some waits.
+/// Some waits. The counts may be another node's word, so every sum of them stops at `u64::MAX`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// One for each of [`WAIT_BOUNDS_MS`], and a last for all longer waits.
@@ -32,13 +32,14 @@ impl Histogram {
     /// Counts `wait`, `times` over.
     pub fn record(&mut self, wait: Duration, times: u64) {
         let wait_us = wait.as_micros() as u64;
-        self.counts[WAIT_BOUNDS_MS.partition_point(|&it| u64::from(it) * 1000 < wait_us)] += times;
+        let bucket = WAIT_BOUNDS_MS.partition_point(|&it| u64::from(it) < wait_us.div_ceil(1000));
+        self.counts[bucket] = self.counts[bucket].saturating_add(times);
         self.sum_us = self.sum_us.saturating_add(wait_us.saturating_mul(times));
     }
 
     /// How many there are.
     pub fn count(&self) -> u64 {
-        self.counts.iter().sum()
+        self.counts.into_iter().fold(0, u64::saturating_add)
     }
 
     /// Adds what one node has counted between two readings, unless it has restarted between them.
@@ -46,9 +47,9 @@ impl Histogram {
         let pairs = || earlier.counts.iter().zip(&later.counts);
         if earlier.sum_us <= later.sum_us && pairs().all(|(earlier, later)| earlier <= later) {
             for (count, (earlier, later)) in self.counts.iter_mut().zip(pairs()) {
-                *count += later - earlier;
+                *count = count.saturating_add(later.abs_diff(*earlier));
             }
-            self.sum_us = self.sum_us.saturating_add(later.sum_us - earlier.sum_us);
+            self.sum_us = self.sum_us.saturating_add(later.sum_us.abs_diff(earlier.sum_us));
         }
     }
 
@@ -84,5 +85,14 @@ mod tests {
         assert_eq!(between.quantile_ms(0.5), None);
         between.add_between(&earlier, &later);
         assert_eq!([0.4, 0.99].map(|it| between.quantile_ms(it)), [Some(1125.0), Some(30_000.0)]);
+    }
+
+    #[test]
+    fn no_count_that_another_node_reports_overflows_a_sum() {
+        let huge = Histogram { counts: [u64::MAX; _], sum_us: u64::MAX };
+        let mut between = Histogram::default();
+        between.add_between(&Histogram::default(), &huge);
+        between.add_between(&Histogram::default(), &huge);
+        assert_eq!(between.count(), u64::MAX);
     }
 }
