@@ -41,7 +41,7 @@ impl Leader {
         height: MainHeight,
         signature: Signature,
     ) {
-        if (self.unsigned.0..=self.unsigned.0 + MAX_UNCERTIFIED).contains(&height.0) {
+        if (self.unsigned..=self.unsigned.plus(MAX_UNCERTIFIED)).contains(&height) {
             self.signatures.entry(height).or_default()[seat.index()] = Some(signature);
         }
     }

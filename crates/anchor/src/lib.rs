@@ -12,6 +12,7 @@
 //! The main shard also keeps the roster. [`Entry::Amend`] changes that, in a main block of its own.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod chain;
 mod checkpoint;

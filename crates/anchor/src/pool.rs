@@ -28,7 +28,7 @@ impl Pool {
     ) -> Result<(), CandidateError> {
         let (shard, height) = key(&candidate.header);
         let tip = tips.height(shard).ok_or(CandidateError::Unregistered)?;
-        let is_wanted = tip < height && height.0 <= tip.0 + ANCHORS_KEPT;
+        let is_wanted = tip < height && height <= tip.plus(ANCHORS_KEPT);
         if is_wanted && !self.0.contains_key(&(shard, height)) {
             candidate.check(genesis.id(), roster)?;
             self.0.insert((shard, height), candidate);

@@ -75,7 +75,7 @@ fn check_money<'a>(
     let add = |sum: u128, more| sum.checked_add(more).ok_or(Misfit::Supply);
     let (mut balances, mut sent, mut received) = (0u128, 0u128, 0u128);
     for Header { state, .. } in headers {
-        balances += u128::from(state.balances);
+        balances = add(balances, state.balances.into())?;
         sent = add(sent, state.sent)?;
         received = add(received, state.received)?;
     }

@@ -4,6 +4,9 @@
 //! own types turn into messages with `From`, and come back with `TryFrom`, which trusts nothing:
 //! every length and range is checked, and [`Malformed`] names what is wrong.
 
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
+#![cfg_attr(not(test), deny(clippy::string_slice, clippy::unwrap_used))]
+
 mod convert;
 mod error;
 mod progress;

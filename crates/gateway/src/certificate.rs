@@ -29,7 +29,7 @@ impl Certificate {
         let expiry_s = parsed.validity().not_after.timestamp().max(0) as u64;
         let pair = CertifiedKey::new(vec![certificate], any_supported_type(&key)?);
         pair.keys_match()?;
-        Ok(Self(RwLock::new((Arc::new(pair), Timestamp(expiry_s * 1_000_000)))))
+        Ok(Self(RwLock::new((Arc::new(pair), Timestamp(expiry_s.saturating_mul(1_000_000))))))
     }
 
     /// Shows `renewed` from the next handshake on. Connections that are open stay so.

@@ -9,6 +9,8 @@
 //! limit it is refused with a time to retry. The tokens share each limit, the checking of signatures,
 //! and a fixed part of the processor for reads and for refusals, so that none can starve the others.
 
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
+
 mod backend;
 mod certificate;
 mod checker;

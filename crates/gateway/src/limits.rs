@@ -255,7 +255,7 @@ impl Limits {
             ("gateway.forwarded_orders", &self.forwarded_orders, settings.forwarded_orders),
             ("gateway.forwarded_calls", &self.forwarded_calls, settings.forwarded_calls),
         ] {
-            gauges.set(name, u64::from(size) - room.free() as u64, size.into());
+            gauges.set(name, (size as usize - room.free()) as u64, size.into());
         }
     }
 

@@ -5,6 +5,8 @@
 //! that name has no business sending.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
+#![cfg_attr(not(test), deny(clippy::string_slice, clippy::unwrap_used))]
 
 use std::sync::Arc;
 
