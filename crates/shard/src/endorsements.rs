@@ -52,7 +52,7 @@ impl Endorsements {
         height: Height,
         endorsement: (Hash, Signature),
     ) -> Result<(), Diverged> {
-        if height <= chain.finality().height || height.0 > chain.sealed().0 + ANCHORS_KEPT {
+        if height <= chain.finality().height || !is_within_reach(chain, height) {
             return Ok(());
         }
         let heard = self.heard.entry(height).or_default();
@@ -81,9 +81,14 @@ impl Endorsements {
     }
 }
 
+/// Whether a colleague's block is near enough to this member's own for it to take note of.
+pub(crate) fn is_within_reach(chain: &Chain, height: Height) -> bool {
+    height <= chain.sealed().plus(ANCHORS_KEPT)
+}
+
 /// A later block could push an anchor that the log still lacks out of those that the main shard keeps.
 fn last_endorsable(chain: &Chain) -> Height {
-    chain.sealed().min(Height(chain.finality().height.0 + ANCHORS_KEPT))
+    chain.sealed().min(chain.finality().height.plus(ANCHORS_KEPT))
 }
 
 fn endorse(context: &Context, header: &Header) -> ToShard {

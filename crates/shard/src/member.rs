@@ -16,7 +16,7 @@ use crate::{
     backlog::Backlog,
     chain::{Diverged, Lookup},
     context::Context,
-    endorsements::Endorsements,
+    endorsements::{Endorsements, is_within_reach},
     leader::{Copies, Homes, Leader, Log},
     prover::Prover,
     pulls::Pulls,
@@ -341,7 +341,9 @@ impl Member {
         let Self { context, chain, endorsements, prover, leader, .. } = self;
         match message {
             ToShard::Endorsement { height, header, signature } => {
-                leader.iter_mut().for_each(|leader| leader.turns.handle_endorsement(seat, height));
+                if let Some(leader) = leader.as_mut().filter(|_| is_within_reach(chain, height)) {
+                    leader.turns.handle_endorsement(seat, height);
+                }
                 if let Err(Diverged(height)) =
                     endorsements.handle_endorsement(chain, seat, height, (header, signature))
                 {

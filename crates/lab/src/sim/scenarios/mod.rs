@@ -5,6 +5,7 @@
 
 mod backpressure;
 mod disks;
+mod extremes;
 mod failover;
 mod growth;
 mod lies;
