@@ -17,7 +17,7 @@ const JOB_BYTES: usize = 512 << 10;
 /// How long pieces that nobody waits for are left to pile up, by how many bytes they have come to. A
 /// signature costs half as much in a batch of a hundred as in a batch of six, and less again in five
 /// hundred. None waits for ever, because any piece may seal a block by overflowing it.
-const PILES: [(u64, Duration); 3] =
+const PILES: [(usize, Duration); 3] =
     [(0, millis(500)), (64 << 10, millis(25)), (128 << 10, millis(0))];
 
 /// Checks a run of committed entries.
@@ -49,14 +49,14 @@ struct Waiting {
 #[derive(Default)]
 pub(crate) struct Backlog {
     waiting: VecDeque<Waiting>,
-    bytes: u64,
+    bytes: usize,
     /// Everything up to here is checked, or is in the job.
     handed_out: LogIndex,
     job_running: bool,
     /// The last entry that is more than a piece, and so must not be left to pile up.
     urgent: LogIndex,
     /// Bytes that are neither checked nor in the job.
-    piled_bytes: u64,
+    piled_bytes: usize,
     /// Since when there have been any.
     piled_since: Moment,
     /// What this member proposed, and so need not check again. A position names one entry for ever.
@@ -99,8 +99,8 @@ impl Backlog {
         if !Entry::can_wait(&committed.payload) {
             self.urgent = position.index;
         }
-        self.bytes += committed.payload.len() as u64;
-        self.piled_bytes += if checked.is_none() { committed.payload.len() as u64 } else { 0 };
+        self.bytes += committed.payload.len();
+        self.piled_bytes += if checked.is_none() { committed.payload.len() } else { 0 };
         self.waiting.push_back(Waiting { committed, checked });
     }
 
@@ -117,7 +117,7 @@ impl Backlog {
         // A swamped member takes no more entries, so none would ever come to make these urgent.
         let is_due = self.handed_out < self.urgent
             || PILES.iter().any(|&(bytes, wait)| self.piled_bytes >= bytes && waited >= wait)
-            || self.bytes > context.settings.limits.backlog_bytes;
+            || self.bytes() > context.settings.limits.backlog_bytes;
         if self.job_running || !is_due {
             return;
         }
@@ -132,7 +132,7 @@ impl Backlog {
                 entries.push(waiting.committed.clone());
             }
         }
-        self.piled_bytes -= bytes as u64;
+        self.piled_bytes -= bytes;
         if !entries.is_empty() {
             self.job_running = true;
             context.act(Action::Check(CheckJob { genesis: context.genesis.clone(), entries }));
@@ -157,7 +157,7 @@ impl Backlog {
         let is_due = |it: &Option<Entry<Checked>>| it.as_ref().is_none_or(can_take);
         let next =
             self.waiting.pop_front_if(|waiting| waiting.checked.as_ref().is_some_and(is_due))?;
-        self.bytes -= next.committed.payload.len() as u64;
+        self.bytes -= next.committed.payload.len();
         Some((next.committed.position, next.checked?))
     }
 
@@ -168,7 +168,7 @@ impl Backlog {
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes as u64
     }
 
     fn count_through(&self, index: LogIndex) -> usize {

@@ -87,7 +87,7 @@ impl Chain {
 
     /// The last block that has been sealed.
     pub fn sealed(&self) -> Height {
-        Height(self.archived.0 + self.recent.len() as u64)
+        self.archived.plus(self.recent.len() as u64)
     }
 
     /// Whether the block after that is closed, and being hashed.
@@ -104,7 +104,9 @@ impl Chain {
     /// buckets are still on their way stays too, with all after it: audits and backups read them.
     pub fn prunable(&self, kept: u64) -> Height {
         let aged = self.archived().0.saturating_sub(kept);
-        Height(self.outbox.oldest_block().map_or(aged, |oldest| aged.min(oldest.0 - 1)))
+        Height(
+            self.outbox.oldest_block().map_or(aged, |oldest| aged.min(oldest.0.saturating_sub(1))),
+        )
     }
 
     /// The last block that is anchored, and by which main block.
@@ -269,7 +271,7 @@ impl Chain {
 
     /// The blocks that are sealed and not anchored, oldest first.
     pub(crate) fn unanchored(&self) -> impl ExactSizeIterator<Item = &Recent> {
-        self.recent.range((self.finality().height.0 - self.archived.0) as usize..)
+        self.recent.range(self.finality().height.since(self.archived) as usize..)
     }
 
     /// An unanchored block, and its witness.
@@ -293,7 +295,8 @@ impl Chain {
 
     /// The inputs' bytes in blocks that wait only for the archive.
     pub(crate) fn unarchived_bytes(&self) -> u64 {
-        self.recent_bytes() - self.unanchored().map(|recent| recent.bytes).sum::<u64>()
+        let anchored = self.recent.len() - self.unanchored().len();
+        self.recent.range(..anchored).map(|recent| recent.bytes).sum()
     }
 
     /// This shard's end of the channel with `peer`, as last anchored, with evidence.
@@ -372,7 +375,7 @@ impl Chain {
     }
 
     fn offset(&self, height: Height) -> Option<usize> {
-        height.0.checked_sub(self.archived.0 + 1)?.try_into().ok()
+        height.0.checked_sub(self.archived.next().0)?.try_into().ok()
     }
 }
 

@@ -34,6 +34,7 @@
 //! | `homes` | telling and hearing where buckets live |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod action;
 mod backlog;
@@ -43,6 +44,7 @@ mod context;
 mod departed;
 mod endorsements;
 mod entry;
+#[allow(clippy::arithmetic_side_effects, reason = "its numbers are this member's own")]
 mod hearing;
 mod leader;
 mod member;

@@ -57,9 +57,9 @@ impl Pulls {
                 (true, false) => LEADER_HOLD,
                 (true, true) => QUIET_HOLD,
             };
-            let end = held.from.0.saturating_add(held.window.into());
+            let end = held.from.plus(held.window.into());
             let ready = outbox.bundles_from(destination, held.from).take(MAX_BUNDLES);
-            let bundles: Vec<_> = ready.take_while(|it| it.claim.first.0 < end).cloned().collect();
+            let bundles: Vec<_> = ready.take_while(|it| it.claim.first < end).cloned().collect();
             if bundles.is_empty() && context.now.since(held.since) < hold {
                 return true;
             }

@@ -54,7 +54,7 @@ impl Chain {
         let Seal { position, staging } = &self.checkpointing.last_seal;
         self.open_size().operations == 0
             && self.finality().height == self.closed()
-            && (self.applied.index.0 - position.index.0 > MAX_IDLE_ENTRIES
+            && (self.applied.index.0.abs_diff(position.index.0) > MAX_IDLE_ENTRIES
                 || staging.hash != self.executor.staging().hash())
     }
 

@@ -65,7 +65,7 @@ pub(crate) struct Admission {
     drafts: VecDeque<Draft>,
     proposed: VecDeque<(LogIndex, Vec<Waiter>)>,
     /// Orders and openings that waiters have asked about.
-    pending: u64,
+    pending: usize,
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: NextNonces,
 }
@@ -96,7 +96,7 @@ impl Admission {
 
     /// How many orders are admitted and not yet acknowledged.
     pub(crate) fn pending(&self) -> u64 {
-        self.pending
+        self.pending as u64
     }
 
     /// Whether any of those are in the log.
@@ -205,7 +205,7 @@ impl Admission {
             }
             Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => return Err(Refusal::WrongRole),
         };
-        let queue_is_full = self.pending >= context.settings.limits.pending_orders.max(1);
+        let queue_is_full = self.pending() >= context.settings.limits.pending_orders.max(1);
         let verdict = match novelty {
             Novelty::Applied => Ok(()),
             _ if queue_is_full => {
@@ -317,10 +317,10 @@ fn refusal_counter(cause: Overload) -> Counter {
 }
 
 impl Asked {
-    fn len(&self) -> u64 {
+    fn len(&self) -> usize {
         match self {
-            Self::Orders(orders, _) => orders.len() as u64,
-            Self::Openings(openings) => openings.len() as u64,
+            Self::Orders(orders, _) => orders.len(),
+            Self::Openings(openings) => openings.len(),
         }
     }
 }

@@ -75,7 +75,7 @@ impl Channels {
         chain.outbox().ends().map(|(destination, end)| {
             let heard = self.credited.get(&destination).copied().unwrap_or_default();
             let credited = heard.max(chain.outbox().settled(destination));
-            (destination, end.0.saturating_sub(credited.0))
+            (destination, end.since(credited))
         })
     }
 }

@@ -15,6 +15,12 @@ pub(super) struct Submission {
     pub(super) arrived: Moment,
 }
 
+impl Submission {
+    fn operations(&self) -> usize {
+        self.input.as_ref().size().operations as usize
+    }
+}
+
 /// An order's nonce is past its payer's next.
 #[derive(Clone, Copy)]
 pub(super) struct Gap {
@@ -33,14 +39,14 @@ impl Gap {
 pub(super) struct Early {
     by_order: BTreeMap<(OrderId, RequestId), (Submission, Gap)>,
     by_arrival: BTreeMap<(Moment, RequestId), OrderId>,
-    operations: u64,
+    operations: usize,
 }
 
 impl Early {
     pub(super) fn hold(&mut self, context: &mut Context, submission: Submission, gap: Gap) {
         let limit = context.settings.limits.early_orders;
-        let operations = self.operations + submission.input.as_ref().size().operations;
-        if operations > limit || gap.early.nonce.0 - gap.next.0 > limit {
+        let operations = self.operations + submission.operations();
+        if operations as u64 > limit || gap.early.nonce.since(gap.next) > limit {
             return context.fail(submission.id, gap.refusal());
         }
         context.counters.count(Counter::SubmissionsEarly);
@@ -50,7 +56,7 @@ impl Early {
     }
 
     pub(super) fn operations(&self) -> u64 {
-        self.operations
+        self.operations as u64
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -85,7 +91,7 @@ impl Early {
     fn remove(&mut self, key: (OrderId, RequestId)) -> Option<(Submission, Gap)> {
         let (submission, gap) = self.by_order.remove(&key)?;
         self.by_arrival.remove(&(submission.arrived, submission.id));
-        self.operations -= submission.input.as_ref().size().operations;
+        self.operations -= submission.operations();
         Some((submission, gap))
     }
 }

@@ -151,7 +151,7 @@ impl Inbox {
     /// The most receipts from one source that are fetched and not credited.
     pub(crate) fn fullest(&self, chain: &Chain) -> u64 {
         let credited = |source: &Source| chain.books().channel(source.shard).received.count;
-        self.sources.iter().map(|it| it.next.0.saturating_sub(credited(it).0)).max().unwrap_or(0)
+        self.sources.iter().map(|it| it.next.since(credited(it))).max().unwrap_or(0)
     }
 
     /// Takes a bundle from each source in turn, until one does not fit or none is left.
@@ -241,9 +241,9 @@ impl Source {
             self.give_up(context);
         }
         let credited = chain.books().channel(self.shard).received.count;
-        let outstanding = self.next.0.saturating_sub(credited.0);
-        let window = u64::from(context.settings.limits.window_receipts.max(1));
-        if outstanding >= window {
+        let end = credited.plus(context.settings.limits.window_receipts.max(1).into());
+        let window = end.since(self.next.max(credited));
+        if window == 0 {
             return;
         }
         let mut settled = None;
@@ -252,13 +252,7 @@ impl Source {
             settled = chain.anchored_channel(self.shard).map(Box::new);
         }
         let is_quiet = self.is_quiet();
-        let pull = Pull {
-            from: self.next,
-            window: (window - outstanding) as u32,
-            is_quiet,
-            credited,
-            settled,
-        };
+        let pull = Pull { from: self.next, window: window as u32, is_quiet, credited, settled };
         context.send(NodeId::Shard(self.shard, self.seat), ToShard::Pull(pull));
         let hold = if is_quiet { QUIET_HOLD } else { LEADER_HOLD };
         (self.is_pulling, self.until) = (true, context.now + hold + PATIENCE);

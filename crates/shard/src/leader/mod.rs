@@ -8,12 +8,15 @@ mod copies;
 mod deliveries;
 mod departures;
 mod early;
+#[allow(clippy::arithmetic_side_effects, reason = "its numbers are its own measurements")]
 mod form;
 mod homes;
 mod inbox;
+#[allow(clippy::arithmetic_side_effects, reason = "its numbers are sizes, limits and settings")]
 mod room;
 mod rounds;
 mod stagger;
+#[allow(clippy::arithmetic_side_effects, reason = "it is given only heights near the last seal")]
 mod turns;
 
 use std::time::Duration;
@@ -231,7 +234,7 @@ impl Leader {
     }
 
     fn open_operations(&self) -> u64 {
-        self.room.operations() + self.admission.drafted().operations
+        self.room.operations().saturating_add(self.admission.drafted().operations)
     }
 
     fn is_block_empty(&self) -> bool {
