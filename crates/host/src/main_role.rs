@@ -62,7 +62,10 @@ impl MainRole {
         match notice {
             Notice::Committed(entry) => self.member.handle_committed(&entry),
             Notice::Read(id, index) => self.reads.confirm(outlet, id, index),
-            Notice::Archived(slot) => self.member.handle_archived(MainHeight(slot - 1)),
+            Notice::Archived(slot) => {
+                let height = slot.checked_sub(1).expect("slots count from 1");
+                self.member.handle_archived(MainHeight(height));
+            }
             Notice::WantCheckpoint => {
                 if let Some(checkpoint) = self.member.checkpoint() {
                     self.replica.checkpoint(Checkpoint::Main(Box::new(checkpoint)));

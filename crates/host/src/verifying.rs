@@ -16,7 +16,7 @@ type Prover = (ShardId, Seat);
 pub(crate) struct Verifying {
     verifier: Arc<Verifier>,
     queue: VecDeque<(Moment, Prover, ToVerifier)>,
-    queued_bytes: u64,
+    queued_bytes: usize,
     max_queued_bytes: u64,
     /// What each thread is working on.
     threads: Vec<Option<(Prover, Height)>>,
@@ -42,10 +42,10 @@ impl Verifying {
         if in_hand.any(|it| it == ((shard, seat), request.height)) {
             return;
         }
-        if self.queued_bytes > self.max_queued_bytes {
+        if self.queued_bytes as u64 > self.max_queued_bytes {
             return outlet.counters.count(Counter::ProofsDropped);
         }
-        self.queued_bytes += request.proof.len() as u64;
+        self.queued_bytes += request.proof.len();
         self.queue.push_back((outlet.now.moment, (shard, seat), request));
         self.start(outlet);
     }
@@ -62,19 +62,19 @@ impl Verifying {
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
-        gauges.set("verifier.queue_bytes", self.queued_bytes, self.max_queued_bytes);
+        gauges.set("verifier.queue_bytes", self.queued_bytes as u64, self.max_queued_bytes);
     }
 
     fn start(&mut self, outlet: &mut Outlet) {
         let now = outlet.now.moment;
         let is_stale = |(came, ..): &mut (Moment, _, _)| now.since(*came) > Hearing::SHELF_LIFE;
         while let Some((.., request)) = self.queue.pop_front_if(is_stale) {
-            self.queued_bytes -= request.proof.len() as u64;
+            self.queued_bytes -= request.proof.len();
             outlet.counters.count(Counter::ProofsDropped);
         }
         for (thread, slot) in (0..=u8::MAX).zip(&mut self.threads).filter(|(_, it)| it.is_none()) {
             let Some((_, prover, request)) = self.queue.pop_front() else { return };
-            self.queued_bytes -= request.proof.len() as u64;
+            self.queued_bytes -= request.proof.len();
             *slot = Some((prover, request.height));
             let verifier = self.verifier.clone();
             outlet.run(Lane::Verify(thread), move |cpu| {

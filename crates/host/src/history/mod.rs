@@ -8,6 +8,7 @@ mod pruning;
 mod query;
 mod recall;
 mod rows;
+#[allow(clippy::arithmetic_side_effects, reason = "a height is first cut down to those indexed")]
 mod visits;
 
 use std::{
@@ -104,7 +105,7 @@ impl History {
 
     /// Whether the index is behind, and the archive has the block that it needs next.
     pub(crate) fn can_index_more(&self, top: u64) -> bool {
-        let next = self.indexed.load(Ordering::Acquire) + 1;
+        let next = self.indexed().next().0;
         self.index_is_damaged.load(Ordering::Acquire)
             || (self.index.is_some() && next <= top && self.archive.contains(next))
     }
@@ -123,12 +124,12 @@ impl History {
             }
             self.index_is_damaged.store(false, Ordering::Release);
         }
-        let before = self.indexed.load(Ordering::Acquire);
-        for height in before + 1..=top.min(before + INDEX_STEP) {
+        let before = self.indexed();
+        for height in before.next().0..=top.min(before.plus(INDEX_STEP).0) {
             let Ok(anchored) = self.block(Height(height)) else { break };
             self.index_block(&anchored.block)?;
         }
-        Ok(self.indexed.load(Ordering::Acquire) - before)
+        Ok(self.indexed().since(before))
     }
 
     /// Checks some of one record, so that damage is found while colleagues can still mend it.
@@ -144,6 +145,11 @@ impl History {
     pub(crate) fn sync(&self) -> Result<()> {
         self.sync_archive()?;
         self.index.as_ref().map_or(Ok(()), |index| self.unless_damaged(index.sync()))
+    }
+
+    /// The last block that the index covers.
+    fn indexed(&self) -> Height {
+        Height(self.indexed.load(Ordering::Acquire))
     }
 
     /// A block without the accounts that it handed over.
@@ -167,7 +173,7 @@ impl History {
     /// One of the accounts that a block handed over.
     fn departed(&self, height: Height, account: AccountId) -> Result<Option<Account>, Refusal> {
         let Some(run) = self.decoded::<Guide>(height, 1)?.run_for(account) else { return Ok(None) };
-        Ok(self.decoded::<Run>(height, 2 + run)?.get(account))
+        Ok(self.decoded::<Run>(height, run.saturating_add(2))?.get(account))
     }
 
     fn decoded<T: Format>(&self, height: Height, part: u32) -> Result<T, Refusal> {
@@ -183,7 +189,7 @@ impl History {
         look: impl FnOnce(Lookups) -> Result<T>,
     ) -> Result<T, Refusal> {
         let _clearing = self.clearing.read();
-        let indexed = Height(self.indexed.load(Ordering::Acquire));
+        let indexed = self.indexed();
         let usable = indexed >= through && !self.index_is_damaged.load(Ordering::Acquire);
         let index = self.index.as_deref().filter(|_| usable).ok_or(Refusal::HistoryIncomplete)?;
         look(Lookups { index, pruned: self.pruned(), indexed }).map_err(|error| {
@@ -196,8 +202,8 @@ impl History {
     /// Indexes `block` if it is the next. Any other is left for [`index_more`](Self::index_more).
     fn index_block(&self, block: &Block) -> Result<()> {
         let height = block.header.height().0;
-        let is_next = height == self.indexed.load(Ordering::Acquire) + 1
-            && !self.index_is_damaged.load(Ordering::Acquire);
+        let is_next =
+            height == self.indexed().next().0 && !self.index_is_damaged.load(Ordering::Acquire);
         let Some(index) = self.index.as_ref().filter(|_| is_next) else { return Ok(()) };
         let inserted = rows::insert(&**index, block);
         self.unless_damaged(inserted.map(|()| self.indexed.store(height, Ordering::Release)))

@@ -267,7 +267,7 @@ impl Past<'_> {
 
     fn snapshot(&self, height: Height) -> Result<Snapshot> {
         let mut snapshot = self.view.snapshot.clone();
-        for undone in (self.sealed(height)?.0 + 1..=self.top().0).rev() {
+        for undone in (self.sealed(height)?.next().0..=self.top().0).rev() {
             let block = match self.in_memory(Height(undone))? {
                 Some(sealed) => sealed.block.clone(),
                 None => self.history.whole_block(Height(undone))?.block,
@@ -321,7 +321,7 @@ impl Past<'_> {
 
     /// A block, unless it is the archive's business.
     fn in_memory(&self, height: Height) -> Result<Option<&SealedBlock>> {
-        let offset = self.sealed(height)?.0.checked_sub(self.view.archived.0 + 1);
+        let offset = self.sealed(height)?.0.checked_sub(self.view.archived.next().0);
         Ok(offset.map(|offset| &self.view.blocks[offset as usize]))
     }
 

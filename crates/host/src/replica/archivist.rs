@@ -152,7 +152,7 @@ impl Archivist {
     fn prunable(&self) -> u64 {
         let mut pruned_by = self.pruned_by;
         pruned_by.sort_unstable();
-        let leading = self.gap().filter(|gap| *gap.start() == self.history.pruned().0 + 1);
+        let leading = self.gap().filter(|gap| *gap.start() == self.history.pruned().next().0);
         let lost = leading.map_or(0, |gap| pruned_by[SEATS - MAJORITY].min(*gap.end()));
         lost.max(self.history.file_end_through(self.released))
     }
@@ -182,7 +182,7 @@ impl Archivist {
         let (first, records) = self.fetched.take().unwrap_or_default();
         let (kind, history, top) = (self.kind.clone(), self.history.clone(), self.top);
         let mend = move || -> Result<u64> {
-            let mut mended = 0;
+            let mut mended: usize = 0;
             for (slot, parts) in (first..=top).zip(records) {
                 let Some(record) = kind.check(slot, parts) else {
                     tracing::error!(slot, "a colleague sent a record that is not the anchored one");
@@ -192,7 +192,7 @@ impl Archivist {
                 mended += 1;
             }
             history.sync_archive()?;
-            Ok(mended + history.index_more(top)?)
+            Ok(history.index_more(top)?.saturating_add(mended as u64))
         };
         outlet.run(Lane::Archive, move |_| DiskOutcome::Mended(mend()).into());
     }

@@ -12,7 +12,7 @@ use crate::{Lane, effect::Outlet, history::History};
 /// The newest, and one to fall back on. The log reaches back to the older.
 pub(super) const KEPT: usize = 2;
 /// What an entry costs in memory besides its payload.
-const ENTRY_BYTES: u64 = 64;
+const ENTRY_BYTES: usize = 64;
 /// How often a checkpoint is asked for while one is due and none has come.
 const REMINDER: Duration = Duration::from_millis(500);
 
@@ -30,13 +30,15 @@ pub(super) struct Checkpointer {
 impl Checkpointer {
     pub(super) fn new(checkpoints: Arc<Checkpoints>, interval_bytes: u64, seat: Seat) -> Self {
         // Seats start out of step, so that a majority is never busy with checkpoints at once.
-        let bytes_left = interval_bytes - interval_bytes / 5 * seat.get();
+        let bytes_left =
+            interval_bytes.saturating_sub((interval_bytes / 5).saturating_mul(seat.get()));
         let ask_at = Moment::default();
         Self { checkpoints, interval_bytes, bytes_left, ask_at, pending: None, is_writing: false }
     }
 
     pub(super) fn count(&mut self, entry: &Entry) {
-        self.bytes_left = self.bytes_left.saturating_sub(entry.payload.len() as u64 + ENTRY_BYTES);
+        self.bytes_left =
+            self.bytes_left.saturating_sub((entry.payload.len() + ENTRY_BYTES) as u64);
     }
 
     /// Has another made as soon as can be, because the last one is lost or too old for a colleague.

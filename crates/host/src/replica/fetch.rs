@@ -13,7 +13,7 @@ use crate::{Lane, effect::Outlet};
 
 /// How long a colleague gets for each chunk, and how often one is asked for.
 const PATIENCE: Duration = Duration::from_millis(500);
-const ATTEMPTS: u32 = 3;
+const ATTEMPTS: usize = 3;
 /// What a colleague sends is held in memory until it has been checked, so its size must be bounded.
 pub(super) const MAX_BYTES: usize = 16 << 30;
 
@@ -34,7 +34,7 @@ pub(super) struct Transfer {
     position: Option<Position>,
     chunks: u64,
     bytes: Vec<u8>,
-    attempts: u32,
+    attempts: usize,
     until: Moment,
 }
 
@@ -87,7 +87,7 @@ impl Fetch {
             return;
         }
         transfer.bytes.extend_from_slice(&bytes);
-        (transfer.chunks, transfer.attempts) = (index + 1, 0);
+        (transfer.chunks, transfer.attempts) = (index.saturating_add(1), 0);
         if !last {
             return transfer.ask(outlet);
         }

@@ -152,7 +152,7 @@ impl Lookout {
             let nodes = Vec::from_iter(unheard[seat.index()].iter().copied());
             nodes.chunks(MAX_ITEMS).for_each(|some| tell(outlet, seat, Reach::Try(some.to_vec())));
         }
-        *round += 1;
+        *round = round.saturating_add(1);
         (self.survey, self.due_at) = (Some(survey), now + ROUND);
     }
 

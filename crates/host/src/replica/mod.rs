@@ -53,7 +53,7 @@ use crate::{
 /// The disk's chores are looked at at least this often.
 const TICK: Duration = Duration::from_millis(250);
 /// The most requests of one colleague that wait to be served. More are dropped.
-const MAX_SERVING: u8 = 2;
+const MAX_SERVING: usize = 2;
 
 /// Something that the member on top must hear of.
 pub(crate) enum Notice {
@@ -107,7 +107,7 @@ pub(crate) struct Replica {
     checkpointer: Checkpointer,
     archivist: Archivist,
     fetch: Fetch,
-    serving: [u8; SEATS],
+    serving: [usize; SEATS],
     answer_bytes: u64,
     reserve_bytes: u64,
     disk_low: bool,

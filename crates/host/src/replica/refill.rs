@@ -17,7 +17,7 @@ use super::fetch::MAX_BYTES;
 /// How long a colleague gets for an answer.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How often it is asked, in the middle of a record. Otherwise the next is asked at once.
-const ATTEMPTS: u32 = 3;
+const ATTEMPTS: usize = 3;
 /// How long it gets for a whole record. If that was too short, the next gets twice as long.
 const FIRST_TURN: Duration = Duration::from_secs(30);
 /// The pause after a colleague had nothing, or the disk had no room.
@@ -44,7 +44,7 @@ struct Begun {
     parts: Vec<Bytes>,
     /// What they take in memory.
     bytes: usize,
-    attempts: u32,
+    attempts: usize,
     until: Moment,
 }
 
@@ -80,7 +80,7 @@ impl Refill {
         }
         let (mut records, until) = (Vec::new(), now + self.turn);
         for (part, is_last) in parts {
-            let slot = spot.height + records.len() as u64;
+            let slot = spot.height.saturating_add(records.len() as u64);
             let fresh = || Begun { slot, parts: Vec::new(), bytes: 0, attempts: 0, until };
             let begun = self.begun.get_or_insert_with(fresh);
             (begun.bytes, begun.attempts) = (begun.bytes + part.len() + size_of::<Bytes>(), 0);

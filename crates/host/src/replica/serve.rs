@@ -38,10 +38,10 @@ pub(super) fn serve(
                 (Vec::new(), Spot { height: first, part: skipped }, 0);
             while next.height <= last
                 && parts.len() < MAX_ITEMS
-                && sum <= answer_bytes
+                && sum as u64 <= answer_bytes
                 && let Some(Part { bytes, is_last }) = history.part(next)
             {
-                (next, sum) = (next.next(is_last), sum + bytes.len() as u64);
+                (next, sum) = (next.next(is_last), sum + bytes.len());
                 parts.push((bytes.into(), is_last));
             }
             Served {

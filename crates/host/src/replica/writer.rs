@@ -14,7 +14,7 @@ const STALL: Duration = Duration::from_secs(1);
 /// So should one whose syncs keep taking so many times as long as three followers do, and this much
 /// more. Each such sync is a strike, and each other one takes a strike away.
 const LAG: (u32, Duration) = (4, Duration::from_millis(100));
-const STRIKES: u8 = 4;
+const STRIKES: usize = 4;
 
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
 pub(super) struct Writer {
@@ -26,7 +26,7 @@ pub(super) struct Writer {
     last_entry: Option<LogIndex>,
     followers_took: Option<Duration>,
     is_struck: bool,
-    strikes: u8,
+    strikes: usize,
 }
 
 impl Writer {
