@@ -31,7 +31,7 @@ use super::{
     world::{Committee, Notice, Response},
 };
 
-/// How many bytes a seed stands for. They make about two hundred requests.
+/// How many bytes a seed stands for. They make two or three hundred requests.
 const SEED_BYTES: usize = 4096;
 /// The pauses between two requests, in milliseconds. Most requests overlap with the one before.
 const PAUSES_MS: [u64; 16] = [0, 0, 0, 0, 0, 0, 1, 1, 1, 2, 3, 5, 10, 30, 100, 400];
