@@ -17,6 +17,7 @@ mod init;
 mod node;
 mod operate;
 mod output;
+mod paths;
 mod pay;
 mod provision;
 mod rebalance;
@@ -32,7 +33,7 @@ mod wait;
 
 use std::{process::ExitCode, sync::LazyLock};
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
 
 /// What this was built from. A build outside a git checkout can be told with `KEDGE_COMMIT`.
@@ -186,7 +187,9 @@ fn completions(shell: Shell) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     kedge_node::prefer_cheap_handshakes();
-    match Cli::try_parse().map_or_else(|error| error.exit(), |cli| cli.command.run()) {
+    let matches = paths::local_only(Cli::command()).get_matches();
+    match Cli::from_arg_matches(&matches).map_or_else(|error| error.exit(), |cli| cli.command.run())
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output::exit_with(&error),
     }

@@ -151,6 +151,22 @@ fn a_bad_topology_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_url_is_never_taken_for_a_local_path() {
+    let folder = Folder::initialised();
+    for line in [
+        "backup s3://bucket/monday --cluster ledger/cluster.toml",
+        "restore gs://bucket/monday topology.toml --genesis ledger/operator/genesis.bin",
+        "init topology.toml --dir s3://bucket/ledger",
+        "node --config ledger/nodes/main-0 --data nfs://filer/main-0",
+        "status --cluster https://example.com/cluster.toml",
+        "key new file:///owner.key",
+    ] {
+        folder.refuse(&mut folder.kedge(line), "that is a URL");
+    }
+    succeed(&mut folder.kedge("init topology.toml --dir ./s3://meant"));
+}
+
+#[test]
 fn init_never_overwrites_a_ledger() {
     let folder = Folder::initialised();
     folder.refuse(&mut folder.kedge("init topology.toml"), "holds a ledger already");
