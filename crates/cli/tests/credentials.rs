@@ -61,6 +61,37 @@ fn a_running_node_takes_up_a_renewed_certificate_and_no_unfit_one() {
     succeed(&mut dev.kedge(&["pay", "1", "2", "5", "--wait", "final", "--timeout", "100"]));
 }
 
+#[test]
+fn a_followed_file_that_cannot_be_read_or_used_is_an_alarm_until_it_is_mended() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |name: &str| dev.path().join("nodes/main-1").join(name);
+    let log = || fs::read_to_string(dev.path().join("logs/main-1.log")).unwrap();
+    let await_alarm = |words: &str| {
+        let alarm = format!("ALARM at main-1: {words}");
+        eventually(&alarm, || status(&dev).contains(&alarm).then_some(()));
+    };
+    let await_calm = || {
+        let is_calm = |it: &str| it.contains("all 10 nodes are up") && !it.contains("ALARM");
+        eventually("no alarm is left", || is_calm(&status(&dev)).then_some(()));
+    };
+
+    // No mode keeps root out, so the file is hidden. Like a `chmod`, that changes no byte of it.
+    for name in ["tls.key", "certificate.pem", "peers.toml"] {
+        fs::rename(file(name), file("hidden")).unwrap();
+        let words = format!("cannot read {}", file(name).display());
+        await_alarm(&words);
+        assert_eq!(log().matches(&words).count(), 1);
+        fs::rename(file("hidden"), file(name)).unwrap();
+        await_calm();
+    }
+
+    let peers = fs::read(file("peers.toml")).unwrap();
+    fs::write(file("peers.toml"), "rubbish").unwrap();
+    await_alarm(&format!("cannot use {}", file("peers.toml").display()));
+    fs::write(file("peers.toml"), peers).unwrap();
+    await_calm();
+}
+
 fn issue(dev: &Dev, scope: &str, id: &str) -> Token {
     succeed(&mut dev.kedge(&["token", scope, "--id", id])).trim().parse().unwrap()
 }

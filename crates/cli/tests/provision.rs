@@ -246,6 +246,19 @@ fn the_systemd_unit_starts_a_node_of_the_example_topology() {
 }
 
 #[test]
+fn sighup_reloads_a_nodes_files_and_does_not_stop_it() {
+    let folder = Folder::initialised();
+    let mut node = Process(folder.node("main-0").stderr(Stdio::piped()).spawn().unwrap());
+    let log = Lines::of(node.0.stderr.take().unwrap());
+    log.expect("serves peers");
+    node.signal(Signal::HUP);
+    log.expect("reloaded ledger/nodes/main-0/peers.toml");
+    log.expect("reloaded ledger/nodes/main-0/certificate.pem");
+    node.signal(Signal::TERM);
+    assert!(node.wait().success());
+}
+
+#[test]
 fn bash_completes_commands_and_flags() {
     let script = succeed(&mut kedge(["completions", "bash"]));
     let folder = Folder::with("");

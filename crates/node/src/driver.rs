@@ -20,6 +20,7 @@ use crate::{
     addresses::AddressBook,
     checkers::Checkers,
     file,
+    follow::FileAlarms,
     inbox::{Arrivals, Inbox, Input},
     lanes::Lanes,
     links::Links,
@@ -121,6 +122,7 @@ pub(crate) struct Driver {
     pub(crate) book: Arc<AddressBook>,
     pub(crate) door: Arc<Door>,
     pub(crate) strain: Arc<Strain>,
+    pub(crate) file_alarms: FileAlarms,
 }
 
 impl Driver {
@@ -206,7 +208,7 @@ impl Boot {
                     self.messages_dropped += u64::from(!driver.links.send(to, message));
                 }
                 Effect::Job(job) => self.lanes.push(job).map_err(NodeError::System)?,
-                Effect::Answer(id, answer) => self.answer(&driver.links, id, answer, now),
+                Effect::Answer(id, answer) => self.answer(driver, id, answer, now),
                 Effect::Final(finality) => {
                     self.asked.stopwatch.finalize(finality.height, now);
                     // A host that replaces a diverged one starts lower, but finality never falls.
@@ -229,7 +231,7 @@ impl Boot {
 
     fn answer(
         &mut self,
-        links: &Links,
+        driver: &Driver,
         id: RequestId,
         mut answer: Result<Reply, Failure>,
         now: Moment,
@@ -240,7 +242,8 @@ impl Boot {
             Ok(Reply::Orders(answers)) => self.asked.stopwatch.acknowledge(arrived, now, answers),
             Ok(Reply::Status(status)) => {
                 self.count_into(&mut status.counters);
-                links.report(status);
+                driver.links.report(status);
+                status.alarms.extend_from_slice(&driver.file_alarms.borrow());
                 self.asked.stopwatch.report(status);
             }
             _ => {}

@@ -20,8 +20,7 @@ use crate::{
     BadSetting, Config, PkiError,
     addresses::AddressBook,
     driver::{Door, Driver, INDEX_FOLDER, Opener},
-    file,
-    follow::follow,
+    follow::follow_files,
     inbox::{Arrivals, Inbox, inbox},
     keep_off_provers,
     links::{Endpoint, Links},
@@ -66,7 +65,8 @@ pub enum NodeError {
 
 /// Runs a node until it is sent SIGTERM or SIGINT, or fails. The process must then exit.
 ///
-/// After one signal it passes its duties on first. A second one stops it at once.
+/// After one signal it passes its duties on first. A second one stops it at once. SIGHUP has
+/// it read its certificate and its peers' addresses again.
 pub fn run(config: Config) -> Result<(), NodeError> {
     process::abort_on_panic(config.data.join(INDEX_FOLDER));
     process::allow_many_files();
@@ -86,9 +86,10 @@ pub fn run(config: Config) -> Result<(), NodeError> {
 
 async fn supervise(config: Config) -> Result<(), NodeError> {
     let mut signals = StopSignals::listen().map_err(NodeError::System)?;
+    let hangups = signal(SignalKind::hangup()).map_err(NodeError::System)?;
     let (inbox, arrivals) = inbox(config.settings.links.receive_queue_bytes.get());
     let (report, mut ended) = mpsc::unbounded_channel();
-    let start = Start { config: Arc::new(config), inbox: inbox.clone(), arrivals, report };
+    let start = Start { config: Arc::new(config), inbox: inbox.clone(), arrivals, hangups, report };
     let runtime = Handle::current();
     let core = thread::Builder::new().name("core".into()).spawn(move || {
         let (_context, report) = (runtime.enter(), start.report.clone());
@@ -117,6 +118,7 @@ struct Start {
     config: Arc<Config>,
     inbox: Arc<Inbox>,
     arrivals: Arrivals,
+    hangups: Signal,
     /// The first of the core and the gateway to end ends the node.
     report: mpsc::UnboundedSender<Result<(), NodeError>>,
 }
@@ -125,7 +127,7 @@ impl Start {
     /// The ports are claimed before the disk is touched, so that a node which cannot have them
     /// changes nothing. They listen only once the host is open, so that nobody is kept waiting.
     fn run(self) -> Result<(), NodeError> {
-        let Self { config, inbox, arrivals, report } = self;
+        let Self { config, inbox, arrivals, hangups, report } = self;
         let Config { node, genesis, credentials, listen, settings, addresses, .. } = &*config;
         let tls = Tls::new(*node, credentials)?;
         let network = Network::new(genesis.clone(), &credentials.authority, &Default::default())?;
@@ -135,7 +137,7 @@ impl Start {
         let host = opener.open()?;
 
         let (peers, clients) = (peers.listen()?, clients.listen()?);
-        follow_files(&config, book.clone(), tls.clone());
+        let file_alarms = follow_files(&config, book.clone(), tls.clone(), hangups);
         let door = Door::new(inbox.clone());
         let gateway = gateway(&config, network, &tls);
         let strain = gateway.strain.clone();
@@ -146,7 +148,7 @@ impl Start {
         let endpoint = Endpoint::new(*node, genesis.clone(), tls, directory, settings.links, inbox);
         let links = Links::start(endpoint, peers, Handle::current());
         tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
-        Driver { opener, arrivals, links, book, door, strain }.run(host)
+        Driver { opener, arrivals, links, book, door, strain, file_alarms }.run(host)
     }
 }
 
@@ -154,14 +156,6 @@ fn gateway(config: &Config, network: Arc<Network>, tls: &Tls) -> kedge_gateway::
     let (genesis, settings) = (config.genesis.clone(), config.settings.gateway);
     let (certificate, strain) = (tls.certificate.clone(), Arc::default());
     kedge_gateway::Config { genesis, certificate, network, settings, strain }
-}
-
-fn follow_files(config: &Config, book: Arc<AddressBook>, tls: Tls) {
-    let path = |name| config.folder.join(name);
-    let relocate = move |[text]: [&str; 1]| Ok(book.set_listed(toml::from_str(text)?)?);
-    tokio::spawn(follow([file::PEERS].map(path), relocate));
-    let renew = move |[certificate, key]: [&str; 2]| Ok(tls.renew(certificate, key)?);
-    tokio::spawn(follow([file::CERTIFICATE, file::TLS_KEY].map(path), renew));
 }
 
 /// An address that is ours, and that refuses connections as yet.
