@@ -6,12 +6,13 @@ use std::{
     fs,
     io::Write,
     net::{SocketAddr, TcpListener, TcpStream},
+    process::Command,
 };
 
 use common::{Dev, Node, eventually, kedge, refuse, succeed};
 use kedge_client::Client;
 use kedge_service::Readiness;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 #[test]
@@ -48,6 +49,33 @@ fn stopping_ends_every_node_even_if_paused_or_started_by_somebody_else() {
     restarted.signal(Signal::STOP);
 
     assert!(dev.stop(Signal::TERM).success());
+    assert!(!dev.nodes().iter().any(Node::is_alive));
+    restarted.wait();
+}
+
+#[test]
+fn a_closed_terminal_stops_every_node_unless_dev_runs_under_nohup() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    dev.stop(Signal::TERM);
+    // These tests may be run under `nohup` themselves.
+    let under = |wrapper: &[&str], dev: &Dev| {
+        let (mut command, inner) = (Command::new("env"), dev.command());
+        command.args(wrapper).arg(inner.get_program()).args(inner.get_args());
+        command
+    };
+
+    dev.run(&mut under(&["nohup"], &dev));
+    let pid = fs::read_to_string(dev.path().join("dev.pid")).unwrap();
+    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::HUP).unwrap();
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+    assert!(dev.nodes().iter().all(Node::is_alive));
+    dev.stop(Signal::TERM);
+
+    dev.run(&mut under(&["--default-signal=HUP"], &dev));
+    let node = dev.node("shard-0-1");
+    node.kill();
+    let mut restarted = node.restart();
+    assert!(dev.stop(Signal::HUP).success());
     assert!(!dev.nodes().iter().any(Node::is_alive));
     restarted.wait();
 }

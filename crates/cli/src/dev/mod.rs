@@ -104,6 +104,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let mut signals = StopSignals::listen()?;
         tokio::select! {
             () = signals.received() => Ok(()),
+            hangup = tether::hangup() => hangup,
             Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment) => Err(error),
         }
     })

@@ -5,7 +5,8 @@
 
 use std::{
     env,
-    fs::File,
+    fs::{self, File},
+    future::pending,
     io::Write,
     path::Path,
     process::{self, Command},
@@ -16,6 +17,7 @@ use rustix::{
     fs::{FlockOperation, fcntl_lock},
     process::{Flock, FlockType, Pid, fcntl_getlk},
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 /// It is in the environment and not among the arguments, so that a node which is started again
 /// from those is free of it.
@@ -50,5 +52,17 @@ pub(crate) fn follow_parent() -> Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     ensure!(std::os::unix::process::parent_id().to_string() == parent, "`kedge dev` has ended");
+    Ok(())
+}
+
+/// Waits for SIGHUP, which a terminal sends as it closes. Under `nohup` it waits for ever.
+pub(super) async fn hangup() -> Result<()> {
+    // Listening for a signal would undo the choice to ignore it. SIGHUP is the mask's lowest bit.
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    if mask.is_some_and(|mask| u128::from_str_radix(mask.trim(), 16).is_ok_and(|it| it & 1 == 1)) {
+        return pending().await;
+    }
+    signal(SignalKind::hangup())?.recv().await;
     Ok(())
 }
