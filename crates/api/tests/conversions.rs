@@ -92,6 +92,8 @@ fn replies() -> Vec<Reply> {
         alarms: vec!["a proof was rejected".into()],
         leader: Some(Seat::ALL[0]),
         leading: true,
+        refusing: Some("the disk is nearly full".into()),
+        linked: vec![Seat::ALL[0], Seat::ALL[3]],
         term: 2,
         sealed: Height(5),
         anchored: Height(4),

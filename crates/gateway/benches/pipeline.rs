@@ -105,6 +105,8 @@ impl Rhythm {
             gauges: Default::default(),
             waits: Default::default(),
             certificate_expiry: None,
+            refusing: None,
+            linked: Vec::new(),
         }
     }
 }

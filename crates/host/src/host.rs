@@ -257,6 +257,8 @@ impl Host {
             gauges: Gauges::default(),
             waits: Default::default(),
             certificate_expiry: None,
+            refusing: None,
+            linked: Vec::new(),
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);

@@ -23,6 +23,11 @@ pub struct Status {
     pub leader: Option<Seat>,
     /// Whether it leads, and has applied all that earlier leaders committed.
     pub leading: bool,
+    /// Why it refuses every new order, if it leads a shard and does, in words.
+    pub refusing: Option<String>,
+    /// The colleagues to which it has a connection open.
+    #[serde(default)]
+    pub linked: Vec<Seat>,
     /// Its committee's term, as far as it knows.
     pub term: u64,
     /// A shard member's last sealed block.

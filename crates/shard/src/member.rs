@@ -8,7 +8,7 @@ use kedge_ledger::{
     SecretKey, ShardId, Ticket, Timestamp, Verdict,
 };
 use kedge_proof::Cost;
-use kedge_service::{Counter, Counters, Gauges, Refusal, Reply, RequestId};
+use kedge_service::{Counter, Counters, Gauges, Overload, Refusal, Reply, RequestId};
 use kedge_wire::{Moving, Pulse, ToShard};
 
 use crate::{
@@ -319,6 +319,11 @@ impl Member {
     /// The last proof of this shard that a verifier rejected, and when.
     pub fn last_rejection(&self) -> Option<&(Moment, String)> {
         self.last_rejection.as_ref()
+    }
+
+    /// Why it refuses every new order, if it leads and does.
+    pub fn obstacle(&self) -> Option<Overload> {
+        self.leader.as_ref()?.obstacle()
     }
 
     /// How often things have happened.

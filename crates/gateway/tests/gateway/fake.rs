@@ -186,6 +186,8 @@ impl World {
             gauges: Default::default(),
             waits: Default::default(),
             certificate_expiry: None,
+            refusing: None,
+            linked: Vec::new(),
         }
     }
 

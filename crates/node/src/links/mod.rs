@@ -160,6 +160,9 @@ impl Links {
         self.count_into(&mut status.counters);
         self.gauge(&mut status.gauges);
         self.endpoint.tls.report(status);
+        let up =
+            self.outbound.iter().filter(|(to, link)| to.1 == Traffic::Consensus && link.is_up());
+        status.linked = up.filter_map(|(&(peer, _), _)| self.endpoint.node.seat_of(peer)).collect();
     }
 
     fn count_into(&self, counters: &mut Counters) {

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -48,6 +48,7 @@ pub(super) struct Outbound {
     sender: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicU64>,
     limit_bytes: u64,
+    is_up: Arc<AtomicBool>,
 }
 
 struct Queued {
@@ -68,9 +69,16 @@ impl Outbound {
         let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
         let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
         let caller = endpoint.caller(peer).subscribe();
-        let link = Link { endpoint, peer, traffic, caller, queue, complaint: None };
+        let is_up = Arc::<AtomicBool>::default();
+        let link =
+            Link { endpoint, peer, traffic, caller, queue, is_up: is_up.clone(), complaint: None };
         runtime.spawn(link.run());
-        Self { sender, queued_bytes, limit_bytes }
+        Self { sender, queued_bytes, limit_bytes, is_up }
+    }
+
+    /// Whether the peer has shaken hands, and the connection has not been found broken since.
+    pub(super) fn is_up(&self) -> bool {
+        self.is_up.load(Ordering::Relaxed)
     }
 
     pub(super) fn queued_bytes(&self) -> u64 {
@@ -160,6 +168,7 @@ struct Link {
     /// Changes whenever the peer dials us, which shows that it is worth dialling.
     caller: watch::Receiver<Option<Instance>>,
     queue: Queue,
+    is_up: Arc<AtomicBool>,
     /// The last failure that was logged. It is not logged again.
     complaint: Option<String>,
 }
@@ -170,6 +179,7 @@ impl Link {
         while self.is_wanted().await {
             let began = Instant::now();
             let Err(error) = self.connect_and_send().await else { return };
+            self.is_up.store(false, Ordering::Relaxed);
             self.report(&error).await;
 
             pause = if began.elapsed() > LONGEST_PAUSE {
@@ -204,6 +214,7 @@ impl Link {
         let (stream, instance) =
             dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
         self.queue.drop_older_than(self.endpoint.settings.stall());
+        self.is_up.store(true, Ordering::Relaxed);
         if self.complaint.take().is_some() {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
-use kedge_service::{Counter, Gauges, Refusal, RequestId};
+use kedge_service::{Counter, Gauges, Overload, Refusal, RequestId};
 use kedge_wire::Pulse;
 
 use self::{
@@ -200,6 +200,10 @@ impl Leader {
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
         let own = [self.next_seal, self.rounds.next];
         self.admission.deadline(context).into_iter().chain(self.arrivals.deadlines()).chain(own)
+    }
+
+    pub(crate) fn obstacle(&self) -> Option<Overload> {
+        self.room.obstacle()
     }
 
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {

@@ -97,6 +97,11 @@ impl Room {
         };
     }
 
+    /// What keeps every new order out, however empty the open block is.
+    pub(crate) fn obstacle(&self) -> Option<Overload> {
+        self.obstacle
+    }
+
     /// Whether orders of `size` can join those that are `drafted`.
     pub(crate) fn admits(
         &self,
