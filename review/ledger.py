@@ -63,19 +63,24 @@ class Ledger:
         command = self.command(*words, "--cluster", self.cluster_file)
         return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
-    def insist(self, *words):
+    def insist(self, *words, succeeded=lambda done: done.returncode == 0):
         """What a command prints, once it succeeds. Each failure goes to a log."""
 
         def attempt():
-            if (done := self.cli(*words)).returncode:
+            if not succeeded(done := self.cli(*words)):
                 with self.folder.with_name("commands.log").open("a") as log:
                     log.write(f"{words} ended with {done.returncode}: {done.stderr}")
-            return done.returncode == 0 and done
+            return succeeded(done) and done
 
         return until(attempt, words).stdout
 
     def status(self):
-        found = json.loads(self.insist("status", "--json"))
+        """Once any node answers. The command fails during an outage, and still prints."""
+
+        def is_answered(done):
+            return done.stdout and json.loads(done.stdout)["anchored_height"] is not None
+
+        found = json.loads(self.insist("status", "--json", succeeded=is_answered))
         return {"main": found["main"], **{it["shard"]: it for it in found["shards"]}}
 
     def members(self, committee):

@@ -59,6 +59,13 @@ class Ledger:
         command = [KEDGE, *map(str, words), "--cluster", self.folder / "cluster.toml"]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
+    def status(self):
+        """Some node must answer. The command fails during an election, and still prints."""
+        command = [KEDGE, "status", "--json", "--cluster", self.folder / "cluster.toml"]
+        found = json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
+        assert found["anchored_height"] is not None
+        return found
+
     def kill(self, name):
         pid = self.nodes[name]["pid"]
         os.kill(pid, signal.SIGKILL)

@@ -1,6 +1,5 @@
 """Nodes die in mid-payment. No committee here loses more than two of its five."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -12,7 +11,7 @@ import kedge
 
 def leader(bank, shard):
     def ask():
-        return json.loads(bank.ledger.kedge("status", "--json"))["shards"][shard]["leader"]
+        return bank.ledger.status()["shards"][shard]["leader"]
 
     return eventually(ask)
 

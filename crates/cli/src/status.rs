@@ -1,10 +1,10 @@
 //! `kedge status`: what every node says of itself. It asks them all at once and waits about a
-//! second, so it answers whatever is down.
+//! second, so it answers whatever is down. It then fails unless every committee can take writes.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
-use kedge_ledger::{Height, MainHeight, NodeId, ShardId};
+use kedge_ledger::{Height, MainHeight, NodeId, Roster, ShardId};
 use kedge_service::{Gauge, Readiness, Status};
 use serde::Serialize;
 
@@ -21,6 +21,8 @@ const LEGEND: &str =
     "L leads, + healthy, h filling history, c catching up, w waiting, e empty, - down";
 
 #[derive(clap::Args)]
+#[command(after_help = "It always prints its answer. It exits 1 if the main shard or any shard \
+has no leader, or if a leader refuses all new orders.")]
 pub(crate) struct Args {
     #[command(flatten)]
     target: Target,
@@ -74,6 +76,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
             overview.anchored_height.is_some(),
             "no node answered ({why}); is the ledger running?"
         );
+        let outages = overview.outages(&connection.client.known_roster());
+        ensure!(outages.is_empty(), "{}; see docs/runbook.md", outages.join("; "));
         Ok(())
     })
 }
@@ -104,6 +108,18 @@ impl Overview {
     fn nodes(&self) -> impl Iterator<Item = &Node> {
         let members = self.shards.iter().flat_map(|shard| &shard.committee.members);
         self.main.members.iter().chain(members).chain(&self.verifiers)
+    }
+
+    /// Why each committee that cannot take writes cannot. One that is only prepared is not
+    /// expected to, but a roster that is behind the nodes' own does not show which those are.
+    fn outages(&self, roster: &Roster) -> Vec<String> {
+        let is_current = statuses(self.nodes()).all(|it| it.edition <= roster.edition());
+        let is_admitted = |it: &&Shard| !is_current || roster.committee(it.shard).is_some();
+        let shards = self.shards.iter().filter(is_admitted);
+        let shards = shards.map(|it| (format!("shard {}", it.shard), &it.committee));
+        let all = [("the main shard".into(), &self.main)].into_iter().chain(shards);
+        all.filter_map(|(name, committee)| Some(format!("{name} {}", committee.outage()?)))
+            .collect()
     }
 
     /// A line for each committee, and then one for each thing that needs a look.
@@ -155,6 +171,13 @@ impl Committee {
         let term = statuses(&members).map(|it| it.term).max();
         let leader = Status::leader_among(members.iter().filter_map(|node| node.status.as_ref()));
         Self { leader: leader.map(|it| it.node), term, members }
+    }
+
+    fn outage(&self) -> Option<String> {
+        match statuses(&self.members).find(|it| Some(it.node) == self.leader) {
+            Some(leader) => leader.refusing.as_ref().map(|why| format!("refuses orders, as {why}")),
+            None => Some("has no leader".into()),
+        }
     }
 
     fn mark(&self, node: &Node) -> char {

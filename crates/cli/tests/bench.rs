@@ -326,7 +326,8 @@ fn a_ledger_grows_under_load_and_every_balance_is_right_at_every_height() {
     assert_eq!(Books::export(&dev, &[]), books);
     audit_every_height(&dev);
 
-    let status = ask(&dev, "status");
+    let status = common::glance(&mut dev.command_line("status --json"));
+    let status: Value = serde_json::from_str(&status).unwrap();
     let has_blocks = |shard: &Value| shard["anchored"].as_u64() > Some(0);
     assert_eq!(status["shards"].as_array().unwrap().iter().filter(|it| has_blocks(it)).count(), 4);
 }

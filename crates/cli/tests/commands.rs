@@ -209,11 +209,13 @@ fn status_answers_when_a_shard_is_down_and_the_operator_can_vouch_for_a_disk() {
     let members = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-1-{seat}")));
     members.iter().for_each(common::Node::kill);
     eventually("one has none", || leaders().filter(|&it| it == [true, false]));
+    refuse(&mut dev.command_line("status"), "shard 1 has no leader");
+    assert_eq!(attempt(&mut command(&dev, "status")).0, 1);
     assert_eq!(attempt(&mut command(&dev, "pay 1 3 5 --nonce 0 --timeout 1")).0, 4);
     ask(&dev, "pay 2 4 5");
 
     let _running: Vec<_> = members[..3].iter().map(common::Node::restart).collect();
-    let shown = read(&dev, "status");
+    let shown = common::glance(&mut dev.command_line("status"));
     assert!(
         shown.contains("down: shard-1-3, shard-1-4") && shown.contains("shard-1-0 is waiting"),
         "{shown}"
@@ -224,4 +226,32 @@ fn status_answers_when_a_shard_is_down_and_the_operator_can_vouch_for_a_disk() {
         let _ = command(&dev, &format!("vouch {} --yes", member.name)).output().unwrap();
     }
     assert_eq!(ask(&dev, "pay 1 2 5")["nonce"], 0);
+}
+
+#[test]
+fn status_succeeds_only_while_every_admitted_committee_takes_writes() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let await_complaint = |dev: &Dev, words: &str| {
+        eventually(words, || {
+            let output = command(dev, "status").output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            (output.status.code() == Some(1) && said.contains(words)).then_some(())
+        });
+    };
+    let unstarted = ["127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5", "127.0.0.1:7", "127.0.0.1:9"];
+    let copy = dev.copy_of_operators_files();
+    succeed(kedge(["prepare", "--committee", &unstarted.join(","), "--dir"]).arg(copy.path()));
+    ["main-0", "shard-0-0"].into_iter().for_each(|name| dev.node(name).kill());
+    let mut status = kedge(["status", "--cluster"]);
+    status.arg(copy.path().join("cluster.toml"));
+    eventually("spare members and a prepared shard are no outage", || {
+        status.output().unwrap().status.success().then_some(())
+    });
+
+    ["main-1", "main-2"].into_iter().for_each(|name| dev.node(name).kill());
+    await_complaint(&dev, "the main shard has no leader");
+
+    dev.stop(Signal::TERM);
+    dev.resume(&["--set", "disk.reserve_bytes=1000000000000000000"]);
+    await_complaint(&dev, "shard 0 refuses orders, as the disk is nearly full");
 }

@@ -4,7 +4,7 @@ mod common;
 
 use std::{fs, io::Write, net::TcpStream, process::Stdio};
 
-use common::{Dev, Lines, PATIENCE, Process, eventually, kedge, refuse, succeed};
+use common::{Dev, Lines, PATIENCE, Process, eventually, glance, kedge, refuse, succeed};
 use futures_util::future::join_all;
 use kedge_client::{Client, Cluster, ClusterFile, Error, Token, TokenError};
 use kedge_ledger::AccountId;
@@ -15,7 +15,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::runtime::Runtime;
 
 fn status(dev: &Dev) -> String {
-    succeed(&mut dev.kedge(&["status"]))
+    glance(&mut dev.kedge(&["status"]))
 }
 
 /// The certificate that main-1 shows at `address`.

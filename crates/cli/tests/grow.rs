@@ -2,9 +2,14 @@
 
 mod common;
 
-use std::{fs, net::SocketAddr, path::PathBuf, process::Command};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
-use common::{Dev, Process, eventually, kedge, refuse, succeed};
+use common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -24,6 +29,10 @@ fn keep_cluster_file(dev: &Dev) -> PathBuf {
 
 fn json(command: &mut Command) -> Value {
     serde_json::from_str(&succeed(command.arg("--json"))).unwrap()
+}
+
+fn status(cluster: &Path) -> Value {
+    serde_json::from_str(&glance(kedge(["status", "--json", "--cluster"]).arg(cluster))).unwrap()
 }
 
 /// Ten nodes leave the end of their block of 64 ports unused.
@@ -51,7 +60,7 @@ fn a_verifier_is_admitted_only_once_it_runs_and_is_then_given_proofs() {
 
     eventually("the verifier has judged a proof", || {
         pay(&mut dev.kedge(&["pay"]));
-        let status = json(kedge(["status", "--cluster"]).arg(&old));
+        let status = status(&old);
         status["verifiers"][0]["status"]["counters"]["proofs_judged"].as_u64()
     });
 }
@@ -78,7 +87,7 @@ fn main_members_move_and_are_found_even_by_a_node_that_was_down_and_wiped() {
     ["main-3", "main-4"].into_iter().for_each(|name| dev.node(name).kill());
     let _returned = absent.restart();
     eventually("the wiped node has heard", || {
-        let status = json(&mut dev.kedge(&["status"]));
+        let status = status(&dev.cluster_file());
         (status["shards"][0]["members"][0]["status"]["edition"] == 3).then_some(())
     });
 
@@ -109,7 +118,7 @@ fn a_grown_ledger_stops_and_resumes_as_a_whole() {
     dev.resume(&["--shards", "1"]);
 
     eventually("a client with the old file sees the new shard's leader", || {
-        let status = json(kedge(["status", "--cluster"]).arg(&old));
+        let status = status(&old);
         status["shards"][1]["leader"].as_str().map(drop)
     });
     pay(kedge(["pay", "--cluster"]).arg(&old));

@@ -47,6 +47,14 @@ pub(crate) fn succeed(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// What a `kedge status` prints. Some node must answer it, but a committee may have no leader.
+pub(crate) fn glance(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || said.contains("has no leader"), "{command:?}: {said}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 /// Runs a command that must fail cleanly, with `reason` in what it says.
 pub(crate) fn refuse(command: &mut Command, reason: &str) {
     let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
@@ -206,6 +214,14 @@ impl Dev {
 
     pub(crate) fn path(&self) -> &Path {
         self.folder.path()
+    }
+
+    /// The operator's files as they are now, as a colleague or a backup would have them.
+    pub(crate) fn copy_of_operators_files(&self) -> TempDir {
+        let (copy, mut command) = (TempDir::new().unwrap(), Command::new("cp"));
+        command.current_dir(self.path()).args(["-r", "cluster.toml", "operator", "nodes"]);
+        succeed(command.arg(copy.path()));
+        copy
     }
 
     pub(crate) fn cluster_file(&self) -> PathBuf {
