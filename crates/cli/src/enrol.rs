@@ -113,7 +113,7 @@ pub(crate) fn relocate(RelocateArgs { place, address }: RelocateArgs) -> Result<
 impl Placement {
     /// Gives the node `address`, in the ledger and then in the operator's files.
     pub(crate) fn settle(&self, ledger: &mut Ledger, address: Address) -> Result<()> {
-        let node = self.node;
+        let (node, before) = (self.node, ledger.topology.clone());
         if self.files_only {
             ledger.topology.relocate(node, address)?;
             ledger.write_addresses()?;
@@ -127,7 +127,7 @@ impl Placement {
             told.context("cannot make the amendment; if the main shard is down, see --files-only")?;
         }
         ledger.write_peers(&[node])?;
-        ledger.write_settings(node)
+        ledger.update_settings(node, &before)
     }
 }
 

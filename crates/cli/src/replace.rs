@@ -43,14 +43,18 @@ pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<(
     );
     match address {
         Some(address) => place.settle(&mut ledger, address)?,
-        None => ledger.write_peers(&[node])?,
+        None => {
+            ledger.write_peers(&[node])?;
+            ledger.update_settings(node, &ledger.topology)?;
+        }
     }
-    ledger.write_node(node)?;
+    ledger.write_identity(node)?;
 
     let (new, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
     output::print_line(format_args!("{new} {}", folder.display()))?;
     output::remark!(
-        "Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there."
+        "Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there.\n\
+         Its node.toml keeps what was set in this folder. Add any setting that only the old machine had."
     );
     Ok(())
 }

@@ -116,6 +116,18 @@ fn resuming_keeps_the_ledger_and_its_ports_unless_one_is_taken() {
 }
 
 #[test]
+fn resuming_with_a_new_setting_keeps_those_that_one_node_was_given() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    dev.stop(Signal::TERM);
+    let path = dev.path().join("nodes/shard-0-0/node.toml");
+    let mine = fs::read_to_string(&path).unwrap() + "\n[disk]\nretention_blocks = 9000\n";
+    fs::write(&path, mine).unwrap();
+    dev.resume(&["--proof-ms", "6"]);
+    let now = fs::read_to_string(&path).unwrap();
+    assert!(now.contains("retention_blocks = 9000") && now.contains("cpu_ms = 6"), "{now}");
+}
+
+#[test]
 fn a_node_that_cannot_start_stops_the_rest_and_says_why() {
     let mut dev = Dev::start(&["--shards", "1"]);
     dev.stop(Signal::TERM);

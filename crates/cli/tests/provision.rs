@@ -231,6 +231,29 @@ fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
 }
 
 #[test]
+fn replacing_and_relocating_keep_what_the_operator_wrote_in_a_nodes_settings() {
+    let folder = Folder::with(&format!("{TOPOLOGY}settings.proof.cpu_ms = 5"));
+    succeed(&mut folder.kedge("init topology.toml"));
+    let path = folder.path("ledger/nodes/shard-1-1/node.toml");
+    let read = || fs::read_to_string(&path).unwrap();
+    let mine = read()
+        .replace("cpu_ms = 5", "cpu_ms = 7")
+        .replace(r#""data""#, r#""/srv/kedge""#)
+        .replace("127.0.0.3:7100", "10.0.0.3:7100")
+        + "\n# A month.\n[disk]\nretention_blocks = 5_184_000\n";
+    fs::write(&path, &mine).unwrap();
+
+    let replace = "replace --node shard-1-1 --old-machine-is-off --files-only";
+    succeed(&mut folder.kedge(replace));
+    assert_eq!(read(), mine);
+    let at = |host: &str| mine.replace("10.0.0.3", host).replace("127.0.0.3", host);
+    succeed(folder.kedge(replace).args(["--address", "127.0.0.8"]));
+    assert_eq!(read(), at("127.0.0.8"));
+    succeed(&mut folder.kedge("relocate --node shard-1-1 --files-only --address 127.0.0.9"));
+    assert_eq!(read(), at("127.0.0.9"));
+}
+
+#[test]
 fn the_systemd_unit_starts_a_node_of_the_example_topology() {
     let folder = Folder::with(include_str!("../../../deploy/topology.toml"));
     succeed(&mut folder.kedge("init topology.toml"));

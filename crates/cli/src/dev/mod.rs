@@ -143,7 +143,7 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     let fleet = Fleet::new(folder, &ledger);
     let ports = ports::reclaim(&before).map_or_else(|| claim_all(&mut ledger.topology), Ok)?;
     if ledger.topology != before {
-        ledger.topology.nodes().try_for_each(|(node, _)| ledger.write_settings(node))?;
+        ledger.topology.nodes().try_for_each(|(node, _)| ledger.update_settings(node, &before))?;
         ledger.write_addresses()?;
     }
     Ok((ledger, ports, fleet))

@@ -8,6 +8,7 @@
 
 mod accounts;
 mod growth;
+mod settings;
 mod topology;
 
 use std::{
@@ -25,7 +26,7 @@ use kedge_ledger::{
     Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, PublicKey,
     Registry, SEATS, Seat, SecretKey, ShardId, Summary, VerifierId,
 };
-use kedge_node::{Addresses, Authority, CERTIFICATE_DAYS, Holding, NodeFile, file};
+use kedge_node::{Addresses, Authority, CERTIFICATE_DAYS, Holding, file};
 use rayon::prelude::*;
 
 use self::accounts::{Seeder, write_origin};
@@ -137,14 +138,19 @@ impl Ledger {
         self.folder.join(NODES).join(node.to_string())
     }
 
-    /// Writes all of a node's folder but its peers' addresses, with a new certificate.
-    pub(crate) fn write_node(&self, node: NodeId) -> Result<()> {
+    /// Writes all of a new node's folder but its peers' addresses.
+    fn write_node(&self, node: NodeId) -> Result<()> {
+        self.write_settings(node)?;
+        self.write_identity(node)
+    }
+
+    /// Writes a node's keys, a new certificate, and what its ledger began with.
+    pub(crate) fn write_identity(&self, node: NodeId) -> Result<()> {
         self.write_certificate(node, CERTIFICATE_DAYS)?;
         let key = node_seed(&read_seed(&self.folder.join(NODES_SEED))?, node);
         let folder = self.node_folder(node);
         write_seed(&folder.join(file::KEY), &key)?;
         write_file(&folder.join(file::GENESIS), self.genesis.encode(), PUBLIC)?;
-        self.write_settings(node)?;
         self.link_accounts(node)
     }
 
@@ -163,14 +169,6 @@ impl Ledger {
         write_file(&folder.join(file::TLS_KEY), credentials.key, SECRET)?;
         write_file(&folder.join(file::CERTIFICATE), credentials.certificate, PUBLIC)?;
         write_file(&folder.join(file::AUTHORITY), credentials.authority, PUBLIC)
-    }
-
-    /// Writes a node's `node.toml` from the topology.
-    pub(crate) fn write_settings(&self, node: NodeId) -> Result<()> {
-        let (listen, settings) =
-            (self.topology.address(node)?.listen(), self.topology.settings.clone());
-        let text = toml::to_string(&NodeFile { node, data: "data".into(), listen, settings })?;
-        write_file(&self.node_folder(node).join(file::SETTINGS), text, PUBLIC)
     }
 
     /// Writes the topology, and the addresses in it for clients and for every node.
