@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     bootstrap, output,
     provision::{Address, Ledger},
+    survey::{Survey, answers},
     target::{operator_key, seconds},
     wait,
 };
@@ -44,6 +45,9 @@ pub(crate) struct PrepareArgs {
     /// A new verifier's machine. It can be given many times
     #[arg(long, value_name = "HOST[:PORT]")]
     verifier: Vec<Address>,
+    /// If no node answers: go by this folder alone
+    #[arg(long)]
+    files_only: bool,
 }
 
 #[derive(clap::Args)]
@@ -63,13 +67,16 @@ pub(crate) struct Placement {
     /// The node, such as shard-3-1
     #[arg(long)]
     pub(crate) node: NodeId,
-    /// If the main shard is down: write every node's peers.toml, for you to copy, and tell nobody
+    /// If the main shard is down: write every node's peers.toml, for you to copy, and tell nobody.
+    /// If no node answers at all: go by this folder alone
     #[arg(long)]
-    files_only: bool,
+    pub(crate) files_only: bool,
 }
 
 pub(crate) fn prepare(args: PrepareArgs) -> Result<()> {
     let mut ledger = Ledger::open(&args.dir)?;
+    // An old copy of the folder would give the new nodes the names and keys of running ones.
+    Survey::take(&ledger)?.update(&mut ledger, args.files_only)?;
     let mut topology = ledger.topology.clone();
     topology.shards.extend(args.committee);
     topology.verifiers.extend(args.verifier);
@@ -101,6 +108,14 @@ pub(crate) fn admit(office: Office) -> Result<()> {
 
 pub(crate) fn relocate(RelocateArgs { place, address }: RelocateArgs) -> Result<()> {
     let mut ledger = Ledger::open(&place.office.dir)?;
+    let survey = Survey::take(&ledger)?;
+    let mut after = ledger.topology.amended(&survey.roster)?;
+    after.relocate(place.node, address.clone())?;
+    // It is there already after `--files-only`, or if its machine only gets another name.
+    if !answers(after.address(place.node)?) {
+        survey.ensure_stopped(&ledger, place.node)?;
+    }
+    survey.update(&mut ledger, place.files_only)?;
     place.settle(&mut ledger, address)?;
     let (node, folder) = (place.node, ledger.node_folder(place.node));
     output::print_line(format_args!("{} {}", ledger.topology.address(node)?, folder.display()))?;

@@ -27,6 +27,7 @@ mod renew;
 mod replace;
 mod seed;
 mod status;
+mod survey;
 mod target;
 mod tokens;
 mod wait;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use kedge_ledger::NodeId;
 use kedge_node::{CERTIFICATE_DAYS, file};
 
-use crate::{output, provision::Ledger};
+use crate::{output, provision::Ledger, survey::Survey};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -21,7 +21,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { mut nodes, dir, days }: Args) -> Result<()> {
-    let ledger = Ledger::open(&dir)?;
+    let mut ledger = Ledger::open(&dir)?;
+    // No node answers once the certificates have expired, and that is when this is needed most.
+    Survey::take(&ledger)?.update(&mut ledger, true)?;
     if nodes.is_empty() {
         nodes.extend(ledger.topology.nodes().map(|(node, _)| node));
     }

@@ -3,21 +3,14 @@
 //! Two live processes in one seat can together lose an acknowledged payment. A machine that is
 //! paused or cut off looks just like a dead one, so only the operator can rule that out.
 
-use std::{
-    net::{TcpStream, ToSocketAddrs},
-    time::Duration,
-};
-
 use anyhow::{Result, ensure};
 
 use crate::{
     enrol::Placement,
     output,
     provision::{Address, Ledger},
+    survey::Survey,
 };
-
-/// How long the old machine is given to answer.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -33,14 +26,15 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<()> {
     let (mut ledger, node) = (Ledger::open(&place.office.dir)?, place.node);
-    let old = ledger.topology.address(node)?.clone();
-    ensure!(!answers(&old), "{node} still answers at {old}; stop it for good first");
+    let survey = Survey::take(&ledger)?;
+    survey.ensure_stopped(&ledger, node)?;
     ensure!(
         old_machine_is_off,
-        "{node} does not answer at {old}, but it may only be cut off, and two machines in one seat \
+        "{node} does not answer, but it may only be cut off, and two machines in one seat \
          can lose an acknowledged payment. Make sure that it is off for good, and then add \
          --old-machine-is-off"
     );
+    survey.update(&mut ledger, place.files_only)?;
     match address {
         Some(address) => place.settle(&mut ledger, address)?,
         None => {
@@ -57,10 +51,4 @@ pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<(
          Its node.toml keeps what was set in this folder. Add any setting that only the old machine had."
     );
     Ok(())
-}
-
-/// A paused process answers too, because its machine accepts the connection for it.
-fn answers(address: &Address) -> bool {
-    let mut found = address.peers().to_socket_addrs().into_iter().flatten();
-    found.any(|address| TcpStream::connect_timeout(&address, PATIENCE).is_ok())
 }

@@ -12,6 +12,7 @@ use std::{
 use common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
 use rustix::process::Signal;
 use serde_json::Value;
+use tempfile::TempDir;
 
 /// One of the operator's commands, on this ledger's folder.
 fn operate(dev: &Dev, args: &[&str]) -> Command {
@@ -125,4 +126,75 @@ fn a_grown_ledger_stops_and_resumes_as_a_whole() {
     assert_eq!(json(kedge(["audit", "--cluster"]).arg(&old))["ok"], true);
     assert_eq!(json(&mut dev.kedge(&["audit", "--at", &before]))["ok"], true);
     assert_eq!(export(&dev), exported);
+}
+
+/// A command on a copy of the operator's folder.
+fn from_copy(copy: &TempDir, line: &str) -> Command {
+    let mut command = kedge(line.split(' '));
+    command.arg("--dir").arg(copy.path());
+    command
+}
+
+#[test]
+fn an_old_copy_of_the_folder_neither_replaces_nor_relocates_a_node_that_runs_elsewhere() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (node, [stale, other]) =
+        (dev.node("shard-0-3"), [(); 2].map(|()| dev.copy_of_operators_files()));
+    let (moved, third) = (spare_address(&dev, 0), spare_address(&dev, 1));
+    node.kill();
+    succeed(&mut operate(&dev, &["relocate", "--node", &node.name, "--address", &moved]));
+    let running = node.restart();
+    succeed(&mut dev.command_line("wait"));
+
+    let replace = "replace --node shard-0-3 --old-machine-is-off";
+    let answers = format!("still answers at {moved}");
+    refuse(&mut from_copy(&stale, &format!("{replace} --address {third}")), &answers);
+    refuse(
+        &mut from_copy(&stale, &format!("relocate --node shard-0-3 --address {third}")),
+        &answers,
+    );
+    assert!(succeed(&mut from_copy(&other, "renew shard-0-3")).starts_with(&moved));
+
+    // The shard's members show the roster when the main shard cannot.
+    (0..5).for_each(|seat| dev.node(&format!("main-{seat}")).kill());
+    refuse(&mut from_copy(&stale, &format!("{replace} --files-only")), &answers);
+    drop(running);
+    assert!(succeed(&mut from_copy(&stale, replace)).starts_with(&moved));
+    let settings = fs::read_to_string(stale.path().join("nodes/shard-0-3/node.toml")).unwrap();
+    assert!(settings.contains(&moved), "{settings}");
+}
+
+#[test]
+fn a_node_that_only_its_colleagues_can_find_is_not_replaced() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (node, stale) = (dev.node("shard-0-3"), dev.copy_of_operators_files());
+    let moved = spare_address(&dev, 0);
+    let relocate = ["relocate", "--node", &node.name, "--address", &moved];
+    node.kill();
+    succeed(operate(&dev, &relocate).arg("--files-only"));
+    let _running = node.restart();
+    succeed(&mut dev.command_line("wait"));
+
+    let replace = "replace --node shard-0-3 --old-machine-is-off";
+    refuse(&mut from_copy(&stale, replace), "is still connected to shard-0-3");
+    succeed(&mut operate(&dev, &relocate));
+    assert_eq!(dev.cluster().edition.0, 1);
+}
+
+#[test]
+fn an_old_copy_of_the_folder_gives_no_new_node_the_keys_of_one_that_is_admitted() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let stale = dev.copy_of_operators_files();
+    succeed(&mut operate(&dev, &["dev-grow", "--shards", "2"]));
+    let prepare = "prepare --committee 127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5,127.0.0.6";
+    let prepared = succeed(&mut from_copy(&stale, prepare));
+    assert!(prepared.contains("shard-2-0") && !prepared.contains("shard-1-0"), "{prepared}");
+
+    dev.stop(Signal::TERM);
+    let replace = "replace --node shard-1-0 --old-machine-is-off";
+    for line in [replace, "prepare --verifier 127.0.0.7"] {
+        refuse(&mut from_copy(&stale, line), "no node answered");
+        succeed(from_copy(&stale, line).arg("--files-only"));
+    }
+    succeed(&mut from_copy(&stale, "renew"));
 }

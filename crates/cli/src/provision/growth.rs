@@ -1,10 +1,12 @@
 //! Keeping the operator's folder in step with a ledger that grows.
 
-use anyhow::{Context, Result};
-use kedge_client::read_seed;
-use kedge_ledger::{Clause, NodeId, Roster, ShardId, VerifierId};
+use std::array;
 
-use super::{Ledger, NODES_SEED, Topology, committee_keys, node_key};
+use anyhow::Result;
+use kedge_client::read_seed;
+use kedge_ledger::{Clause, NodeId, Roster, SEATS, ShardId, VerifierId};
+
+use super::{Address, Ledger, NODES_SEED, Topology, committee_keys, node_key};
 
 impl Ledger {
     /// Goes over to `topology`, and writes the folders of the nodes that are new in it.
@@ -24,12 +26,13 @@ impl Ledger {
         if roster.edition() <= self.topology.edition {
             return Ok(());
         }
-        for (node, location) in roster.locations_since(self.topology.edition) {
-            let slot = self.topology.address_mut(node);
-            *slot.context("another copy of the operator's folder admitted it; use that one")? =
-                location.peers.to_string().parse()?;
+        let amended = self.topology.amended(roster)?;
+        let before = std::mem::replace(&mut self.topology, amended);
+        for (node, address) in before.nodes() {
+            if self.topology.address(node)? != address && self.node_folder(node).exists() {
+                self.update_settings(node, &before)?;
+            }
         }
-        self.topology.edition = roster.edition();
         self.write_operator_files()
     }
 
@@ -47,5 +50,23 @@ impl Ledger {
         let node = NodeId::Verifier(verifier);
         let Ok(address) = self.topology.address(node) else { return Ok(None) };
         Ok(Some(Clause::Verifier(verifier, node_key(&seed, node), address.location()?)))
+    }
+}
+
+impl Topology {
+    /// What it becomes with the amendments that it has not seen. Another copy of the operator's
+    /// folder may have made them, and so admitted nodes that this one has never heard of.
+    pub(crate) fn amended(&self, roster: &Roster) -> Result<Self> {
+        let mut amended = self.clone();
+        let shards = self.shards.len().max(roster.committees.len());
+        let verifiers = self.verifiers.len().max(roster.verifiers.len() - SEATS);
+        // The amendment that admitted each of these gives it its address below.
+        amended.shards.resize(shards, array::from_fn(|_| Address::loopback(0)));
+        amended.verifiers.resize(verifiers, Address::loopback(0));
+        for (node, location) in roster.locations_since(self.edition) {
+            *amended.address_mut(node)? = location.peers.to_string().parse()?;
+        }
+        amended.edition = self.edition.max(roster.edition());
+        Ok(amended)
     }
 }

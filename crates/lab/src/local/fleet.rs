@@ -106,10 +106,11 @@ impl Fleet {
         addresses(self.host).skip(self.nodes.len())
     }
 
-    /// Prepares one more committee, and gives the cluster file that lists it.
+    /// Prepares one more committee before any node runs, and gives the cluster file that lists it.
     pub(crate) fn prepare(&mut self) -> Result<Cluster> {
         let machines: Vec<_> = self.spare_addresses().take(SEATS).collect();
-        self.operator()(&["prepare", "--dir=.", "--committee", &machines.join(",")])?;
+        let committee = machines.join(",");
+        self.operator()(&["prepare", "--dir=.", "--files-only", "--committee", &committee])?;
         let cluster = Cluster::load(&self.folder.join("cluster.toml"))?;
         self.prepared =
             cluster.nodes.keys().copied().filter(|it| !self.nodes.contains(it)).collect();

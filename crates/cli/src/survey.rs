@@ -1,0 +1,100 @@
+//! What the running nodes say, for the commands that would otherwise go by the operator's folder.
+//!
+//! That folder may be an old copy. Any node can show the newest roster, so this needs no majority.
+
+use std::{
+    net::{TcpStream, ToSocketAddrs},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use kedge_client::{Client, Cluster};
+use kedge_ledger::{NodeId, Roster};
+use kedge_service::Status;
+
+use crate::{
+    output,
+    provision::{Address, Ledger},
+};
+
+/// How long a machine is given to accept a connection.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// One round of questions to every node.
+pub(crate) struct Survey {
+    /// The newest that any node showed.
+    pub(crate) roster: Arc<Roster>,
+    statuses: Vec<Status>,
+    /// Why the folder may be out of date in spite of that roster.
+    doubt: Option<String>,
+}
+
+impl Survey {
+    /// Asks, and changes no file.
+    pub(crate) fn take(ledger: &Ledger) -> Result<Self> {
+        let cluster = Cluster::load(&ledger.cluster_file())?;
+        let runtime = tokio::runtime::Runtime::new()?;
+        let asked = runtime.block_on(async {
+            let client = Client::connect(&cluster)?;
+            anyhow::Ok((client.status().await, client.known_roster()))
+        });
+        runtime.shutdown_background();
+        let (answers, roster) = asked?;
+
+        let known = roster.edition().max(ledger.topology.edition);
+        let doubt = match answers.values().flatten().map(|status| status.edition).max() {
+            Some(newest) if newest <= known => None,
+            Some(newest) => Some(format!("no node could show edition {newest} of the roster")),
+            None => {
+                let why = answers.values().find_map(|answer| answer.as_ref().err());
+                Some(format!(
+                    "no node answered ({})",
+                    why.map_or(String::new(), |it| it.to_string())
+                ))
+            }
+        };
+        Ok(Self { roster, statuses: answers.into_values().flatten().collect(), doubt })
+    }
+
+    /// Brings the folder up to date. If that cannot be done, only `--files-only` lets a command go on.
+    pub(crate) fn update(&self, ledger: &mut Ledger, files_only: bool) -> Result<()> {
+        if let Some(doubt) = &self.doubt {
+            ensure!(
+                files_only,
+                "{doubt}, so this folder may be out of date. If you are sure that no other copy of \
+                 it has moved or admitted a node, add --files-only"
+            );
+            output::remark!("WARNING: {doubt}, so this goes by a folder that may be out of date.");
+        }
+        ledger.follow(&self.roster)
+    }
+
+    /// Fails if there is any sign that `node` runs: where the roster has it, where the folder has
+    /// it, or at any address at which a colleague reaches it.
+    pub(crate) fn ensure_stopped(&self, ledger: &Ledger, node: NodeId) -> Result<()> {
+        let current = ledger.topology.amended(&self.roster)?;
+        let is_taken_over = |address: &&Address| current.nodes().any(|(_, it)| it == *address);
+        let former = ledger.topology.address(node).ok().filter(|it| !is_taken_over(it));
+        for address in [current.address(node)?].into_iter().chain(former) {
+            ensure!(!answers(address), "{node} still answers at {address}; stop it first");
+        }
+        for status in &self.statuses {
+            ensure!(status.node != node, "{node} still answers its clients; stop it first");
+            if status.node.seat_of(node).is_some_and(|seat| status.linked.contains(&seat)) {
+                bail!(
+                    "{} is still connected to {node}; stop it first. If it has only just lost \
+                     power, try again in a minute",
+                    status.node
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A paused process answers too, because its machine accepts the connection for it.
+pub(crate) fn answers(address: &Address) -> bool {
+    let mut found = address.peers().to_socket_addrs().into_iter().flatten();
+    found.any(|address| TcpStream::connect_timeout(&address, PATIENCE).is_ok())
+}
