@@ -36,8 +36,8 @@ def replace(faults, nodes, *flags):
         )
         if node == nodes[0] and isinstance(ledger, NetworkedLedger):
             host = ledger.new_machine()
-            commands.append([*words, "--old-machine-is-off", "--address", host])
-            ledger.insist(*commands[0], *flags)
+            commands.append(["relocate", *words[1:], "--address", host])
+            ledger.insist(*words, "--old-machine-is-off", "--address", host, *flags)
             ledger.place(node, host)
         else:
             ledger.insist(*words, "--old-machine-is-off", *flags)
