@@ -76,4 +76,4 @@ A lone shard gains least, because most of its buckets have one touched account, 
 each level. Hashing across buckets would help it, but would complicate the verifier.
 
 Pages make a far-off account affordable, not free: it can take a 4 KB page on most of 28 levels, or
-about 100 KB. Only the operator can open one.
+about 100 KB. Only the operator can open one. [Entry 036](036-sparse-numbers.md) brings that down to a few hundred bytes.

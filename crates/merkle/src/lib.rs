@@ -13,9 +13,9 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod hash;
-mod level;
 mod paged;
 mod proof;
+mod sparse;
 mod tree;
 
 use std::io;

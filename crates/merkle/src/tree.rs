@@ -1,12 +1,24 @@
 //! A whole tree, held in memory.
 
-use crate::{Hash, Leaf, Multiproof, Path, Position, depth_for, hash::Family, level::Level};
+use std::mem;
+
+use crate::{Hash, Leaf, Multiproof, Path, Position, depth_for, hash::Family, sparse::Sparse};
+
+/// The arrays may reach this many times as far as there are leaves, and a little further.
+const SPREAD: usize = 4;
+const SLACK: usize = 16;
 
 /// A tree that grows just deep enough for its last leaf, and never shrinks.
+///
+/// The leaves from position 0 on are in an array, as far as they are dense, and so are all the nodes
+/// above those. The other leaves are in a tree that takes no room for the gaps between them.
 #[derive(Clone, Debug)]
 pub struct Tree {
-    /// The leaves first. The last level holds only the top.
-    levels: Vec<Level>,
+    /// The leaves first. The last level holds at most the top.
+    near: Vec<Vec<Hash>>,
+    far: Sparse,
+    /// How many times an absent leaf has been filled.
+    filled: usize,
 }
 
 impl Default for Tree {
@@ -20,16 +32,16 @@ impl FromIterator<Leaf> for Tree {
     fn from_iter<I: IntoIterator<Item = Leaf>>(leaves: I) -> Self {
         let mut nodes: Vec<_> = leaves.into_iter().map(|leaf| leaf.0).collect();
         nodes.truncate(nodes.iter().rposition(|&it| it != Hash::EMPTY).map_or(0, |last| last + 1));
-        let mut levels = Vec::new();
+        let (filled, mut near) = (nodes.len(), Vec::new());
         while nodes.len() > 1 {
             let family =
                 |pair: &[Hash]| Family::of(0, pair[0], *pair.get(1).unwrap_or(&Hash::EMPTY));
             let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
             Family::parents(nodes.chunks(2).map(family), |parent| parents.push(parent));
-            levels.push(Level::dense(std::mem::replace(&mut nodes, parents)));
+            near.push(mem::replace(&mut nodes, parents));
         }
-        levels.push(Level::dense(nodes));
-        Self { levels }
+        near.push(nodes);
+        Self { near, far: Sparse::default(), filled }
     }
 }
 
@@ -37,7 +49,7 @@ impl Tree {
     /// An empty tree that is already `depth` deep. Use it where leaves can be removed again, so
     /// that the root does not depend on the tree's past.
     pub fn with_depth(depth: u8) -> Self {
-        Self { levels: vec![Level::default(); usize::from(depth) + 1] }
+        Self { near: vec![Vec::new(); usize::from(depth) + 1], far: Sparse::default(), filled: 0 }
     }
 
     /// The hash that commits to every leaf and its position.
@@ -47,43 +59,58 @@ impl Tree {
 
     /// Replaces leaves. In ascending order, each node above them is hashed only once.
     pub fn update(&mut self, leaves: impl IntoIterator<Item = (Position, Leaf)>) {
-        let mut dirty = Vec::new();
+        let (mut near, mut far, depth) = (Vec::new(), Vec::new(), self.depth());
         for (position, leaf) in leaves {
-            if leaf == Leaf::ABSENT && !self.holds(position) {
-                continue;
+            if !self.holds(position) {
+                if leaf == Leaf::ABSENT {
+                    continue;
+                }
+                self.near.resize(usize::from(depth_for(position)) + 1, Vec::new());
             }
-            while !self.holds(position) {
-                self.deepen();
+            let at = position as usize;
+            if (self.near[0].len()..SPREAD * self.filled + SLACK).contains(&at) {
+                lengthen(&mut self.near[0], at + 1);
+                while let Some((reached, leaf)) = self.far.pop_up_to(position) {
+                    self.near[0][reached as usize] = leaf;
+                    near.push(reached);
+                    far.push(reached);
+                }
             }
-            self.levels[0].set(position, leaf.0);
-            dirty.push(position);
+            let before = if let Some(slot) = self.near[0].get_mut(at) {
+                near.push(position);
+                mem::replace(slot, leaf.0)
+            } else {
+                far.push(position);
+                self.far.set(position, leaf.0)
+            };
+            self.filled += usize::from(before == Hash::EMPTY && leaf != Leaf::ABSENT);
         }
-        for level in 1..self.levels.len() {
-            dirty.iter_mut().for_each(|index| *index /= 2);
-            dirty.dedup();
-            let [below, nodes] = &mut self.levels[level - 1..=level] else { unreachable!("two") };
-            let family = |at: &Position| Family::of(0, below.get(2 * at), below.get(2 * at + 1));
-            let mut indexes = dirty.iter();
-            Family::parents(dirty.iter().map(family), |node| {
-                nodes.set(*indexes.next().expect("one for each family"), node);
-            });
+        if !far.is_empty() || self.depth() > depth {
+            self.far.rehash(far, self.depth());
+            // The nodes of the arrays that are above the old top are above the first near leaf, and
+            // those that are above any far leaf are above the last one.
+            if let Some(last) = self.near[0].len().checked_sub(1) {
+                near.extend([0, last as Position]);
+            }
         }
+        self.rehash(near);
     }
 
     /// Proves the leaf at `position`, which must be within the tree's depth.
     pub fn path(&self, position: Position) -> Path {
-        let sibling = |(level, nodes): (usize, &Level)| nodes.get((position >> level) ^ 1);
-        Path { position, siblings: self.below_top().iter().enumerate().map(sibling).collect() }
+        let sibling = |level| self.level(level)((position >> level) ^ 1);
+        Path { position, siblings: (0..self.depth()).map(sibling).collect() }
     }
 
     /// Proves the leaves at `positions`, which must ascend strictly. Any of them may be absent.
     pub fn multiproof(&self, positions: impl IntoIterator<Item = Position>) -> Multiproof {
         let mut known: Vec<_> = positions.into_iter().filter(|&at| self.holds(at)).collect();
         let mut siblings = Vec::new();
-        for nodes in self.below_top() {
+        for level in 0..self.depth() {
+            let node = self.level(level);
             for family in known.chunk_by(|left, right| left / 2 == right / 2) {
                 if let [only_child] = family {
-                    siblings.push(nodes.get(only_child ^ 1));
+                    siblings.push(node(only_child ^ 1));
                 }
             }
             known.iter_mut().for_each(|index| *index /= 2);
@@ -95,26 +122,48 @@ impl Tree {
         Multiproof { depth: self.depth(), siblings }
     }
 
-    fn depth(&self) -> u8 {
-        self.below_top().len() as u8
+    /// Brings the arrays up to date above the leaves at `dirty`.
+    fn rehash(&mut self, mut dirty: Vec<Position>) {
+        for level in 0..self.depth() {
+            dirty.iter_mut().for_each(|index| *index /= 2);
+            dirty.dedup();
+            let [below, nodes, ..] = &mut self.near[level.into()..] else { unreachable!("two") };
+            lengthen(nodes, below.len().div_ceil(2));
+            let child = reader(below, &self.far, level);
+            let family = |at: &Position| Family::of(0, child(2 * at), child(2 * at + 1));
+            let mut indexes = dirty.iter();
+            Family::parents(dirty.iter().map(family), |node| {
+                nodes[*indexes.next().expect("one for each family") as usize] = node;
+            });
+        }
     }
 
-    fn below_top(&self) -> &[Level] {
-        &self.levels[..self.levels.len() - 1]
+    fn depth(&self) -> u8 {
+        (self.near.len() - 1) as u8
+    }
+
+    fn level(&self, level: u8) -> impl Fn(Position) -> Hash {
+        reader(&self.near[usize::from(level)], &self.far, level)
     }
 
     fn top(&self) -> Hash {
-        self.levels[self.levels.len() - 1].get(0)
+        self.level(self.depth())(0)
     }
 
     fn holds(&self, position: Position) -> bool {
         depth_for(position) <= self.depth()
     }
+}
 
-    /// Makes the whole tree the left half of a new one.
-    fn deepen(&mut self) {
-        let mut level = Level::default();
-        level.set(0, Hash::node(self.top(), Hash::EMPTY));
-        self.levels.push(level);
+/// Gives the nodes of a level by their indexes. Past the array, a node has only far leaves below it.
+fn reader(near: &[Hash], far: &Sparse, level: u8) -> impl Fn(Position) -> Hash {
+    move |index| near.get(index as usize).copied().unwrap_or_else(|| far.get(level, index))
+}
+
+/// Room is kept to powers of two, so that an array is never larger than its level of a full tree.
+fn lengthen(nodes: &mut Vec<Hash>, length: usize) {
+    if nodes.len() < length {
+        nodes.reserve_exact(length.next_power_of_two() - nodes.len());
+        nodes.resize(length, Hash::EMPTY);
     }
 }

@@ -76,6 +76,11 @@ fn writes() -> impl Strategy<Value = Vec<(Position, Content)>> {
     collection::vec((position(), content()), 0..10)
 }
 
+fn crowd() -> impl Strategy<Value = Vec<(Position, Content)>> {
+    let position = prop_oneof![1 => position(), 3 => 0..160u32];
+    collection::vec((position, content()), 0..120)
+}
+
 fn apply(tree: &mut Tree, naive: &mut Naive, writes: &[(Position, Content)]) {
     tree.update(writes.iter().map(|&(at, content)| (at, leaf(content))));
     writes.iter().for_each(|&(at, content)| naive.set(at, content));
@@ -180,6 +185,46 @@ proptest! {
             forged.siblings[index].0[0] ^= 1;
             prop_assert_ne!(forged.root(&leaves), Ok(tree.root()));
         }
+    }
+
+    /// Leaves begin far off, are reached by the arrays as those grow, and are removed from either.
+    #[test]
+    fn a_tree_that_fills_in_any_order_proves_what_the_naive_one_holds(
+        rounds in collection::vec(crowd(), 1..4),
+        positions in collection::btree_set(position(), 0..12),
+    ) {
+        let (mut tree, mut naive) = both(0, &[]);
+        for writes in rounds {
+            apply(&mut tree, &mut naive, &writes);
+            let (proof, root) = (tree.multiproof(positions.clone()), naive.root());
+            prop_assert_eq!(tree.root(), root);
+            prop_assert_eq!(proof.root(&naive.leaves(positions.clone())), Ok(root));
+        }
+    }
+
+    /// Pages go from sparse to dense and back.
+    #[test]
+    fn a_crowded_array_tells_all_that_was_written_since_its_clone(
+        before in crowd(),
+        after in crowd(),
+        first in position(),
+    ) {
+        let (mut array, mut map) = (Paged::default(), BTreeMap::new());
+        let mut write = |array: &mut Paged<Content>, writes: Vec<(Position, Content)>| {
+            for (at, content) in writes {
+                assert_eq!(array.set(at, content), map.insert(at, content).flatten());
+            }
+            map.clone()
+        };
+        let (then, earlier) = (write(&mut array, before), array.clone());
+        prop_assert_eq!(array.written_since(&earlier, 0).count(), 0);
+        let now = write(&mut array, after);
+
+        let filled = || now.range(first..).map(|(&at, &it)| (at, it)).filter(|it| it.1.is_some());
+        prop_assert!(array.iter_from(first).filter(|it| it.1.is_some()).eq(filled()));
+        let told: BTreeSet<_> = array.written_since(&earlier, first).collect();
+        prop_assert!(filled().all(|it| earlier.get(it.0) == it.1 || told.contains(&it)));
+        prop_assert!(then.into_iter().all(|(at, content)| earlier.get(at) == content));
     }
 
     #[test]

@@ -1,0 +1,55 @@
+//! What an account costs in memory, however the operator numbers them. It is a test program of its
+//! own, because counting replaces the allocator.
+
+use std::collections::BTreeSet;
+
+use kedge_ledger::{
+    Account, Amount, BucketMap, PublicKey, State,
+    testing::{account, shard},
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// Nearly as many to a bucket as a shard has at the target: 7,812 against 9,766.
+const ACCOUNTS: u64 = 125_000;
+/// They are all on the first of so many shards, which holds 16 buckets.
+const SHARDS: u64 = 256;
+
+/// What a state holds on to for each of its accounts, in bytes.
+fn cost(shards: u64, numbers: impl Iterator<Item = u64>) -> u64 {
+    let numbers: BTreeSet<_> = numbers.map(|it| account(it * shards)).collect();
+    let (holding, mut state) = (Account::new(PublicKey([1; 32]), Amount(1)), None);
+    let memory = allocation_counter::measure(|| {
+        let accounts = numbers.iter().map(|&id| (id, holding));
+        state = Some(State::origin(shard(0), BucketMap::dealt(shards as usize), accounts).unwrap());
+    });
+    memory.bytes_current as u64 / numbers.len() as u64
+}
+
+fn random_below(end: u64) -> impl Iterator<Item = u64> {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    (0..ACCOUNTS).map(move |_| random.random_range(..end))
+}
+
+#[test]
+fn an_account_that_is_numbered_in_sequence_takes_little_more_than_itself_and_two_hashes() {
+    let bytes = cost(SHARDS, 0..ACCOUNTS);
+    assert!(bytes <= 135, "{bytes}");
+}
+
+#[test]
+fn an_account_with_a_random_number_takes_a_few_hundred_bytes() {
+    for shards in [1, SHARDS] {
+        let bytes = cost(shards, random_below((1 << 40) / shards));
+        assert!(bytes <= 400, "{bytes} on one of {shards} shards");
+    }
+}
+
+#[test]
+fn no_gap_between_numbers_makes_an_account_dear() {
+    for gap in [2, 3, 4, 5, 8, 30, 100, 1000] {
+        let slots = (0..ACCOUNTS).map(|nth| nth / 16 * gap * 16 + nth % 16);
+        let (even, uneven) = (cost(SHARDS, slots), cost(SHARDS, random_below(ACCOUNTS * gap)));
+        assert!(even.max(uneven) <= 600, "{even} and {uneven} with one slot in {gap} used");
+    }
+}

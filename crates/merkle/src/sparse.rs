@@ -1,0 +1,90 @@
+//! The part of a tree whose leaves are far apart.
+
+use std::collections::BTreeMap;
+
+use crate::{Hash, Position, depth_for, hash::Family};
+
+/// A tree that keeps only its leaves, and its *forks*: the nodes with something under both children.
+/// So a leaf costs two hashes, however deep the tree is. Every other node is empty, or is on an
+/// unbranched chain above a leaf or a fork, and is hashed from there when it is wanted.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sparse {
+    leaves: BTreeMap<Position, Hash>,
+    /// By level, from the one above the leaves, and then by index.
+    forks: Vec<BTreeMap<Position, Hash>>,
+}
+
+impl Sparse {
+    /// The node at `index` of `level`, where the leaves are level 0.
+    pub(crate) fn get(&self, level: u8, index: Position) -> Hash {
+        if self.leaves.is_empty() {
+            return Hash::EMPTY;
+        }
+        self.kept(level, index).unwrap_or_else(|| self.derive(level, index))
+    }
+
+    /// Replaces a leaf, and gives the one that was there. It must then be [rehashed](Self::rehash).
+    pub(crate) fn set(&mut self, position: Position, leaf: Hash) -> Hash {
+        let before = match leaf {
+            Hash::EMPTY => self.leaves.remove(&position),
+            _ => self.leaves.insert(position, leaf),
+        };
+        before.unwrap_or(Hash::EMPTY)
+    }
+
+    /// Removes the first leaf, unless it comes after `last`. It must then be rehashed too.
+    pub(crate) fn pop_up_to(&mut self, last: Position) -> Option<(Position, Hash)> {
+        Some(self.leaves.first_entry().filter(|first| *first.key() <= last)?.remove_entry())
+    }
+
+    /// Brings the forks above the `changed` leaves up to date, in a tree that is now `depth` deep.
+    pub(crate) fn rehash(&mut self, mut changed: Vec<Position>, depth: u8) {
+        if self.leaves.is_empty() {
+            *self = Self::default();
+            return;
+        }
+        self.forks.resize(depth.into(), BTreeMap::new());
+        changed.sort_unstable();
+        changed.dedup();
+        let mut nodes: Vec<_> = changed.into_iter().map(|at| (at, self.get(0, at))).collect();
+        let mut families = Vec::with_capacity(nodes.len());
+        for level in 1..=depth {
+            families.clear();
+            for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+                let (index, node) = family[0];
+                let sibling =
+                    family.get(1).map_or_else(|| self.get(level - 1, index ^ 1), |it| it.1);
+                families.push((index, node, sibling));
+            }
+            nodes.clear();
+            let forks = &mut self.forks[usize::from(level - 1)];
+            let blocks = families.iter().map(|&(at, node, sibling)| Family::of(at, node, sibling));
+            Family::parents(blocks, |parent| {
+                let (index, node, sibling) = families[nodes.len()];
+                if node == Hash::EMPTY || sibling == Hash::EMPTY {
+                    forks.remove(&(index / 2));
+                } else {
+                    forks.insert(index / 2, parent);
+                }
+                nodes.push((index / 2, parent));
+            });
+        }
+    }
+
+    fn kept(&self, level: u8, index: Position) -> Option<Hash> {
+        let nodes = if level == 0 { &self.leaves } else { &self.forks[usize::from(level - 1)] };
+        nodes.get(&index).copied()
+    }
+
+    /// Hashes a node that is not kept.
+    fn derive(&self, level: u8, index: Position) -> Hash {
+        let start = u64::from(index) << level;
+        let under = start as Position..=(start + (1 << level) - 1) as Position;
+        let mut positions = self.leaves.range(under).map(|(&position, _)| position);
+        let Some(first) = positions.next() else { return Hash::EMPTY };
+        // The chain begins where the ways to the first leaf and to the last one part.
+        let bottom = positions.next_back().map_or(0, |last| depth_for(first ^ last));
+        let node = self.kept(bottom, first >> bottom).expect("it is a leaf or a fork");
+        (bottom..level).fold(node, |node, level| Hash::parent(first >> level, node, Hash::EMPTY))
+    }
+}
