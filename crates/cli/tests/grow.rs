@@ -189,6 +189,8 @@ fn an_old_copy_of_the_folder_gives_no_new_node_the_keys_of_one_that_is_admitted(
     let prepare = "prepare --committee 127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5,127.0.0.6";
     let prepared = succeed(&mut from_copy(&stale, prepare));
     assert!(prepared.contains("shard-2-0") && !prepared.contains("shard-1-0"), "{prepared}");
+    let started = fs::read_to_string(stale.path().join("operator/bootstrapped")).unwrap();
+    assert_eq!(Vec::from_iter(started.lines().filter(|it| *it > "shard-0")), ["shard-1"]);
 
     dev.stop(Signal::TERM);
     let replace = "replace --node shard-1-0 --old-machine-is-off";
