@@ -17,7 +17,10 @@ use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Reach};
 
-use super::tell;
+use super::{
+    tell,
+    transfer::{self, Reason},
+};
 use crate::effect::Outlet;
 
 /// The time between two rounds of pings. A survey counts rounds, so a pause does not shorten it.
@@ -168,8 +171,7 @@ impl Lookout {
             return self.forbear(now);
         };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));
-        outlet.counters.count(Counter::LeadsPassedForLinks);
-        committee.hand_over_among(now, &[heir]);
+        transfer::begin(outlet, committee, Reason::LostLinks(heir));
     }
 
     fn forbear(&mut self, now: Moment) {

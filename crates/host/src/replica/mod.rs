@@ -19,6 +19,7 @@ mod rebuild;
 mod refill;
 mod rollback;
 mod serve;
+mod transfer;
 mod writer;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -38,6 +39,7 @@ use self::{
     lookout::Lookout,
     rollback::RollbackCheck,
     serve::Served,
+    transfer::Reason,
     writer::Writer,
 };
 pub(crate) use self::{
@@ -226,7 +228,7 @@ impl Replica {
             Request::Vouch => self.committee.vouch(outlet.now.moment),
             Request::Bootstrap if self.rollback.outstanding().is_some() => {}
             Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
-            Request::HandOver => self.committee.hand_over(outlet.now.moment),
+            Request::HandOver => transfer::begin(outlet, &mut self.committee, Reason::Operator),
             _ => return outlet.refuse(id, Refusal::WrongRole),
         }
         outlet.reply(id, Reply::Done);
@@ -290,8 +292,7 @@ impl Replica {
         let keeps_lagging =
             self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
         if self.writer.has_stalled(self.now) || keeps_lagging {
-            outlet.counters.count(Counter::SyncsStalled);
-            self.committee.hand_over(self.now);
+            transfer::begin(outlet, &mut self.committee, Reason::SlowDisk);
         }
         self.lookout.advance(outlet, &mut self.committee);
         self.run_committee(outlet);
