@@ -29,6 +29,7 @@ struct Folder {
     sector_bytes: usize,
     capacity_bytes: Option<u64>,
     operations: u64,
+    written_bytes: u64,
     fail_from_operation: Option<u64>,
     fail_next_sync: bool,
 }
@@ -158,6 +159,11 @@ impl MemoryDisk {
     /// How many operations the disk has been asked for.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// How many bytes the disk has been asked to write, whether or not they made a file longer.
+    pub fn written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
     }
 
     /// The total length of all files.
@@ -313,7 +319,8 @@ impl DiskFile for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let folder = self.disk.operate()?;
+        let mut folder = self.disk.operate()?;
+        folder.written_bytes += bytes.len() as u64;
         let free_bytes = folder.free_bytes();
         let mut contents = self.inode.lock();
         let room = contents.size_bytes().saturating_add(free_bytes).saturating_sub(offset);
