@@ -103,9 +103,10 @@ pub fn encoded_length(value: &impl BorshSerialize) -> u64 {
 /// Gives types their [`Format`] names: `formats!(Header = "header")`.
 #[macro_export]
 macro_rules! formats {
-    ($($type:ty = $name:literal),+ $(,)?) => {
+    ($($type:ty = $name:literal $(version $version:literal)?),+ $(,)?) => {
         $(impl $crate::Format for $type {
             const NAME: &'static str = concat!("kedge/", $name);
+            $(const VERSION: u8 = $version;)?
         })+
     };
 }
