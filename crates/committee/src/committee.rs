@@ -38,6 +38,7 @@ pub struct Committee {
     election: Election,
     is_behind: bool,
     is_stopping: bool,
+    is_short_of_disk: bool,
     /// Present exactly while Raft has this member as its leader.
     leadership: Option<Leadership>,
     reads: Reads,
@@ -66,6 +67,7 @@ impl Committee {
             election: Election::new(seat, boot, timing),
             is_behind: false,
             is_stopping: false,
+            is_short_of_disk: false,
             leadership: None,
             reads: Reads::default(),
             outbox: Outbox::default(),
@@ -121,6 +123,16 @@ impl Committee {
     /// this member then lets the others campaign first.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+    }
+
+    /// Says whether this member's disk is nearly full. Its colleagues learn that from every message.
+    pub fn set_short_of_disk(&mut self, is_short: bool) {
+        self.is_short_of_disk = is_short;
+    }
+
+    /// Whether this member's own disk is nearly full.
+    pub fn is_short_of_disk(&self) -> bool {
+        self.is_short_of_disk
     }
 
     /// This member is about to stop, so it declines the lead when offered it. Five that stop together
@@ -349,8 +361,13 @@ impl Committee {
     }
 
     fn address(&self, to: Seat, body: Body) -> Output {
-        let (sender, addressee) = (self.boot, self.peers.boot(to));
-        let message = Message { sender, addressee, sender_is_ready: self.is_ready(), body };
+        let message = Message {
+            sender: self.boot,
+            addressee: self.peers.boot(to),
+            sender_is_ready: self.is_ready(),
+            sender_is_short_of_disk: self.is_short_of_disk,
+            body,
+        };
         Output::Send { to, message }
     }
 }

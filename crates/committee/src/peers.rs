@@ -21,6 +21,7 @@ pub(crate) struct Peers {
 struct Peer {
     boot: Option<BootId>,
     is_ready: bool,
+    is_short_of_disk: bool,
     link_is_down: bool,
     suspicion: Option<Suspicion>,
     has_had_twins: bool,
@@ -55,6 +56,15 @@ impl Peers {
             suspicion.repeats_left = CHALLENGE_REPEATS;
         }
         changed
+    }
+
+    pub(crate) fn hear_of_disk(&mut self, seat: Seat, is_short: bool) {
+        self.seats[seat.index()].is_short_of_disk = is_short;
+    }
+
+    /// Whether the last message from `seat` said that its disk is nearly full.
+    pub(crate) fn is_short_of_disk(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].is_short_of_disk
     }
 
     pub(crate) fn link_down(&mut self, seat: Seat) {

@@ -71,8 +71,8 @@ impl MainRole {
                     self.replica.checkpoint(Checkpoint::Main(Box::new(checkpoint)));
                 }
             }
-            // It admits nothing new of its own: all that it writes finishes acknowledged work.
-            Notice::Upkeep { .. } => {}
+            // The main shard has no retention to apply.
+            Notice::Upkeep => {}
             Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
             Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
         }

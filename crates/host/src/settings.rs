@@ -48,7 +48,8 @@ pub struct DiskSettings {
     /// Bytes of log between checkpoints. A restart replays about this much, and twice as much is
     /// kept in memory for members that lag.
     pub checkpoint_log_bytes: u64,
-    /// With less than this free, new orders are refused, and the rest is for finishing the old.
+    /// With less than this free, a member is short of disk. It gives up the lead, and a committee
+    /// with fewer than three members that have room takes no new work. The reserve is for the old.
     pub reserve_bytes: u64,
     /// How often the free space is looked at, and one record of the archive is checked.
     pub upkeep_ms: u32,

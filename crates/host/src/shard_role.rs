@@ -91,8 +91,7 @@ impl ShardRole {
             }
             Notice::Archived(height) => self.member.handle_archived(Height(height)),
             Notice::WantCheckpoint => self.member.want_checkpoint(),
-            Notice::Upkeep { is_disk_low } => {
-                self.member.set_disk_low(is_disk_low);
+            Notice::Upkeep => {
                 if self.retention_blocks > 0 {
                     self.replica.release(self.member.chain().prunable(self.retention_blocks).0);
                 }

@@ -63,6 +63,8 @@ pub enum Counter {
     FetchesInVain,
     /// Shard headers anchored in main blocks.
     HeadersAnchored,
+    /// Leadership transfers from a member that is short of disk.
+    LeadsPassedForDisk,
     /// Leadership transfers to a member that can reach more committees.
     LeadsPassedForLinks,
     /// Main blocks made.

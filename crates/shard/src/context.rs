@@ -21,7 +21,6 @@ pub(crate) struct Context {
     pub(crate) key: SecretKey,
     pub(crate) settings: Settings,
     pub(crate) now: Moment,
-    pub(crate) disk_low: bool,
     pub(crate) stopping: bool,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,

@@ -67,7 +67,6 @@ impl Member {
             key,
             settings,
             now: Moment::default(),
-            disk_low: false,
             stopping: false,
             counters: Counters::default(),
             actions: VecDeque::from([Action::Final(chain.finality())]),
@@ -248,11 +247,6 @@ impl Member {
     /// Says whether it may act as the leader when its committee has elected it.
     pub fn set_may_lead(&mut self, may_lead: bool) {
         self.may_lead = may_lead;
-    }
-
-    /// Says whether the disk is nearly full.
-    pub fn set_disk_low(&mut self, low: bool) {
-        self.context.disk_low = low;
     }
 
     /// Gives up the lead and takes no more turns from now on. Tells whether it still has either.

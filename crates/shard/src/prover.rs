@@ -119,7 +119,7 @@ impl Prover {
     pub(crate) fn pulse(&self, context: &Context) -> Pulse {
         let is_submitted = |height: &Height| matches!(self.turns[height], Stage::Submitted(_));
         let (submitted, proving) = self.turns.keys().copied().partition(is_submitted);
-        Pulse { proving, submitted, disk_low: context.disk_low, stopping: context.stopping }
+        Pulse { proving, submitted, stopping: context.stopping }
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -157,8 +157,6 @@ pub struct Pulse {
     /// The blocks whose proofs are with the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
-    /// Whether its disk is nearly full.
-    pub disk_low: bool,
     /// Whether it is about to stop, and so wants no more turns.
     pub stopping: bool,
 }
@@ -295,4 +293,4 @@ pub enum CatchUp {
     Pruned(u64),
 }
 
-formats!(Message = "message");
+formats!(Message = "message" version 2);

@@ -1,7 +1,7 @@
 //! What a member does only while it leads.
 
 use bytes::Bytes;
-use kedge_ledger::Seat;
+use kedge_ledger::{MAJORITY, Seat};
 
 use super::Committee;
 use crate::leadership::{IN_STEP_BEATS, Leadership};
@@ -24,17 +24,46 @@ impl Committee {
         })
     }
 
-    /// If leading, passes leadership to the follower in step that has the longest log. Proposals
-    /// fail until it has taken over, or for an election timeout if it does not.
+    /// Whether a leader must take no new work for lack of disk: it is short itself, or the
+    /// committee has no majority without the members that are. A member that is down has no room.
+    pub fn lacks_disk(&self, now: Moment) -> bool {
+        let Some(leadership) = &self.leadership else { return self.is_short_of_disk };
+        let now = self.clock.uptime_at(now);
+        let is_up = |seat: &Seat| {
+            self.peers.is_available(*seat)
+                && leadership.has_heard(now, *seat, self.timing.election_max())
+        };
+        let up = || self.seat.others().filter(is_up);
+        let short = up().filter(|seat| self.peers.is_short_of_disk(*seat)).count();
+        self.is_short_of_disk || (short > 0 && 1 + up().count() - short < MAJORITY)
+    }
+
+    /// The followers in step whose disks have room.
+    pub fn followers_with_room(&self, now: Moment) -> impl Iterator<Item = Seat> {
+        self.followers_in_step(now).filter(|seat| !self.peers.is_short_of_disk(*seat))
+    }
+
+    /// The followers that may be given the lead: those in step that have room. If there are none,
+    /// a leader that is stopping, or is short of disk itself, makes do with any that is in step.
+    /// One that has room does not, because its successor would pass the lead straight back.
+    pub fn successors(&self, now: Moment) -> impl Iterator<Item = Seat> {
+        let any_will_do = (self.is_stopping || self.is_short_of_disk)
+            && self.followers_with_room(now).next().is_none();
+        let in_step = self.followers_in_step(now);
+        in_step.filter(move |seat| any_will_do || !self.peers.is_short_of_disk(*seat))
+    }
+
+    /// If leading, passes leadership to the [successor](Self::successors) with the longest log.
+    /// Proposals fail until it has taken over, or for an election timeout if it does not.
     pub fn hand_over(&mut self, now: Moment) {
         self.hand_over_among(now, &Seat::ALL);
     }
 
-    /// As [`hand_over`](Self::hand_over), to one of `heirs` if any of them is in step.
+    /// As [`hand_over`](Self::hand_over), to one of `heirs` if any of them is a successor.
     pub fn hand_over_among(&mut self, now: Moment, heirs: &[Seat]) {
         self.clock.advance(now);
         let rank = |seat: &Seat| (heirs.contains(seat), self.replica.matched(*seat));
-        let best = self.followers_in_step(now).max_by_key(rank);
+        let best = self.successors(now).max_by_key(rank);
         if let (Some(leadership), Some(heir)) = (&mut self.leadership, best) {
             leadership.hand_over_until = Some(self.clock.uptime() + self.timing.election_min());
             self.replica.begin_hand_over(heir);

@@ -9,7 +9,7 @@ use crate::outbox::Output;
 
 impl Committee {
     pub(super) fn receive(&mut self, from: Seat, message: Message) {
-        let Message { sender, addressee, sender_is_ready, body } = message;
+        let Message { sender, addressee, sender_is_ready, sender_is_short_of_disk, body } = message;
         if from == self.seat || !body.is_well_formed() {
             self.counters.nonsense += 1;
             return;
@@ -17,6 +17,7 @@ impl Committee {
         if self.peers.hear(from, sender, sender_is_ready) {
             self.follow_new_boot(from);
         }
+        self.peers.hear_of_disk(from, sender_is_short_of_disk);
         match body {
             Body::Hello => {}
             // A challenge is meant for both of two boots, so its address does not matter.

@@ -27,8 +27,9 @@ fn spell(words: &str) -> String {
 #[test]
 fn the_envelope_is_pinned() {
     let (sender, addressee) = (BootId(0xa1), Some(BootId(0xb2)));
-    let message = Message { sender, addressee, sender_is_ready: true, body: Body::Hello };
-    let golden = "a100000000000000000000000000000001b20000000000000000000000000000000100";
+    let (sender_is_ready, sender_is_short_of_disk, body) = (true, false, Body::Hello);
+    let message = Message { sender, addressee, sender_is_ready, sender_is_short_of_disk, body };
+    let golden = "a100000000000000000000000000000001b2000000000000000000000000000000010000";
     assert_eq!(hex_of(&message), golden);
     assert_eq!(borsh::from_slice::<Message>(&hex::decode(golden).unwrap()).unwrap(), message);
 }

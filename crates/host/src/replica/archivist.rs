@@ -125,9 +125,12 @@ impl Archivist {
         self.scrub_cursor = upkeep.map_or(self.scrub_cursor, |upkeep| upkeep.scrub_cursor);
     }
 
-    pub(super) fn advance(&mut self, outlet: &mut Outlet) {
+    /// A member that is short of disk fetches no old records: its reserve is for the new ones.
+    pub(super) fn advance(&mut self, outlet: &mut Outlet, is_short_of_disk: bool) {
         let now = outlet.now.moment;
-        if !self.has_fetched()
+        if is_short_of_disk {
+            self.fetched = None;
+        } else if !self.has_fetched()
             && let Some((to, request)) = self.refill.poll(now, || self.history.first_gap(self.top))
         {
             tell(outlet, to, request);

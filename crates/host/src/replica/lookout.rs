@@ -166,8 +166,7 @@ impl Lookout {
         let is_better = |heir: &Seat| {
             if is_impatient { missed(heir) < own } else { 2 * missed(heir) + MANY <= own }
         };
-        let Some(heir) = committee.followers_in_step(now).min_by_key(missed).filter(is_better)
-        else {
+        let Some(heir) = committee.successors(now).min_by_key(missed).filter(is_better) else {
             return self.forbear(now);
         };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));

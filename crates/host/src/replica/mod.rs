@@ -39,7 +39,7 @@ use self::{
     lookout::Lookout,
     rollback::RollbackCheck,
     serve::Served,
-    transfer::Reason,
+    transfer::{FullDiskTimer, Reason},
     writer::Writer,
 };
 pub(crate) use self::{
@@ -68,9 +68,7 @@ pub(crate) enum Notice {
     /// This is the state from now on, and the next entry to be committed follows it.
     Install(Loaded),
     /// The disk has had its regular look.
-    Upkeep {
-        is_disk_low: bool,
-    },
+    Upkeep,
 }
 
 /// The result of one of a replica's jobs.
@@ -112,7 +110,7 @@ pub(crate) struct Replica {
     serving: [usize; SEATS],
     answer_bytes: u64,
     reserve_bytes: u64,
-    disk_low: bool,
+    full_disk_timer: FullDiskTimer,
     free_bytes: Option<u64>,
     notices: VecDeque<Notice>,
     now: Moment,
@@ -161,7 +159,7 @@ impl Replica {
             serving: [0; SEATS],
             answer_bytes: settings.disk.answer_bytes.into(),
             reserve_bytes: settings.disk.reserve_bytes,
-            disk_low: false,
+            full_disk_timer: FullDiskTimer::new(&settings.disk),
             free_bytes: None,
             notices: VecDeque::new(),
             now: now.moment,
@@ -263,8 +261,9 @@ impl Replica {
                 let upkeep = unless_full(outlet, result);
                 self.archivist.handle_upkeep(upkeep.as_ref());
                 self.free_bytes = upkeep.as_ref().map(|upkeep| upkeep.free_bytes);
-                self.disk_low = upkeep.is_none_or(|upkeep| upkeep.free_bytes < self.reserve_bytes);
-                self.notices.push_back(Notice::Upkeep { is_disk_low: self.disk_low });
+                let is_short = self.free_bytes.is_none_or(|free| free < self.reserve_bytes);
+                self.committee.set_short_of_disk(is_short);
+                self.notices.push_back(Notice::Upkeep);
             }
             DiskOutcome::Served(seat, Served { answer, lacks_checkpoint }) => {
                 self.serving[seat.index()] -= 1;
@@ -294,10 +293,13 @@ impl Replica {
         if self.writer.has_stalled(self.now) || keeps_lagging {
             transfer::begin(outlet, &mut self.committee, Reason::SlowDisk);
         }
+        if self.full_disk_timer.is_due(self.now, &self.committee) {
+            transfer::begin(outlet, &mut self.committee, Reason::FullDisk);
+        }
         self.lookout.advance(outlet, &mut self.committee);
         self.run_committee(outlet);
         self.writer.start(outlet);
-        self.archivist.advance(outlet);
+        self.archivist.advance(outlet, self.committee.is_short_of_disk());
         self.checkpointer.start(outlet, &self.history, self.archivist.top);
         self.fetch.advance(outlet);
         if self.checkpointer.wants_one(self.now) {
@@ -322,7 +324,9 @@ impl Replica {
         for seat in committee.twins {
             status.alarms.push(format!("two processes hold seat {seat}; stop the old one at once"));
         }
-        status.alarms.extend(self.disk_low.then(|| "the disk is nearly full".to_owned()));
+        if self.committee.is_short_of_disk() {
+            status.alarms.push("the disk is nearly full".to_owned());
+        }
         if let Some(free_bytes) = self.free_bytes {
             // The reserve is the part of the free space that is spoken for.
             status.gauges.set("disk.reserve_bytes", self.reserve_bytes, free_bytes);

@@ -3,11 +3,19 @@
 //! The committee chooses the successor. A leader that is about to stop transfers too, but its role
 //! does that, because a shard's leader first has to finish answering its clients.
 
-use kedge_committee::Committee;
+use std::time::Duration;
+
+use kedge_committee::{Committee, Moment};
 use kedge_ledger::Seat;
 use kedge_service::Counter;
 
-use crate::effect::Outlet;
+use crate::{DiskSettings, effect::Outlet};
+
+/// A transfer that fails blocks the log for an election timeout. So a leader that is short of disk
+/// waits this long before it tries again, and finishes what is acknowledged meanwhile.
+const RETRY: Duration = Duration::from_secs(2);
+/// The time that a follower is given to tell its leader what it found on its disk.
+const REPORT_TIME: Duration = Duration::from_millis(300);
 
 /// Why another member would lead better.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +24,8 @@ pub(super) enum Reason {
     Operator,
     /// The leader's syncs hold its committee up.
     SlowDisk,
+    /// The leader is short of disk, and a follower is not.
+    FullDisk,
     /// The member in this seat reaches more of the ledger than the leader does.
     LostLinks(Seat),
 }
@@ -29,9 +39,47 @@ pub(super) fn begin(outlet: &mut Outlet, committee: &mut Committee, reason: Reas
             outlet.counters.count(Counter::SyncsStalled);
             committee.hand_over(now);
         }
+        Reason::FullDisk => {
+            outlet.counters.count(Counter::LeadsPassedForDisk);
+            committee.hand_over(now);
+        }
         Reason::LostLinks(heir) => {
             outlet.counters.count(Counter::LeadsPassedForLinks);
             committee.hand_over_among(now, &[heir]);
         }
+    }
+}
+
+/// Decides when a leader that is short of disk transfers. The lead goes only from a member that is
+/// short to one that is not, so it stays where it is when all are short.
+pub(super) struct FullDiskTimer {
+    /// Members write the same data, so their disks tend to fill together. A member waits this long
+    /// after it becomes short, so that each colleague has looked at its own disk and reported.
+    delay: Duration,
+    /// The earliest time for a transfer. There is none while this member has room.
+    due_at: Option<Moment>,
+}
+
+impl FullDiskTimer {
+    pub(super) fn new(settings: &DiskSettings) -> Self {
+        Self { delay: Duration::from_millis(settings.upkeep_ms.into()) + REPORT_TIME, due_at: None }
+    }
+
+    /// Whether to transfer now. Such a leader admits nothing new, so it can wait for its last
+    /// entries to commit, and no client is left with an unknown outcome.
+    pub(super) fn is_due(&mut self, now: Moment, committee: &Committee) -> bool {
+        if !committee.is_short_of_disk() {
+            self.due_at = None;
+            return false;
+        }
+        let due_at = self.due_at.get_or_insert(now + self.delay);
+        let is_due = now >= *due_at
+            && committee.committed_as_leader() == Some(committee.last())
+            && !committee.is_handing_over()
+            && committee.followers_with_room(now).next().is_some();
+        if is_due {
+            *due_at = now + RETRY;
+        }
+        is_due
     }
 }

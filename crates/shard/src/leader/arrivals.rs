@@ -127,7 +127,13 @@ impl Arrivals {
         is_ready
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain, log: &mut Log) {
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        room: &Room,
+        log: &mut Log,
+    ) {
         self.drop_abandoned(context, chain, log);
         self.drop_excess(context, chain, log);
         let Self { expected, fetches, .. } = self;
@@ -135,6 +141,9 @@ impl Arrivals {
             chain.awaits(&it.hand_over) && it.until.is_none_or(|until| context.now < until)
         });
         fetches.retain(|&source, _| expected.values().any(|it| it.source == source));
+        if room.lacks_disk() {
+            return;
+        }
         for (&source, fetch) in fetches {
             match &mut fetch.stage {
                 Stage::Fetched(parcels) => {
@@ -172,7 +181,7 @@ impl Arrivals {
         room: &mut Room,
         log: &mut Log,
     ) {
-        if room.operations() > 0 || !chain.needs_block() {
+        if room.operations() > 0 || room.lacks_disk() || !chain.needs_block() {
             self.block_at = context.now + UNSEALED;
         } else if context.now >= self.block_at && log.propose_piece(Vec::new(), Vec::new()).is_ok()
         {

@@ -31,7 +31,7 @@ pub(crate) struct Departures {
 }
 
 impl Departures {
-    /// No overload stands in a move's way, because a move is how an overload ends.
+    /// No overload but a full disk stands in a move's way, because a move is how an overload ends.
     pub(crate) fn submit(
         &mut self,
         context: &mut Context,
@@ -45,8 +45,7 @@ impl Departures {
         } else if self.is_copying(context, chain, &order.signed.body) {
             context.fail(id, Refusal::Moving);
         } else if self.waiting.len() >= MAX_WAITING {
-            let retry_after = millis(context.settings.block.interval_ms);
-            context.fail(id, Refusal::Overloaded { cause: Overload::Queue, retry_after });
+            context.fail(id, overloaded(context, Overload::Queue));
         } else {
             self.waiting.push_back((id, order, input));
         }
@@ -68,6 +67,8 @@ impl Departures {
             match due(chain, &order.signed.body) {
                 Err(refusal) => context.fail(id, refusal),
                 Ok(buckets) if buckets.is_empty() => context.reply(id, Reply::Done),
+                // The accounts that leave are written to the archive, so a move frees no disk.
+                Ok(_) if room.lacks_disk() => context.fail(id, overloaded(context, Overload::Disk)),
                 Ok(_) => match log.propose_piece(Vec::new(), vec![input]) {
                     Ok(index) => {
                         room.add_credits(size);
@@ -129,6 +130,10 @@ impl Departures {
             context.tell_shard(destination, &Moving::Offer(hand_overs));
         }
     }
+}
+
+fn overloaded(context: &Context, cause: Overload) -> Refusal {
+    Refusal::Overloaded { cause, retry_after: millis(context.settings.block.interval_ms) }
 }
 
 /// Those of the order's buckets that have yet to go.

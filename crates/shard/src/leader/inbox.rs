@@ -144,8 +144,8 @@ impl Inbox {
         }
     }
 
-    pub(crate) fn pull(&mut self, context: &mut Context, chain: &Chain) {
-        self.sources.iter_mut().for_each(|source| source.pull(context, chain));
+    pub(crate) fn pull(&mut self, context: &mut Context, chain: &Chain, room: &Room) {
+        self.sources.iter_mut().for_each(|source| source.pull(context, chain, room.lacks_disk()));
     }
 
     /// The most receipts from one source that are fetched and not credited.
@@ -232,7 +232,9 @@ impl Source {
         context.act(Action::Doubt(NodeId::Shard(self.shard, leader)));
     }
 
-    fn pull(&mut self, context: &mut Context, chain: &Chain) {
+    /// A shard that lacks disk pulls for no receipts, but it does pull. That tells the source what
+    /// is settled, and the source may need to prune those blocks to get room of its own.
+    fn pull(&mut self, context: &mut Context, chain: &Chain, lacks_disk: bool) {
         if context.now < self.until {
             return;
         }
@@ -243,7 +245,7 @@ impl Source {
         let credited = chain.books().channel(self.shard).received.count;
         let end = credited.plus(context.settings.limits.window_receipts.max(1).into());
         let window = end.since(self.next.max(credited));
-        if window == 0 {
+        if window == 0 && !lacks_disk {
             return;
         }
         let mut settled = None;
@@ -251,8 +253,10 @@ impl Source {
             self.settle_at = context.now + SETTLE_INTERVAL;
             settled = chain.anchored_channel(self.shard).map(Box::new);
         }
-        let is_quiet = self.is_quiet();
-        let pull = Pull { from: self.next, window: window as u32, is_quiet, credited, settled };
+        // A quiet pull is held for long, and one for nothing would delay the resumption.
+        let is_quiet = self.is_quiet() && !lacks_disk;
+        let window = if lacks_disk { 0 } else { window as u32 };
+        let pull = Pull { from: self.next, window, is_quiet, credited, settled };
         context.send(NodeId::Shard(self.shard, self.seat), ToShard::Pull(pull));
         let hold = if is_quiet { QUIET_HOLD } else { LEADER_HOLD };
         (self.is_pulling, self.until) = (true, context.now + hold + PATIENCE);

@@ -135,7 +135,6 @@ impl Leader {
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
         self.turns.handle_pulse(context, seat, pulse);
-        self.room.note_disk(context, seat, pulse.disk_low);
     }
 
     /// Acknowledges what the entry that has just been applied holds. It is on three disks, or it
@@ -153,15 +152,16 @@ impl Leader {
     ) {
         self.deliveries.advance(context, chain);
         self.anchoring.advance(context, chain, prover, log);
-        self.room.look_around(context, chain, self.turns.are_starved(context));
+        let lacks_disk = log.committee.lacks_disk(context.now);
+        self.room.look_around(context, chain, self.turns.are_starved(context), lacks_disk);
         let drafted = self.admission.drafted();
         let is_round = self.rounds.is_due(context.now, log.committee.committed());
         if is_round {
             self.channels.advance(log);
             self.inbox.propose(context, chain, (&mut self.room, &mut self.arrivals), drafted, log);
         }
-        self.inbox.pull(context, chain);
-        self.arrivals.advance(context, chain, log);
+        self.inbox.pull(context, chain, &self.room);
+        self.arrivals.advance(context, chain, &self.room, log);
         self.departures.advance(context, chain);
         self.homes.advance(context, chain, &self.channels);
         self.homes.propose(context, &mut self.room, drafted, log);

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use kedge_committee::Moment;
-use kedge_ledger::{Books, Checked, Piece, SEATS, Seat, Size, Timestamp};
+use kedge_ledger::{Books, Checked, Piece, Size, Timestamp};
 use kedge_service::{Gauges, Overload, Refusal};
 
 use crate::{Chain, context::Context, settings::millis};
 
 /// Orders and credits may each take three quarters of a block, so each is sure of one quarter.
 const SHARE_QUARTERS: u64 = 3;
-/// How long a colleague's word that its disk is nearly full is good for.
-const DISK_NEWS: Duration = millis(1000);
 /// The least time that a refused client is asked to wait.
 const MIN_RETRY: Duration = millis(50);
 
@@ -23,7 +20,6 @@ pub(crate) struct Room {
     provers_starved: bool,
     /// A shard that has always held every bucket is owed no credits, and keeps no room for them.
     is_alone: bool,
-    disk_low_until: [Moment; SEATS],
     /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
     oldest_cost: Option<(kedge_ledger::Height, Duration)>,
     /// How much longer than that it has been waiting.
@@ -38,7 +34,6 @@ impl Room {
             obstacle: None,
             provers_starved: false,
             is_alone: false,
-            disk_low_until: Default::default(),
             oldest_cost: None,
             lateness: Duration::ZERO,
         }
@@ -69,12 +64,20 @@ impl Room {
         std::mem::take(&mut self.orders)
     }
 
-    pub(crate) fn note_disk(&mut self, context: &Context, seat: Seat, low: bool) {
-        self.disk_low_until[seat.index()] = if low { context.now + DISK_NEWS } else { context.now };
+    /// Whether the committee is short of disk. The log then takes only what finishes acknowledged
+    /// work, which is finite: seals, anchors and settlements.
+    pub(crate) fn lacks_disk(&self) -> bool {
+        self.obstacle == Some(Overload::Disk)
     }
 
     /// Brings the obstacles outside the open block up to date.
-    pub(crate) fn look_around(&mut self, context: &Context, chain: &Chain, provers_starved: bool) {
+    pub(crate) fn look_around(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        provers_starved: bool,
+        lacks_disk: bool,
+    ) {
         let limits = &context.settings.limits;
         self.lateness = chain.unanchored().next().map_or(Duration::ZERO, |oldest| {
             self.oldest_cost.take_if(|(height, _)| *height != oldest.height());
@@ -86,9 +89,7 @@ impl Room {
         let Books { shard, map, channels, .. } = chain.books();
         self.is_alone = channels.is_empty() && map.0.iter().all(|home| home.shard == *shard);
         let overdue = self.lateness > millis(limits.unanchored_ms);
-        // One follower may fill up and stop. A second would leave the committee no slack.
-        let low_disks = self.disk_low_until.iter().filter(|&&until| until > context.now).count();
-        self.obstacle = if context.disk_low || low_disks >= 2 {
+        self.obstacle = if lacks_disk {
             Some(Overload::Disk)
         } else if overdue || chain.recent_bytes() > limits.unanchored_bytes {
             Some(Overload::Unanchored)
@@ -131,9 +132,10 @@ impl Room {
         Ok(())
     }
 
-    /// Whether credits of `size` fit. They are already owed, so nothing but the block limits them.
+    /// Whether credits of `size` fit. They are already owed, so only the block and the disks limit them.
     pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
-        fits(context, share(context), self.credits + size, self.orders + drafted)
+        !self.lacks_disk()
+            && fits(context, share(context), self.credits + size, self.orders + drafted)
     }
 
     pub(crate) fn gauge(&self, context: &Context, gauges: &mut Gauges) {
