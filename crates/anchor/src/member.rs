@@ -274,7 +274,9 @@ impl Member {
     fn lead(&mut self, committee: &mut Committee) {
         let Some(leader) = &mut self.leader else { return };
         let mut misfits = Vec::new();
-        if !self.pool.is_empty() && leader.may_anchor(self.now, &self.chain) {
+        // Amendments are still made without room, because one may move a member to a larger disk.
+        let has_room = !committee.lacks_disk(self.now);
+        if has_room && !self.pool.is_empty() && leader.may_anchor(self.now, &self.chain) {
             let tips = &self.chain.newest().tips;
             let ready =
                 self.pool.ready(self.genesis.supply, tips, |it, why| misfits.push((*it, why)));
