@@ -11,7 +11,7 @@ use crate::sim::{
     plan::RESERVE_BYTES,
 };
 
-fn leave_room(run: &mut Run, nodes: &[NodeId], free_bytes: u64) {
+pub(super) fn leave_room(run: &mut Run, nodes: &[NodeId], free_bytes: u64) {
     for &node in nodes {
         let machine = run.world.machine(node);
         machine.disk.set_capacity(Some(machine.disk.used_bytes() + free_bytes));

@@ -12,6 +12,7 @@ mod lies;
 mod links;
 mod moves;
 mod overload;
+mod reserve;
 mod retention;
 mod rollback;
 mod seeds;
