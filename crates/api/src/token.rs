@@ -87,6 +87,11 @@ impl Token {
         Self { grant, signature: operator.sign(ledger, &grant) }
     }
 
+    /// The scope that it claims, which only [`check`](Self::check) shows to be true.
+    pub fn claimed_scope(&self) -> Scope {
+        self.grant.scope
+    }
+
     /// What the token allows, if this ledger's operator issued it.
     pub fn check(&self, genesis: &Genesis) -> Result<Grant, TokenError> {
         let is_issued = genesis.operator.signed(genesis.id(), &self.grant, self.signature);

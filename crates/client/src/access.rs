@@ -3,16 +3,21 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use kedge_api::{Error, Token};
-use kedge_ledger::{NodeId, SEATS, Seat};
-use kedge_service::{Refusal, Reply, Request};
+use kedge_api::{Error, Scope, Token};
+use kedge_ledger::{MAJORITY, NodeId, SEATS, Seat};
+use kedge_service::{Query, Refusal, Reply, Request};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::metadata::AsciiMetadataValue;
 
-use crate::{Member, Network, network::Committee};
+use crate::{
+    Member, Network,
+    network::{Committee, Tier},
+};
 
 /// How long a member may keep a question to itself before the next is asked as well.
 const HEDGE: Duration = Duration::from_millis(300);
+/// The same for a search, which a healthy member may well take longer over.
+const SEARCH_HEDGE: Duration = Duration::from_secs(1);
 /// The least rest after every member has been tried.
 const REST: Duration = Duration::from_millis(20);
 /// Longer timeouts are cut to a year, so that adding one to the time cannot overflow.
@@ -23,6 +28,7 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 pub(crate) struct Access {
     pub(crate) network: Arc<Network>,
     pub(crate) authorization: AsciiMetadataValue,
+    pub(crate) tier: Tier,
     pub(crate) timeout: Duration,
 }
 
@@ -30,10 +36,35 @@ pub(crate) struct Access {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Errand {
     Read,
+    /// It may read many blocks, so it is asked of no more members than it takes to be sure of a live one.
+    Search,
     /// It is too dear to ask of two members at once, and notices silence by itself.
     Download,
     /// It is harmless to repeat, and its failure must tell refused from unknown.
     Write,
+}
+
+impl Errand {
+    fn of_read(request: &Request) -> Self {
+        match request {
+            Request::Query(
+                Query::Statement { .. }
+                | Query::Feed { .. }
+                | Query::AccountsAt { .. }
+                | Query::BalanceInclusion { .. },
+            ) => Self::Search,
+            _ => Self::Read,
+        }
+    }
+
+    /// How many members may be working on it at once, and how long each has before the next is asked.
+    fn hedging(self) -> (usize, Duration) {
+        match self {
+            Self::Read | Self::Write => (SEATS, HEDGE),
+            Self::Search => (SEATS - MAJORITY + 1, SEARCH_HEDGE),
+            Self::Download => (1, HEDGE),
+        }
+    }
 }
 
 impl Access {
@@ -41,7 +72,8 @@ impl Access {
         let mut authorization: AsciiMetadataValue =
             format!("Bearer {token}").parse().expect("a token's text is ASCII");
         authorization.set_sensitive(true);
-        Self { network, authorization, timeout }
+        let tier = if token.claimed_scope() == Scope::Read { Tier::Readers } else { Tier::Payers };
+        Self { network, authorization, tier, timeout }
     }
 
     pub(crate) fn within(&self, timeout: Duration) -> Self {
@@ -63,7 +95,7 @@ impl Access {
             let (request, accept) = (request.clone(), &accept);
             async move { accept(member.ask(request).await?).ok_or_else(|| member.bad_reply()) }
         };
-        self.persist(committee, Errand::Read, attempt).await
+        self.persist(committee, Errand::of_read(&request), attempt).await
     }
 
     /// Makes `attempt` at one member after another, until it succeeds or is refused for good.
@@ -75,12 +107,13 @@ impl Access {
     ) -> Result<T, Error> {
         let mut deadline = pin!(sleep(self.timeout));
         let mut attempts = FuturesUnordered::new();
+        let (most_at_once, hedge) = errand.hedging();
         let mut is_asked = [false; SEATS];
         let (mut next, mut next_at) = (self.network.favourite(committee), Instant::now());
         let (mut failures, mut uncertain, mut reason) = (0, false, committee.silent());
         loop {
             let idle = std::iter::once(next).chain(next.others()).find(|it| !is_asked[it.index()]);
-            let idle = idle.filter(|_| errand != Errand::Download || attempts.is_empty());
+            let idle = idle.filter(|_| attempts.len() < most_at_once);
             let (seat, result): (Seat, _) = tokio::select! {
                 biased;
                 () = &mut deadline => break,
@@ -90,7 +123,7 @@ impl Access {
                     let member = self.member(committee.member(seat));
                     attempts.push(attempt(member).map(move |result| (seat, result)));
                     is_asked[seat.index()] = true;
-                    (next, next_at) = (seat.next(), Instant::now() + HEDGE);
+                    (next, next_at) = (seat.next(), Instant::now() + hedge);
                     continue;
                 }
             };

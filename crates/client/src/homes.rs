@@ -202,7 +202,7 @@ impl Access {
     pub(crate) async fn overhear(&self, silent: Option<ShardId>) {
         let others = self.network.shards().filter(|&shard| Some(shard) != silent);
         let other = others.choose(&mut rand::rng());
-        if let Some(other) = other.filter(|_| self.network.may_overhear(SILENCE / 2)) {
+        if let Some(other) = other.filter(|_| self.network.may_overhear(self.tier, SILENCE / 2)) {
             // Whoever wanted it goes on waiting, and so asks again.
             drop(self.within(SILENCE).holdings(other, None).await);
         }

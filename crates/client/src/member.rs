@@ -113,6 +113,7 @@ impl Member {
             Evidence::decode(&bytes).ok().map(|bundle| bundles.push(bundle))
         };
         self.in_time(self.download(query, take)).await??;
+        bundles.sort_by_key(|it: &Evidence<Bundle>| (it.claim.destination, it.claim.first));
         Ok(bundles)
     }
 
@@ -161,8 +162,11 @@ impl Member {
     }
 
     fn stub(&self) -> Result<NodeClient<Channel>, Error> {
-        let channel =
-            self.access.network.channel(self.node).inspect_err(|_| self.access.inquire())?;
+        let channel = self
+            .access
+            .network
+            .channel(self.access.tier, self.node)
+            .inspect_err(|_| self.access.inquire())?;
         Ok(NodeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES))
     }
 
@@ -174,7 +178,7 @@ impl Member {
 
     async fn in_time<T>(&self, call: impl Future<Output = T>) -> Result<T, Error> {
         timeout(self.access.timeout, call).await.map_err(|_| {
-            self.access.network.forget(self.node);
+            self.access.network.forget(self.access.tier, self.node);
             self.access.inquire();
             Error::Unreachable(format!("{} did not answer in time", self.node))
         })

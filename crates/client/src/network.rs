@@ -28,18 +28,29 @@ pub struct ConnectError {
     source: tonic::transport::Error,
 }
 
+/// Clients that share a [`Network`] share its connections only within their tier. A connection carries
+/// only so many calls at once, and a gateway's readers must not take those of its payers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Tier {
+    Readers,
+    Payers,
+}
+
+/// One for each [`Tier`].
+type ByTier<T> = [T; 2];
+
 /// The way to every node. Clients with different tokens can share one.
 #[derive(Debug)]
 pub struct Network {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) map: RwLock<BucketMap>,
-    overhear_at: Mutex<Instant>,
+    overhear_at: ByTier<Mutex<Instant>>,
     authority: String,
     book: Mutex<Book>,
     /// Wakes whoever waits for a later roster.
     amended: watch::Sender<()>,
     /// When it is next worth asking for a later roster.
-    inquire_at: Mutex<Instant>,
+    inquire_at: ByTier<Mutex<Instant>>,
     /// Where each committee is asked first: whoever last answered, or was found to lead.
     favourites: Mutex<BTreeMap<Committee, Seat>>,
 }
@@ -74,13 +85,13 @@ impl Book {
 struct Link {
     address: String,
     endpoint: Endpoint,
-    channel: Option<Channel>,
+    channels: ByTier<Option<Channel>>,
 }
 
 impl Link {
     fn new(node: NodeId, address: &str, authority: &str) -> Result<Self, ConnectError> {
         match endpoint(node, address, authority) {
-            Ok(endpoint) => Ok(Self { address: address.into(), endpoint, channel: None }),
+            Ok(endpoint) => Ok(Self { address: address.into(), endpoint, channels: [None, None] }),
             Err(source) => Err(ConnectError { node, address: address.into(), source }),
         }
     }
@@ -118,12 +129,12 @@ impl Network {
         let roster = Arc::new(Roster::origin(&genesis));
         let network = Self {
             map: RwLock::new(genesis.map()),
-            overhear_at: Mutex::new(Instant::now()),
+            overhear_at: [Instant::now(); 2].map(Mutex::new),
             genesis,
             authority: authority.to_owned(),
             book: Mutex::new(Book { roster, listed_edition: Edition(0), links: BTreeMap::new() }),
             amended: watch::Sender::default(),
-            inquire_at: Mutex::new(Instant::now()),
+            inquire_at: [Instant::now(); 2].map(Mutex::new),
             favourites: Mutex::default(),
         };
         network.set_addresses(Edition(0), nodes).map(|()| Arc::new(network))
@@ -166,27 +177,27 @@ impl Network {
         self.book.lock().links.iter().map(|(&node, link)| (node, link.address.clone())).collect()
     }
 
-    pub(crate) fn channel(&self, node: NodeId) -> Result<Channel, Error> {
+    pub(crate) fn channel(&self, tier: Tier, node: NodeId) -> Result<Channel, Error> {
         let unlisted = || Error::Unreachable(format!("no address is known for {node}"));
         let mut book = self.book.lock();
-        let Link { endpoint, channel, .. } = book.links.get_mut(&node).ok_or_else(unlisted)?;
-        Ok(channel.get_or_insert_with(|| endpoint.connect_lazy()).clone())
+        let Link { endpoint, channels, .. } = book.links.get_mut(&node).ok_or_else(unlisted)?;
+        Ok(channels[tier as usize].get_or_insert_with(|| endpoint.connect_lazy()).clone())
     }
 
     /// Makes the next call connect afresh. After a cut, TCP can take minutes to try again.
-    pub(crate) fn forget(&self, node: NodeId) {
+    pub(crate) fn forget(&self, tier: Tier, node: NodeId) {
         if let Some(link) = self.book.lock().links.get_mut(&node) {
-            link.channel = None;
+            link.channels[tier as usize] = None;
         }
     }
 
     /// Whether it is time for an inquiry. If so, no other begins for `length`.
-    pub(crate) fn begin_inquiry(&self, length: Duration) -> bool {
-        is_time(&self.inquire_at, length)
+    pub(crate) fn begin_inquiry(&self, tier: Tier, length: Duration) -> bool {
+        is_time(&self.inquire_at[tier as usize], length)
     }
 
-    pub(crate) fn end_inquiry(&self, rest: Duration) {
-        *self.inquire_at.lock() = Instant::now() + rest;
+    pub(crate) fn end_inquiry(&self, tier: Tier, rest: Duration) {
+        *self.inquire_at[tier as usize].lock() = Instant::now() + rest;
     }
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -206,8 +217,8 @@ impl Network {
     }
 
     /// Whether it is time to ask some shard for its map. If so, it is not again for `rest`.
-    pub(crate) fn may_overhear(&self, rest: Duration) -> bool {
-        is_time(&self.overhear_at, rest)
+    pub(crate) fn may_overhear(&self, tier: Tier, rest: Duration) -> bool {
+        is_time(&self.overhear_at[tier as usize], rest)
     }
 
     pub(crate) fn favourite(&self, committee: Committee) -> Seat {

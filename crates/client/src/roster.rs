@@ -91,7 +91,7 @@ impl Access {
     /// Some node has no address, or does not answer at it, so it may be new or have moved. This
     /// looks for a later roster in the background, unless that was done a moment ago.
     pub(crate) fn inquire(&self) {
-        if !self.network.begin_inquiry(INQUIRY_TIMEOUT + INQUIRY_REST) {
+        if !self.network.begin_inquiry(self.tier, INQUIRY_TIMEOUT + INQUIRY_REST) {
             return;
         }
         let access = self.within(INQUIRY_TIMEOUT);
@@ -101,7 +101,7 @@ impl Access {
             let others = join_all(anyone.map(|node| access.ask_for_roster(node)));
             // Whoever wanted it tries again, and so inquires again.
             drop(join(access.roster(), others).await);
-            access.network.end_inquiry(INQUIRY_REST);
+            access.network.end_inquiry(access.tier, INQUIRY_REST);
         });
     }
 

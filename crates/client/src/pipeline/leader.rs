@@ -51,6 +51,8 @@ pub(super) struct Leader {
     probed_at: [Instant; SEATS],
     /// Why the search has found nobody yet.
     obstacle: Error,
+    /// Who would not open the last stream, and why. It holds while that member knows of a leader.
+    refusal: Option<(Seat, Error)>,
     /// A stream that broke is not opened again at once, in case it always will.
     resting_until: Instant,
 }
@@ -87,7 +89,7 @@ pub(super) enum News {
     Final(Height),
     /// The stream is gone, and maybe another has taken its place.
     Lost,
-    /// The token opens nothing.
+    /// The token opens nothing, or cannot pay.
     Barred(Error),
     Nothing,
 }
@@ -97,7 +99,16 @@ impl Leader {
         let committee = Committee::Shard(shard);
         let (obstacle, resting_until) = (committee.silent(), Instant::now());
         let probed_at = [resting_until; SEATS];
-        Self { access, committee, session: None, search: None, probed_at, obstacle, resting_until }
+        Self {
+            access,
+            committee,
+            session: None,
+            search: None,
+            probed_at,
+            obstacle,
+            refusal: None,
+            resting_until,
+        }
     }
 
     /// Waits for something to happen. Dropping the future loses nothing.
@@ -115,7 +126,8 @@ impl Leader {
         let is_usable = |it: &Session| {
             it.has_spoken && !it.is_doubted && now.duration_since(it.heard_at) < SUSPICIOUS
         };
-        (!self.session.as_ref().is_some_and(is_usable)).then_some(&self.obstacle)
+        (!self.session.as_ref().is_some_and(is_usable))
+            .then_some(self.refusal.as_ref().map_or(&self.obstacle, |(_, error)| error))
     }
 
     /// The last block whose finality the member has been asked to report.
@@ -146,7 +158,7 @@ impl Leader {
     }
 
     pub(super) fn close(&mut self) {
-        (self.session, self.search) = (None, None);
+        (self.session, self.search, self.refusal) = (None, None, None);
     }
 
     /// Starts or stops the search. Call it before each send. Gives whether the stream was left.
@@ -160,20 +172,30 @@ impl Leader {
         }
         let dead = self.session.take_if(|session| now.duration_since(session.heard_at) >= DEAD);
         let peer = dead.map(|it| self.committee.member(it.relay.unwrap_or(it.seat)));
-        peer.inspect(|&peer| self.access.network.forget(peer)).is_some()
+        peer.inspect(|&peer| self.access.network.forget(self.access.tier, peer)).is_some()
     }
 
     fn heard(&mut self, message: Option<Result<proto::Answers, Error>>) -> News {
         let now = Instant::now();
-        if let (Some(Ok(answers)), Some(session)) = (message, &mut self.session) {
-            (session.has_spoken, session.heard_at) = (true, now);
-            return News::Answers(answers);
-        }
-        (self.session, self.resting_until) = (None, now + BRISK);
+        let error = match (message, &mut self.session) {
+            (Some(Ok(answers)), Some(session)) => {
+                (session.has_spoken, session.heard_at, self.refusal) = (true, now, None);
+                return News::Answers(answers);
+            }
+            (message, _) => message.and_then(Result::err),
+        };
+        let unopened = self.session.take().filter(|session| !session.has_spoken);
+        self.resting_until = now + BRISK;
+        self.refusal = match unopened.map(|it| it.relay.unwrap_or(it.seat)).zip(error) {
+            Some((_, error @ Error::Forbidden(_))) => return News::Barred(error),
+            refusal => refusal.filter(|(_, error)| matches!(error, Error::Refused(_))),
+        };
         News::Lost
     }
 
     fn probed(&mut self, seat: Seat, status: Result<Status, Error>) -> News {
+        let knows_leader = status.as_ref().is_ok_and(|it| it.leader.is_some());
+        self.refusal.take_if(|(refuser, _)| *refuser == seat && !knows_leader);
         let status = match status {
             Ok(status) => status,
             Err(error @ Error::Token(_)) => return News::Barred(error),
