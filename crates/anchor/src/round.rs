@@ -1,6 +1,6 @@
 //! A main block, together with the headers that it commits to.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Position;
@@ -129,22 +129,29 @@ pub struct ArchivedRound {
 formats!(ArchivedRound = "archived-round");
 
 /// Every shard's newest header at `height`, anchored there. It is `None` if `read` lacks a record,
-/// or the records do not hash to the main block.
+/// or the records do not hash to the main block. No record is read twice.
 pub fn cut_from_archive(
     height: MainHeight,
     read: impl Fn(MainHeight) -> Option<ArchivedRound>,
 ) -> Option<Vec<Anchor>> {
     let round = read(height)?;
-    // A pointer that came in a colleague's checkpoint may fall short, and leads to an earlier one.
-    let tip = |(shard, &(mut at)): (ShardId, &MainHeight)| loop {
-        let ArchivedRound { anchored, anchored_at, .. } = read(at)?;
-        if let Some(header) = anchored.into_iter().rfind(|header| header.shard() == shard) {
-            return Some(header);
+    let mut tips = BTreeMap::new();
+    let mut unread =
+        BTreeMap::from([(height, Vec::from_iter(ShardId::first(round.anchored_at.len())))]);
+    while let Some((at, shards)) = unread.pop_last() {
+        let record = if at == height { round.clone() } else { read(at)? };
+        for shard in shards {
+            if let Some(header) = record.anchored.iter().rfind(|header| header.shard() == shard) {
+                tips.insert(shard, *header);
+                continue;
+            }
+            // A pointer that came in a colleague's checkpoint may fall short, and leads to an earlier one.
+            let earlier =
+                *record.anchored_at.get(shard.index()).filter(|&&earlier| earlier < at)?;
+            unread.entry(earlier).or_default().push(shard);
         }
-        at = *anchored_at.get(shard.index()).filter(|&&earlier| earlier < at)?;
-    };
-    let tips = ShardId::first(MAX_SHARDS).zip(&round.anchored_at).map(tip);
-    let tips: Vec<_> = tips.collect::<Option<_>>()?;
+    }
+    let tips = Vec::from_iter(tips.into_values());
     let listing = Listing::new(tips.iter().chain(&round.anchored).copied());
     (listing.root() == round.main.block.headers).then(|| anchors(&listing, &round.main, tips))
 }

@@ -121,7 +121,7 @@ impl Outlet {
         lane: Lane,
         work: impl FnOnce(&mut dyn Cpu) -> Outcome + Send + 'static,
     ) {
-        self.emit(Effect::Job(Job { lane, work: Box::new(work) }));
+        self.emit(Effect::Job(Job { lane, request: None, work: Box::new(work) }));
     }
 
     pub(crate) fn answer(&mut self, id: RequestId, answer: Result<Reply, impl Into<Failure>>) {

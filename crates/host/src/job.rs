@@ -3,10 +3,10 @@
 use derive_more::Debug;
 use kedge_anchor::Judged;
 use kedge_proof::Cpu;
-use kedge_service::{Refusal, Reply, RequestId};
+use kedge_service::{Failure, RequestId};
 use kedge_shard::{CheckedEntries, Hashed, Proved};
 
-use crate::replica::DiskOutcome;
+use crate::replica::{DiskOutcome, Stepped};
 
 /// The jobs of one lane run one at a time, in order. The host bounds how many it hands out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,14 +27,18 @@ pub enum Lane {
     Checkpoint,
     /// Reading for colleagues who are catching up.
     Serve,
-    /// Reading for clients.
+    /// Reading for clients whose tokens can pay.
     Query,
+    /// Reading for clients whose tokens can only read.
+    ReaderQuery,
 }
 
 /// Some work, with all that it needs.
 #[derive(Debug)]
 pub struct Job {
     pub(crate) lane: Lane,
+    /// The request that alone needs it, if there is one.
+    pub(crate) request: Option<RequestId>,
     #[debug(skip)]
     pub(crate) work: Box<Work>,
 }
@@ -45,6 +49,14 @@ impl Job {
     /// Where it must run.
     pub fn lane(&self) -> Lane {
         self.lane
+    }
+
+    /// Gives the job up if it serves only a request whose asker `has_gone`. That request then ends.
+    pub fn unless_abandoned(self, has_gone: impl FnOnce(RequestId) -> bool) -> Result<Self, Done> {
+        match self.request.filter(|&id| has_gone(id)) {
+            Some(id) => Err(Done(Outcome::Queried(id, Stepped::Answered(Err(Failure::Unknown))))),
+            None => Ok(self),
+        }
     }
 
     /// Does it. Only hashing, proving and verifying use `cpu`.
@@ -65,5 +77,5 @@ pub(crate) enum Outcome {
     Proved(Proved),
     Judged(u8, Judged),
     RosterKept(bool),
-    Queried(RequestId, Result<Reply, Refusal>),
+    Queried(RequestId, Stepped),
 }

@@ -1,22 +1,20 @@
 //! Joins a main member to its replica.
 
-use std::sync::Arc;
-
-use kedge_anchor::{Action, ArchivedRound, Chain, Member, cut_from_archive};
+use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
-use kedge_ledger::{Anchor, Edition, Format, Height, MainHeight, NodeId, RosterEvidence};
+use kedge_ledger::{Anchor, Edition, Height, MainHeight, NodeId, RosterEvidence};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
 
 use crate::{
     Identity, Now, OpenError, Settings, Storage,
     effect::Outlet,
-    history::History,
+    history::Search,
     host::Role,
     job::Outcome,
     replica::{
         Applied, Checkpoint, Kind, Landmark, Loaded, Notice, Presence, Queries, Reads, Rebuild,
-        Record, Replica, slot_of,
+        Record, Replica,
     },
 };
 
@@ -31,7 +29,6 @@ pub(crate) struct MainRole {
     member: Member,
     reads: Reads<Read>,
     queries: Queries,
-    history: Arc<History>,
 }
 
 impl MainRole {
@@ -50,11 +47,10 @@ impl MainRole {
             _ => Chain::origin(&genesis),
         };
         Ok(Self {
-            history: replica.history(),
+            queries: Queries::new(replica.history()),
             replica,
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
-            queries: Queries::default(),
         })
     }
 
@@ -89,14 +85,7 @@ impl MainRole {
                 outlet.successor =
                     Some(Box::new(Rebuild::new(&self.replica, Height(height), at_least)));
             }
-            Action::Recall(id, _) if self.queries.is_full() => outlet.refuse(id, Queries::REFUSAL),
-            Action::Recall(id, height) => {
-                let history = self.history.clone();
-                let read = move |at| ArchivedRound::decode(&history.record(slot_of(at))?).ok();
-                self.queries.run(outlet, id, move || {
-                    cut_from_archive(height, read).map(Reply::Cut).ok_or(Refusal::HistoryIncomplete)
-                });
-            }
+            Action::Recall(id, height) => self.queries.push(outlet, id, Search::Cut(height)),
         }
     }
 }
@@ -136,7 +125,7 @@ impl Role for MainRole {
     fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome) {
         match outcome {
             Outcome::Disk(outcome) => self.replica.handle_outcome(outlet, outcome),
-            Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
+            Outcome::Queried(id, stepped) => self.queries.handle_stepped(outlet, id, stepped),
             _ => unreachable!("a main member hands out no such job"),
         }
     }
@@ -165,6 +154,7 @@ impl Role for MainRole {
                 return true;
             }
         }
+        self.queries.advance(outlet, || None);
         self.replica.advance(outlet, self.member.chain())
     }
 
@@ -202,7 +192,7 @@ impl Role for MainRole {
         status.counters.merge(self.member.counters());
         self.member.gauge(&mut status.gauges);
         self.reads.gauge(&mut status.gauges);
-        self.queries.gauge(&mut status.gauges);
+        self.queries.report(status);
         self.member.last_alarm()
     }
 }

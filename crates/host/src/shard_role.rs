@@ -14,7 +14,7 @@ use kedge_wire::{Message, ToShard};
 use crate::{
     Effect, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
     effect::Outlet,
-    history::{self, History},
+    history::{History, Reading, Search},
     host::Role,
     job::Outcome,
     replica::{
@@ -37,8 +37,6 @@ pub(crate) struct ShardRole {
     replica: Replica,
     member: Member,
     reads: Reads<Read>,
-    /// Queries that are due, and wait for a block to be hashed.
-    due: Vec<(RequestId, Query)>,
     queries: Queries,
     history: Arc<History>,
     retention_blocks: u64,
@@ -73,11 +71,10 @@ impl ShardRole {
         let settings = kedge_shard::Settings { block, proof, limits };
         Ok(Self {
             history: replica.history(),
+            queries: Queries::new(replica.history()),
             replica,
             member: Member::new(genesis, (shard, seat), key, settings, chain),
             reads: Reads::default(),
-            due: Vec::new(),
-            queries: Queries::default(),
             retention_blocks: disk.retention_blocks,
         })
     }
@@ -139,35 +136,21 @@ impl ShardRole {
             },
             Read::Order(order) => self.member.read_order(id, order),
             Read::Delivery(ticket) => self.member.read_delivery(id, ticket),
-            Read::Query(_) if self.due.len() >= Queries::MAX => outlet.refuse(id, Queries::REFUSAL),
-            Read::Query(query) => self.due.push((id, query)),
+            Read::Query(query) => self.queries.push(outlet, id, Search::Query(Reading::new(query))),
         }
     }
 
-    /// All the queries that are due share one view.
     fn run_queries(&mut self, outlet: &mut Outlet) {
-        if self.due.is_empty() {
-            return;
-        }
-        let Some(view) = self.member.chain().view().map(Arc::new) else { return };
-        for (id, query) in self.due.drain(..) {
-            if self.queries.is_full() {
-                outlet.refuse(id, Queries::REFUSAL);
-            } else {
-                let (history, view) = (self.history.clone(), view.clone());
-                self.queries.run(outlet, id, move || history::answer(&history, &view, &query));
-            }
-        }
+        self.queries.advance(outlet, || self.member.chain().view());
     }
 
     fn recall(&mut self, outlet: &mut Outlet, id: RequestId, recall: Recall) {
         let (answer, is_whole) = self.history.recall_kept(&recall);
-        if is_whole || self.queries.is_full() {
+        if is_whole || !self.queries.has_room_for(id) {
             return outlet.answer(id, answer.or(Err(Queries::REFUSAL)));
         }
         outlet.counters.count(Counter::Recalls);
-        let (history, archived) = (self.history.clone(), self.member.chain().archived());
-        self.queries.run(outlet, id, move || history.recall(&recall, archived));
+        self.queries.push(outlet, id, Search::Recall(recall, self.member.chain().archived()));
     }
 }
 
@@ -229,7 +212,7 @@ impl Role for ShardRole {
                 self.run_queries(outlet);
             }
             Outcome::Proved(proved) => self.member.handle_proved(proved),
-            Outcome::Queried(id, answer) => self.queries.finish(outlet, id, answer),
+            Outcome::Queried(id, stepped) => self.queries.handle_stepped(outlet, id, stepped),
             Outcome::Judged(..) | Outcome::RosterKept(_) => unreachable!("the host takes those"),
         }
     }
@@ -291,7 +274,7 @@ impl Role for ShardRole {
         status.counters.merge(self.member.counters());
         self.member.gauge(&mut status.gauges);
         self.reads.gauge(&mut status.gauges);
-        self.queries.gauge(&mut status.gauges);
+        self.queries.report(status);
         self.member.last_rejection()
     }
 }

@@ -90,6 +90,15 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Drops the accounts of every other bucket. It can still be undone, and prove this bucket's balances.
+    pub fn keep_accounts_of(&mut self, kept: BucketId) {
+        for (index, bucket) in Arc::make_mut(&mut self.buckets).iter_mut().enumerate() {
+            if let Some(bucket) = bucket.as_mut().filter(|_| index != kept.index()) {
+                bucket.accounts = Residents::default();
+            }
+        }
+    }
+
     /// An account, with its path to the header. It costs a hash for each account in the bucket.
     pub fn prove_balance(&self, id: AccountId) -> Option<Inclusion<Balance>> {
         let bucket = self.bucket(id.bucket())?;

@@ -2,7 +2,7 @@
 
 use std::{
     hint::black_box,
-    io,
+    io, mem,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -29,8 +29,8 @@ pub(crate) struct Lanes {
     inbox: Arc<Inbox>,
     strain: Arc<Strain>,
     burner: Burner,
-    /// Whether the log has been written to since the lane of queries last looked.
-    has_written: Arc<AtomicBool>,
+    /// How many jobs the log has been given. The lanes of queries watch it grow.
+    log_jobs: Arc<AtomicU64>,
     workers: Vec<Worker>,
 }
 
@@ -52,7 +52,7 @@ impl Lanes {
             inbox,
             strain,
             burner: Burner::new(checkers, shared),
-            has_written: Arc::default(),
+            log_jobs: Arc::default(),
             workers: Vec::new(),
         }
     }
@@ -61,7 +61,7 @@ impl Lanes {
     pub(crate) fn push(&mut self, job: Job) -> io::Result<()> {
         let lane = job.lane();
         if lane == Lane::Log {
-            self.has_written.store(true, Ordering::Relaxed);
+            self.log_jobs.fetch_add(1, Ordering::Relaxed);
         }
         let index = match self.workers.iter().position(|worker| worker.lane == lane) {
             Some(index) => index,
@@ -91,19 +91,22 @@ impl Lanes {
     fn start(&self, lane: Lane) -> io::Result<Worker> {
         let (jobs, queue) = channel::<Job>();
         let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
-        let (has_written, strain) = (self.has_written.clone(), self.strain.clone());
+        let (log_jobs, strain) = (self.log_jobs.clone(), self.strain.clone());
         let thread = thread::Builder::new().name(process::thread_name(lane)).spawn(move || {
             if lane == Lane::Prove {
                 process::give_way();
             }
-            let mut thrift = (lane == Lane::Query).then(|| Thrift::new(Instant::now()));
+            let mut thrift = matches!(lane, Lane::Query | Lane::ReaderQuery)
+                .then(|| Thrift::new(Instant::now()));
+            let mut log_jobs_seen = 0;
             for job in queue {
                 let run = || job.run(&mut burner);
                 let done = if lane == Lane::Check { strain.watch(run) } else { run() };
                 burner.ground.release();
                 inbox.push_done(done);
                 if let Some(thrift) = &mut thrift {
-                    let has_written = has_written.swap(false, Ordering::Relaxed);
+                    let log_jobs = log_jobs.load(Ordering::Relaxed);
+                    let has_written = mem::replace(&mut log_jobs_seen, log_jobs) < log_jobs;
                     thread::sleep(thrift.rest(
                         Instant::now(),
                         process::thread_cpu_time(),

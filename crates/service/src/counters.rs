@@ -33,6 +33,8 @@ pub enum Counter {
     BlocksOverflowed,
     /// Blocks deleted from the archive.
     BlocksPruned,
+    /// Blocks read back from the archive, for clients or for the index.
+    BlocksRead,
     /// Blocks sealed.
     BlocksSealed,
     /// Buckets prepared ahead of an order to move them.

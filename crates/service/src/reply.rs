@@ -36,6 +36,13 @@ pub enum Reply {
     Snapshot(Snapshot),
     /// Every bundle with a receipt in flight, by destination and then in order.
     Bundles(Vec<Evidence<Bundle>>),
+    /// Those of them that the newest blocks sent. The same question about block `after` gives the rest.
+    LaterBundles {
+        /// By destination and then in order.
+        bundles: Vec<Evidence<Bundle>>,
+        /// The last block whose bundles are left out.
+        after: Height,
+    },
     /// Evidence for a record.
     RecordEvidence(Box<Evidence<Record>>),
     /// An account's path to a header, if the account existed.

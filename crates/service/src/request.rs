@@ -16,6 +16,22 @@ pub const MAX_ACCOUNTS: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+impl RequestId {
+    const READER: u64 = 1 << 63;
+
+    /// Marks the request as coming from a token that can only read. A node keeps the work of those
+    /// apart, so that it cannot hold up a payment.
+    #[must_use]
+    pub fn of_reader(self) -> Self {
+        Self(self.0 | Self::READER)
+    }
+
+    /// Whether it has [that mark](Self::of_reader).
+    pub fn is_of_reader(self) -> bool {
+        self.0 & Self::READER != 0
+    }
+}
+
 /// Something asked of one node.
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -96,7 +112,8 @@ pub enum Query {
     /// The whole state after a sealed block. Gives [`Reply::Snapshot`](crate::Reply::Snapshot).
     SnapshotAt(Height),
     /// The receipts that had been sent by an anchored block and not received by the other ends.
-    /// Gives [`Reply::Bundles`](crate::Reply::Bundles).
+    /// Gives [`Reply::Bundles`](crate::Reply::Bundles), or
+    /// [`Reply::LaterBundles`](crate::Reply::LaterBundles) if there are too many for one reply.
     InFlightAt {
         /// The block.
         height: Height,

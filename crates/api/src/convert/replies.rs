@@ -35,7 +35,7 @@ impl TryFrom<Reply> for proto::Reply {
             Reply::Statement(page) => Kind::Statement(page.into()),
             Reply::Feed(page) => Kind::Feed(page.into()),
             Reply::Standings(them) => Kind::Standings(Standings { standings: each(them) }),
-            Reply::Snapshot(_) | Reply::Bundles(_) => {
+            Reply::Snapshot(_) | Reply::Bundles(_) | Reply::LaterBundles { .. } => {
                 return Err(Malformed("that reply may be large; use Download".into()));
             }
             Reply::RecordEvidence(evidence) => Kind::RecordEvidence(evidence.encode().into()),

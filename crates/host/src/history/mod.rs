@@ -8,6 +8,7 @@ mod pruning;
 mod query;
 mod recall;
 mod rows;
+mod search;
 #[allow(clippy::arithmetic_side_effects, reason = "a height is first cut down to those indexed")]
 mod visits;
 
@@ -25,8 +26,8 @@ use kedge_service::Refusal;
 use kedge_shard::AnchoredBlock;
 use kedge_store::{Archive, Index, Part, Result, Spot, StoreError};
 use parking_lot::RwLock;
-pub(crate) use query::answer;
 
+pub(crate) use self::{query::Reading, search::Search};
 use self::{recall::Kept, rows::Lookups};
 use crate::replica::{Kind, Record};
 
@@ -49,6 +50,7 @@ pub(crate) struct History {
     /// reaches and their reading it.
     clearing: RwLock<()>,
     kept: Kept,
+    blocks_read: AtomicU64,
 }
 
 impl History {
@@ -70,6 +72,7 @@ impl History {
             swept: AtomicU64::new(0),
             clearing: RwLock::new(()),
             kept: Kept::default(),
+            blocks_read: AtomicU64::new(0),
         })
     }
 
@@ -89,6 +92,11 @@ impl History {
 
     pub(crate) fn damage_found(&self) -> u64 {
         self.archive.damage_found()
+    }
+
+    /// How many times a shard's block has been read back and decoded.
+    pub(crate) fn blocks_read(&self) -> u64 {
+        self.blocks_read.load(Ordering::Relaxed)
     }
 
     pub(crate) fn put(&self, record: &Record) -> Result<()> {
@@ -154,12 +162,14 @@ impl History {
 
     /// A block without the accounts that it handed over.
     fn block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
+        self.blocks_read.fetch_add(1, Ordering::Relaxed);
         self.decoded(height, 0)
     }
 
     /// The same with them.
     fn whole_block(&self, height: Height) -> Result<AnchoredBlock, Refusal> {
         self.has_kept(height)?;
+        self.blocks_read.fetch_add(1, Ordering::Relaxed);
         let mut next = Spot::start_of(height.0);
         let parts = iter::from_fn(|| {
             let part = self.part(Some(next).filter(|it| it.height == height.0)?)?;

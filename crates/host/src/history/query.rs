@@ -1,77 +1,25 @@
 //! Answering questions about a shard's past, from a view of its memory and from its history.
 
 mod moves;
+pub(super) mod reading;
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, sync::Arc};
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, Anchor, Bundle, Evidence, Height, MainHeight, OrderId, Piece,
-    Place, Record, Sequence, ShardId, Signature, Snapshot, Stamp, Standing,
+    AccountId, Accounts, Amount, Anchor, Block, Evidence, Height, MainHeight, OrderId, Piece,
+    Place, Record, ShardId, Signature, Stamp, Standing,
 };
-use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_service::{Cursor, Line, MAX_PAGE, Page, Recorded, Refusal};
 use kedge_shard::{SealedBlock, View};
 
 use self::moves::Stay;
-use super::History;
+pub(crate) use self::reading::Reading;
+use super::{History, search::Budget};
 
 /// The most blocks that are read for one page.
 const PAGE_BLOCKS: usize = 64;
-/// How many blocks back the evidence of a balance can be made. Each must be undone.
-const RECENT_BLOCKS: u64 = 256;
 
 type Result<T> = std::result::Result<T, Refusal>;
-
-pub(crate) fn answer(history: &History, view: &View, query: &Query) -> Result<Reply> {
-    history.steadily(|| answer_once(history, view, query))
-}
-
-fn answer_once(history: &History, view: &View, query: &Query) -> Result<Reply> {
-    let past = Past { history, view };
-    Ok(match *query {
-        Query::Statement { account, from, limit } => {
-            let at_this_home = |refusal| match refusal {
-                Refusal::Pruned(kept) => {
-                    Refusal::Pruned(Cursor { epoch: kept.epoch.max(from.epoch), ..kept })
-                }
-                other => other,
-            };
-            Reply::Statement(past.statement(account, from, limit).map_err(at_this_home)?)
-        }
-        Query::Feed { from, limit } => Reply::Feed(past.feed(from, limit)?),
-        Query::AccountsAt { ref accounts, .. } if accounts.len() > MAX_ACCOUNTS => {
-            return Err(Refusal::TooLarge);
-        }
-        Query::AccountsAt { height, ref accounts } => {
-            let height = past.sealed(height)?;
-            let standing = |&account| past.standing(account, height);
-            Reply::Standings(accounts.iter().map(standing).collect::<Result<_>>()?)
-        }
-        Query::SnapshotAt(height) => Reply::Snapshot(past.snapshot(height)?),
-        Query::InFlightAt { height, ref received } => {
-            Reply::Bundles(past.in_flight(height, &received.iter().copied().collect())?)
-        }
-        Query::Map(height) => past.map(height)?,
-        Query::Departure(bucket, epoch) => Reply::Departure(past.stay(bucket, epoch)?.end),
-        Query::Taken(id) => Reply::Record(past.taken(id)?),
-        Query::RecordEvidence(Place { height: Height(0), .. })
-        | Query::Included { height: Height(0), .. } => return Err(Refusal::NoSuchRecord),
-        Query::Included { height, signature } => Reply::Included(past.includes(height, signature)?),
-        Query::RecordEvidence(Place { height, index }) => {
-            let sealed = past.block(height)?;
-            let record = sealed.block.prove_record(index).ok_or(Refusal::NoSuchRecord)?;
-            Reply::RecordEvidence(Box::new(record.anchored(anchor(&sealed)?)))
-        }
-        Query::BalanceInclusion { height, .. }
-            if past.top().0.saturating_sub(height.0) > RECENT_BLOCKS =>
-        {
-            return Err(Refusal::TooOld);
-        }
-        Query::BalanceInclusion { height, account } => {
-            past.departure_after(account.bucket(), past.sealed(height)?)?;
-            Reply::BalanceInclusion(past.snapshot(height)?.prove_balance(account).map(Box::new))
-        }
-    })
-}
 
 /// The records of one block, sealed or open.
 #[derive(Clone, Copy)]
@@ -119,13 +67,42 @@ impl<'a> Records<'a> {
     }
 }
 
-/// All that a shard has ever done, up to the instant of the view.
+/// Where to find how an account stood.
+enum Found {
+    Standing(Option<Standing>),
+    /// It stood as this archived block found it.
+    Before(Height),
+}
+
+/// All that a shard has ever done, up to the instant of the view, for one step of one query.
 struct Past<'a> {
     history: &'a History,
     view: &'a View,
+    budget: Budget,
+    /// How many blocks have been read for the page, in this step and those before.
+    page_blocks: Cell<usize>,
 }
 
-impl Past<'_> {
+impl<'a> Past<'a> {
+    fn new(history: &'a History, view: &'a View) -> Self {
+        Self { history, view, budget: Budget::default(), page_blocks: Cell::new(0) }
+    }
+
+    /// As [`statement`](Self::statement), but a refusal never sends the reader to an earlier home.
+    fn statement_at_home(
+        &self,
+        account: AccountId,
+        from: Cursor,
+        limit: u32,
+    ) -> Result<Page<Line, Cursor>> {
+        self.statement(account, from, limit).map_err(|refusal| match refusal {
+            Refusal::Pruned(kept) => {
+                Refusal::Pruned(Cursor { epoch: kept.epoch.max(from.epoch), ..kept })
+            }
+            other => other,
+        })
+    }
+
     /// The part of a statement that was written during one stay of the account's bucket.
     fn statement(
         &self,
@@ -189,6 +166,9 @@ impl Past<'_> {
     }
 
     fn includes(&self, height: Height, signature: Signature) -> Result<bool> {
+        if height == Height(0) {
+            return Err(Refusal::NoSuchRecord);
+        }
         if height == self.open().height {
             return Ok(self.view.open_salted.contains(&signature));
         }
@@ -205,7 +185,7 @@ impl Past<'_> {
     }
 
     /// Gathers items from the sealed blocks at `heights` and then the open one, until there are
-    /// enough or enough blocks have been read.
+    /// enough, or enough blocks have been read for the page or for this step.
     fn page<T>(
         &self,
         (from, limit): (Place, u32),
@@ -219,11 +199,13 @@ impl Past<'_> {
         let mut next = from.max(Place { height: open.height, index: open.records.len() as u32 });
         let mut more = false;
         for (read, height) in heights.into_iter().enumerate() {
-            if read == PAGE_BLOCKS || items.len() >= limit {
+            let is_step_over = read > 0 && self.budget.is_spent();
+            if is_step_over || self.page_blocks.get() == PAGE_BLOCKS || items.len() >= limit {
                 (next, more) = (Place { height, index: 0 }, true);
                 break;
             }
             items.extend(in_block(&self.block(height)?));
+            self.page_blocks.update(|blocks| blocks + 1);
         }
         if !more && from.height <= open.height {
             items.extend(in_open());
@@ -235,9 +217,26 @@ impl Past<'_> {
         Ok(Page { items, next, more })
     }
 
+    fn record_evidence(&self, Place { height, index }: Place) -> Result<Evidence<Record>> {
+        if height == Height(0) {
+            return Err(Refusal::NoSuchRecord);
+        }
+        let sealed = self.block(height)?;
+        let record = sealed.block.prove_record(index).ok_or(Refusal::NoSuchRecord)?;
+        Ok(record.anchored(anchor(&sealed)?))
+    }
+
+    fn standing(&self, account: AccountId, height: Height) -> Result<Option<Standing>> {
+        match self.find(account, height)? {
+            Found::Standing(standing) => Ok(standing),
+            Found::Before(block) => before(&self.block(block)?, account),
+        }
+    }
+
     /// How `account` stood after block `height`: as the next block to look at it found it. What
     /// this shard saw of it during another stay does not count.
-    fn standing(&self, account: AccountId, height: Height) -> Result<Option<Standing>> {
+    fn find(&self, account: AccountId, height: Height) -> Result<Found> {
+        self.budget.count_lookup();
         let (archived, bucket) = (self.view.archived, account.bucket());
         let end = self.departure_after(bucket, height)?;
         let is_in_time = |it: Height| end.is_none_or(|end| it <= end);
@@ -246,57 +245,22 @@ impl Past<'_> {
                 self.history.look_up(archived, |it| it.last_of(account, height))?
                 && self.shifts(Some(bucket), seen)?.first().is_none_or(|(next, _)| *next > height)
             {
-                return Ok(Some(after));
+                return Ok(Found::Standing(Some(after)));
             }
             let next = self.archived_blocks_of(account, height.next(), 1)?.pop();
             if let Some(next) = next.filter(|&next| is_in_time(next)) {
-                let change = self.block(next)?.block.change(account).copied();
-                return Ok(change.ok_or(Refusal::HistoryIncomplete)?.before);
+                return Ok(Found::Before(next));
             }
         }
         let blocks = self.view.blocks.iter().map(|it| &it.block);
         let later =
             blocks.filter(|it| it.header.height() > height && is_in_time(it.header.height()));
         let account = match (later.filter_map(|it| it.change(account)).next(), end) {
-            (Some(change), _) => return Ok(change.before),
+            (Some(change), _) => return Ok(Found::Standing(change.before)),
             (None, Some(end)) if end <= self.top() => self.as_it_left(account, end)?,
             (None, _) => self.view.snapshot.account(account),
         };
-        Ok(account.map(|account| account.standing()))
-    }
-
-    fn snapshot(&self, height: Height) -> Result<Snapshot> {
-        let mut snapshot = self.view.snapshot.clone();
-        for undone in (self.sealed(height)?.next().0..=self.top().0).rev() {
-            let block = match self.in_memory(Height(undone))? {
-                Some(sealed) => sealed.block.clone(),
-                None => self.history.whole_block(Height(undone))?.block,
-            };
-            snapshot.undo(&block).or(Err(Refusal::HistoryIncomplete))?;
-        }
-        Ok(snapshot)
-    }
-
-    /// Walks back from block `height` until every receipt before it is one that was received.
-    fn in_flight(
-        &self,
-        height: Height,
-        received: &BTreeMap<ShardId, Sequence>,
-    ) -> Result<Vec<Evidence<Bundle>>> {
-        let received = |peer| received.get(&peer).copied().unwrap_or_default();
-        let mut bundles = Vec::new();
-        for height in (1..=height.0).rev() {
-            let sealed = self.block(Height(height))?;
-            let anchor = anchor(&sealed)?;
-            let sent = sealed.block.prove_bundles(&self.history.genesis.limits).into_iter();
-            let in_flight = sent.filter(|it| it.claim.end() > received(it.claim.destination));
-            bundles.extend(in_flight.map(|bundle| bundle.anchored(anchor.clone())));
-            if sealed.block.prior_channels.iter().all(|it| it.sent.count <= received(it.peer)) {
-                break;
-            }
-        }
-        bundles.sort_by_key(|bundle| (bundle.claim.destination, bundle.claim.first));
-        Ok(bundles)
+        Ok(Found::Standing(account.map(|account| account.standing())))
     }
 
     fn archived_blocks_of(
@@ -315,8 +279,23 @@ impl Past<'_> {
     fn block(&self, height: Height) -> Result<SealedBlock> {
         match self.in_memory(height)? {
             Some(sealed) => Ok(sealed.clone()),
-            None => self.history.block(height).map(SealedBlock::from),
+            None => {
+                let anchored = self.history.block(height)?;
+                self.budget.count_read(anchored.block.records.len());
+                Ok(anchored.into())
+            }
         }
+    }
+
+    /// A block with the accounts that it handed over, as is needed in order to undo it.
+    fn whole_block(&self, height: Height) -> Result<Arc<Block>> {
+        let block = match self.in_memory(height)? {
+            Some(sealed) => sealed.block.clone(),
+            None => self.history.whole_block(height)?.block,
+        };
+        let departed: usize = block.departed.iter().map(|it| it.count() as usize).sum();
+        self.budget.count_read(block.records.len() + departed);
+        Ok(block)
     }
 
     /// A block, unless it is the archive's business.
@@ -345,6 +324,11 @@ impl Past<'_> {
     fn shard(&self) -> ShardId {
         self.view.snapshot.books().shard
     }
+}
+
+/// How `account` stood before a block that, by the index, looked at it.
+fn before(sealed: &SealedBlock, account: AccountId) -> Result<Option<Standing>> {
+    Ok(sealed.block.change(account).ok_or(Refusal::HistoryIncomplete)?.before)
 }
 
 fn anchor(sealed: &SealedBlock) -> Result<Anchor> {

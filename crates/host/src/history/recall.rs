@@ -38,9 +38,19 @@ pub(super) struct Kept(Mutex<VecDeque<Arc<KeptBlock>>>);
 
 impl History {
     /// Finds records from up to block `archived`. They all exist, but for those that are pruned and
-    /// those of nonces that were used before a restore.
-    pub(crate) fn recall(&self, recall: &Recall, archived: Height) -> Result<Reply, Refusal> {
-        self.steadily(|| {
+    /// those of nonces that were used before a restore. A call reads one block at most, and gives
+    /// `None` if it must be called again.
+    pub(super) fn recall(
+        &self,
+        recall: &mut Recall,
+        archived: Height,
+    ) -> Result<Option<Reply>, Refusal> {
+        if let Recall::Orders(orders) = recall
+            && !self.answer_some(orders)
+        {
+            return Ok(None);
+        }
+        let reply = self.steadily(|| {
             let is_pruned = self.pruned() > Height(0);
             let (key, if_absent) = match *recall {
                 Recall::Order(id) if is_pruned => (Some(Key::Order(id)), Refusal::NotKept),
@@ -52,7 +62,23 @@ impl History {
                 Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
                 _ => reply(recall, |key| self.find(key, Height(0)).ok()?),
             }
-        })
+        });
+        reply.map(Some)
+    }
+
+    /// Answers the first order that has no answer, and all others whose blocks are then at hand.
+    /// Tells whether every order has one.
+    fn answer_some(&self, orders: &mut [(Order, Option<Answer>)]) -> bool {
+        let mut unanswered = orders.iter_mut().filter(|(_, answer)| answer.is_none());
+        if let Some((first, answer)) = unanswered.next() {
+            let found = self.steadily(|| self.find(Key::Order(first.id()), Height(0)).ok()?);
+            *answer = Some(found.map_or(Answer::Used, |it| Answer::to_repeat(first, it)));
+            for (order, answer) in unanswered.take_while(|_| found.is_some()) {
+                let kept = self.kept.find(Key::Order(order.id()), self.pruned());
+                *answer = kept.map(|it| Answer::to_repeat(order, it));
+            }
+        }
+        orders.iter().all(|(_, answer)| answer.is_some())
     }
 
     /// The same without the disk, so it may find fewer. It tells whether it found them all.

@@ -14,6 +14,7 @@ mod checkpointer;
 mod fetch;
 mod kind;
 mod lookout;
+mod queries;
 mod reads;
 mod rebuild;
 mod refill;
@@ -44,7 +45,8 @@ use self::{
 };
 pub(crate) use self::{
     kind::{Checkpoint, Kind, Loaded, Record, slot_of},
-    reads::{Queries, Reads},
+    queries::{Queries, Stepped},
+    reads::Reads,
     rebuild::Rebuild,
     rollback::{Applied, Landmark, Presence},
 };

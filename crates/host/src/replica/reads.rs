@@ -1,4 +1,4 @@
-//! Linearizable reads, and the queue of clients' questions for the disk.
+//! Linearizable reads.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,9 +6,10 @@ use std::{
 };
 
 use kedge_committee::{Committee, LogIndex, Moment, ReadId};
-use kedge_service::{Gauges, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Gauges, Refusal, RequestId};
 
-use crate::{Lane, effect::Outlet, job::Outcome};
+use super::Queries;
+use crate::effect::Outlet;
 
 /// The most reads that may wait. More are refused.
 const MAX_READS: usize = 16_384;
@@ -82,44 +83,5 @@ impl<T> Reads<T> {
             }
             outlet.refuse(id, Refusal::CatchingUp);
         }
-    }
-}
-
-/// Counts the jobs in [`Lane::Query`].
-#[derive(Default)]
-pub(crate) struct Queries(usize);
-
-impl Queries {
-    /// The most questions that may wait for the disk. More are refused.
-    pub(crate) const MAX: usize = 256;
-    pub(crate) const REFUSAL: Refusal =
-        Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::from_millis(100) };
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.0 >= Self::MAX
-    }
-
-    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
-        gauges.set("queries", self.0 as u64, Self::MAX as u64);
-    }
-
-    pub(crate) fn run(
-        &mut self,
-        outlet: &mut Outlet,
-        id: RequestId,
-        work: impl FnOnce() -> Result<Reply, Refusal> + Send + 'static,
-    ) {
-        self.0 += 1;
-        outlet.run(Lane::Query, move |_| Outcome::Queried(id, work()));
-    }
-
-    pub(crate) fn finish(
-        &mut self,
-        outlet: &mut Outlet,
-        id: RequestId,
-        answer: Result<Reply, Refusal>,
-    ) {
-        self.0 -= 1;
-        outlet.answer(id, answer);
     }
 }

@@ -2,7 +2,7 @@
 //! moved.
 
 use kedge_ledger::{
-    Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, ShardId, Shift,
+    Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, Parcel, ShardId, Shift,
 };
 use kedge_service::{Cursor, Refusal, Reply};
 
@@ -58,6 +58,7 @@ impl Past<'_> {
     /// An account whose bucket was handed over by block `height`.
     pub(super) fn as_it_left(&self, account: AccountId, height: Height) -> Result<Option<Account>> {
         let Some(sealed) = self.in_memory(height)? else {
+            self.budget.count_read(Parcel::MAX);
             return self.history.departed(height, account);
         };
         let departed = sealed.block.hand_overs().find(|it| it.0.bucket == account.bucket());

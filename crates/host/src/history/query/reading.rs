@@ -1,0 +1,230 @@
+//! What each kind of query keeps from one step to the next.
+
+use std::{collections::BTreeMap, mem};
+
+use kedge_ledger::{
+    AccountId, BucketId, Bundle, Evidence, Height, Place, Sequence, ShardId, Snapshot, Standing,
+};
+use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_shard::View;
+
+use super::{Found, PAGE_BLOCKS, Past, Result, anchor};
+use crate::history::History;
+
+/// How many blocks back the evidence of a balance can be made. Each must be undone.
+const RECENT_BLOCKS: u64 = 256;
+/// A reply takes no further block's bundles once it has this many receipts.
+pub(in crate::history) const REPLY_RECEIPTS: usize = 65_536;
+/// The evidence of a bundle takes about as much memory as this many receipts.
+const EVIDENCE_RECEIPTS: usize = 16;
+
+/// A query that is under way. Only the field for its own kind is used.
+pub(crate) struct Reading {
+    query: Query,
+    statement: Gathered<Line, Cursor>,
+    feed: Gathered<Recorded, Place>,
+    standings: Standings,
+    /// The state as far back as it has been undone.
+    snapshot: Option<Snapshot>,
+    in_flight: InFlight,
+}
+
+impl Reading {
+    pub(crate) fn new(query: Query) -> Box<Self> {
+        let (statement, feed, standings, snapshot, in_flight) = Default::default();
+        Box::new(Self { query, statement, feed, standings, snapshot, in_flight })
+    }
+
+    pub(in crate::history) fn step(
+        &mut self,
+        history: &History,
+        view: &View,
+    ) -> Result<Option<Reply>> {
+        let past = &Past::new(history, view);
+        Ok(match self.query {
+            Query::Statement { account, from, limit } => {
+                let read = |from, limit| past.statement_at_home(account, from, limit);
+                let is_same_home = |next: Cursor| next.epoch == from.epoch;
+                self.statement.step(past, (from, limit), read, is_same_home)?.map(Reply::Statement)
+            }
+            Query::Feed { from, limit } => {
+                let read = |from, limit| past.feed(from, limit);
+                self.feed.step(past, (from, limit), read, |_| true)?.map(Reply::Feed)
+            }
+            Query::AccountsAt { height, ref accounts } => {
+                self.standings.step(past, height, accounts)?.map(Reply::Standings)
+            }
+            Query::SnapshotAt(height) => self.undo(past, height, None)?.map(Reply::Snapshot),
+            Query::InFlightAt { height, ref received } => {
+                self.in_flight.step(past, height, &received.iter().copied().collect())?
+            }
+            Query::Map(height) => Some(history.steadily(|| past.map(height))?),
+            Query::Departure(bucket, epoch) => {
+                Some(Reply::Departure(history.steadily(|| past.stay(bucket, epoch))?.end))
+            }
+            Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
+            Query::Included { height, signature } => {
+                Some(Reply::Included(history.steadily(|| past.includes(height, signature))?))
+            }
+            Query::RecordEvidence(place) => {
+                let evidence = history.steadily(|| past.record_evidence(place))?;
+                Some(Reply::RecordEvidence(evidence.into()))
+            }
+            Query::BalanceInclusion { height, account } => {
+                if self.snapshot.is_none() && past.top().0.saturating_sub(height.0) > RECENT_BLOCKS
+                {
+                    return Err(Refusal::TooOld);
+                }
+                history
+                    .steadily(|| past.departure_after(account.bucket(), past.sealed(height)?))?;
+                let snapshot = self.undo(past, height, Some(account.bucket()))?;
+                snapshot.map(|it| Reply::BalanceInclusion(it.prove_balance(account).map(Box::new)))
+            }
+        })
+    }
+
+    /// Steps back towards the state after block `height`. If only one bucket's accounts are `wanted`,
+    /// no others are held from step to step.
+    fn undo(
+        &mut self,
+        past: &Past,
+        height: Height,
+        wanted: Option<BucketId>,
+    ) -> Result<Option<Snapshot>> {
+        past.sealed(height)?;
+        let snapshot = self.snapshot.get_or_insert_with(|| past.view.snapshot.clone());
+        let narrow = |snapshot: &mut Snapshot| wanted.map(|it| snapshot.keep_accounts_of(it));
+        narrow(snapshot);
+        while snapshot.books().height > height {
+            if past.budget.is_spent() {
+                narrow(snapshot);
+                return Ok(None);
+            }
+            let block = past.whole_block(snapshot.books().height)?;
+            snapshot.undo(&block).or(Err(Refusal::HistoryIncomplete))?;
+        }
+        Ok(self.snapshot.take())
+    }
+}
+
+/// A page, which is put together from the shorter ones that single steps give.
+struct Gathered<T, C> {
+    items: Vec<T>,
+    next: Option<C>,
+    blocks: usize,
+}
+
+impl<T, C> Default for Gathered<T, C> {
+    fn default() -> Self {
+        Self { items: Vec::new(), next: None, blocks: 0 }
+    }
+}
+
+impl<T, C: Copy> Gathered<T, C> {
+    fn step(
+        &mut self,
+        past: &Past,
+        (from, limit): (C, u32),
+        read: impl Fn(C, u32) -> Result<Page<T, C>>,
+        may_go_on: impl Fn(C) -> bool,
+    ) -> Result<Option<Page<T, C>>> {
+        let limit = limit.clamp(1, MAX_PAGE) as usize;
+        let wanted = (limit - self.items.len()) as u32;
+        let Page { items, next, more } = past.history.steadily(|| {
+            past.page_blocks.set(self.blocks);
+            read(self.next.unwrap_or(from), wanted)
+        })?;
+        self.items.extend(items);
+        (self.next, self.blocks) = (Some(next), past.page_blocks.get());
+        let goes_on =
+            more && may_go_on(next) && self.items.len() < limit && self.blocks < PAGE_BLOCKS;
+        Ok((!goes_on).then(|| Page { items: mem::take(&mut self.items), next, more }))
+    }
+}
+
+/// Accounts at one height. All are looked up before any block is read, so each block is read once.
+#[derive(Default)]
+struct Standings {
+    /// One for each account that has been looked up.
+    found: Vec<Option<Standing>>,
+    /// The blocks that are yet to be read, each with the positions of the accounts that need it.
+    unread: BTreeMap<Height, Vec<usize>>,
+}
+
+impl Standings {
+    fn step(
+        &mut self,
+        past: &Past,
+        height: Height,
+        accounts: &[AccountId],
+    ) -> Result<Option<Vec<Option<Standing>>>> {
+        if accounts.len() > MAX_ACCOUNTS {
+            return Err(Refusal::TooLarge);
+        }
+        past.sealed(height)?;
+        while !past.budget.is_spent() {
+            if let Some(&account) = accounts.get(self.found.len()) {
+                match past.history.steadily(|| past.find(account, past.sealed(height)?))? {
+                    Found::Standing(standing) => self.found.push(standing),
+                    Found::Before(block) => {
+                        self.unread.entry(block).or_default().push(self.found.len());
+                        self.found.push(None);
+                    }
+                }
+            } else if let Some((block, positions)) = self.unread.pop_first() {
+                let sealed = past.block(block)?;
+                for position in positions {
+                    self.found[position] = super::before(&sealed, accounts[position])?;
+                }
+            } else {
+                return Ok(Some(mem::take(&mut self.found)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A walk back through the blocks, until every receipt before them is one that was received.
+#[derive(Default)]
+struct InFlight {
+    /// The next block to read, once one has been.
+    next: Option<Height>,
+    bundles: Vec<Evidence<Bundle>>,
+    receipts: usize,
+}
+
+impl InFlight {
+    fn step(
+        &mut self,
+        past: &Past,
+        from: Height,
+        received: &BTreeMap<ShardId, Sequence>,
+    ) -> Result<Option<Reply>> {
+        let received = |peer| received.get(&peer).copied().unwrap_or_default();
+        for height in (1..=self.next.unwrap_or(from).0).rev().map(Height) {
+            self.next = Some(height);
+            if self.receipts >= REPLY_RECEIPTS {
+                return Ok(Some(Reply::LaterBundles { bundles: self.take(), after: height }));
+            }
+            if past.budget.is_spent() {
+                return Ok(None);
+            }
+            let sealed = past.block(height)?;
+            let anchor = anchor(&sealed)?;
+            let sent = sealed.block.prove_bundles(&past.history.genesis.limits).into_iter();
+            for bundle in sent.filter(|it| it.claim.end() > received(it.claim.destination)) {
+                self.receipts += bundle.claim.receipts.len() + EVIDENCE_RECEIPTS;
+                self.bundles.push(bundle.anchored(anchor.clone()));
+            }
+            if sealed.block.prior_channels.iter().all(|it| it.sent.count <= received(it.peer)) {
+                break;
+            }
+        }
+        Ok(Some(Reply::Bundles(self.take())))
+    }
+
+    fn take(&mut self) -> Vec<Evidence<Bundle>> {
+        self.bundles.sort_by_key(|bundle| (bundle.claim.destination, bundle.claim.first));
+        mem::take(&mut self.bundles)
+    }
+}
