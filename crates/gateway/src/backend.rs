@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_service::{Failure, Finality, Reply, Request};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
-use crate::{checker::Echo, room::Lease};
+use crate::{checker::Echo, room::Lease, tokens::Caller};
 
 /// The node behind a gateway.
 pub trait Backend: Send + Sync + 'static {
@@ -41,6 +41,7 @@ pub struct Responder {
     /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
     turn: Option<OwnedSemaphorePermit>,
     echo: Option<Arc<Echo>>,
+    is_of_reader: bool,
 }
 
 /// An answer, with the tag that its asker chose.
@@ -49,7 +50,29 @@ pub type Answered = (u64, Result<Reply, Failure>);
 impl Responder {
     /// A responder that sends its answer, with `tag`, down `way_back`.
     pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
-        Self { tag, way_back: Some(way_back), room: None, turn: None, echo: None }
+        Self {
+            tag,
+            way_back: Some(way_back),
+            room: None,
+            turn: None,
+            echo: None,
+            is_of_reader: false,
+        }
+    }
+
+    /// Whether the asker's token can only read. Such a request must not hold up any other.
+    pub fn is_of_reader(&self) -> bool {
+        self.is_of_reader
+    }
+
+    /// Whether the asker has hung up, or its deadline has passed, so that nobody would get an answer.
+    pub fn is_abandoned(&self) -> bool {
+        self.way_back.as_ref().is_none_or(mpsc::UnboundedSender::is_closed)
+    }
+
+    pub(crate) fn for_caller(mut self, caller: &Caller) -> Self {
+        self.is_of_reader = caller.is_reader();
+        self
     }
 
     pub(crate) fn holding(mut self, room: Lease) -> Self {

@@ -1,48 +1,132 @@
 //! Accepting no more connections than the limit.
+//!
+//! Nothing is known of a caller until it has connected, so no places can be set aside for payments.
+//! Instead, at the limit, the oldest connection that has shown no token that can pay is closed.
 
 use std::{
+    collections::BTreeMap,
+    future::poll_fn,
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll},
     time::Duration,
 };
 
-use futures_util::{Stream, stream};
+use futures_util::{Stream, stream, task::AtomicWaker};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tonic::transport::server::Connected;
 
-/// The rest after a failure to accept, which usually means that descriptors have run out.
+/// The rest after a failure to accept, which usually means that descriptors have run out. It is also
+/// how long an evicted connection has to close before the next is evicted.
 const REST: Duration = Duration::from_millis(100);
 
 /// A socket that holds a place among the connections.
 pub(crate) struct Connection {
     pub(crate) socket: TcpStream,
-    _place: OwnedSemaphorePermit,
+    pub(crate) place: Arc<Place>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// The connections that can be closed to make room, in the order in which they came.
+type Evictable = Arc<Mutex<BTreeMap<u64, Arc<Place>>>>;
+
+/// A connection's hold on the port.
+pub(crate) struct Place {
+    number: u64,
+    evictable: Evictable,
+    is_evicted: AtomicBool,
+    task: AtomicWaker,
+}
+
+impl Place {
+    /// From now on it is not closed to make room for another.
+    pub(crate) fn secure(&self) {
+        self.evictable.lock().remove(&self.number);
+    }
+
+    pub(crate) async fn until_evicted(&self) -> io::Error {
+        poll_fn(|context| self.check(context).err().map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    fn evict(&self) {
+        self.is_evicted.store(true, Ordering::Release);
+        self.task.wake();
+    }
+
+    /// Fails if it has been evicted, and otherwise has the task woken when it is.
+    fn check(&self, context: &Context<'_>) -> io::Result<()> {
+        self.task.register(context.waker());
+        if self.is_evicted.load(Ordering::Acquire) {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        Ok(())
+    }
+}
+
+struct Acceptor {
+    listener: TcpListener,
+    room: Arc<Semaphore>,
+    evictable: Evictable,
+    accepted: u64,
 }
 
 pub(crate) fn accept(listener: TcpListener, limit: u32) -> impl Stream<Item = Connection> {
     let room = Arc::new(Semaphore::new(limit as usize));
-    stream::unfold((listener, room), |(listener, room)| async {
-        let place = room.clone().acquire_owned().await.ok()?;
+    let acceptor = Acceptor { listener, room, evictable: Arc::default(), accepted: 0 };
+    stream::unfold(acceptor, |mut acceptor| async { Some((acceptor.next().await?, acceptor)) })
+}
+
+impl Acceptor {
+    async fn next(&mut self) -> Option<Connection> {
+        let socket = self.next_socket().await;
+        let permit = loop {
+            if self.room.available_permits() == 0 {
+                let oldest = self.evictable.lock().pop_first();
+                oldest.into_iter().for_each(|(_, place)| place.evict());
+            }
+            if let Ok(permit) = timeout(REST, self.room.clone().acquire_owned()).await {
+                break permit.ok()?;
+            }
+        };
+        self.accepted = self.accepted.wrapping_add(1);
+        let place = Arc::new(Place {
+            number: self.accepted,
+            evictable: self.evictable.clone(),
+            is_evicted: AtomicBool::new(false),
+            task: AtomicWaker::new(),
+        });
+        self.evictable.lock().insert(place.number, place.clone());
+        Some(Connection { socket, place, _permit: permit })
+    }
+
+    async fn next_socket(&self) -> TcpStream {
         loop {
-            let accepted = listener.accept().await;
+            let accepted = self.listener.accept().await;
             match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                Ok(socket) => {
-                    return Some((Connection { socket, _place: place }, (listener, room)));
-                }
+                Ok(socket) => return socket,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     sleep(REST).await;
                 }
             }
         }
-    })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.place.evictable.lock().remove(&self.place.number);
+    }
 }
 
 impl Connection {
@@ -55,9 +139,11 @@ impl Connection {
 }
 
 impl Connected for Connection {
-    type ConnectInfo = ();
+    type ConnectInfo = Arc<Place>;
 
-    fn connect_info(&self) {}
+    fn connect_info(&self) -> Arc<Place> {
+        self.place.clone()
+    }
 }
 
 impl AsyncRead for Connection {
@@ -66,6 +152,7 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.place.check(context)?;
         Pin::new(&mut self.socket).poll_read(context, buffer)
     }
 }
@@ -76,6 +163,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.place.check(context)?;
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
@@ -84,6 +172,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.place.check(context)?;
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 
@@ -92,10 +181,12 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.place.check(context)?;
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.place.check(context)?;
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }

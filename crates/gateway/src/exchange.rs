@@ -10,7 +10,7 @@ use futures_util::{
     future::{BoxFuture, Fuse, FusedFuture},
 };
 use kedge_api::{
-    Error, HEARTBEAT, MAX_ASKS, Malformed, Scope,
+    Error, HEARTBEAT, MAX_ASKS, Malformed,
     proto::{
         self,
         answers::{Item, item::Kind},
@@ -94,7 +94,7 @@ impl<'a> Exchange<'a> {
             }
             if paying.is_terminated() && !this.debt.is_zero() {
                 let debt = mem::take(&mut this.debt);
-                paying = gateway.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
+                paying = caller.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
             }
             let awaits_finality = told < this.await_height;
             let owes = this.orders + this.deliveries > 0 || awaits_finality;
@@ -174,9 +174,8 @@ impl<'a> Exchange<'a> {
         id: u64,
         orders: Option<proto::SignedOrders>,
     ) -> Result<(Input, Responder), Error> {
-        self.caller.may(Scope::Pay)?;
         let signed: Signed<Orders> = required(orders, "orders")?;
-        let (limits, orders) = (&self.gateway.limits, signed.body.0.len().max(1));
+        let (limits, orders) = (&self.caller.limits, signed.body.0.len().max(1));
         if self.orders + orders > limits.settings.orders_per_stream as usize {
             return Err(FULL);
         }
@@ -189,7 +188,7 @@ impl<'a> Exchange<'a> {
 
     fn admit_delivery(&mut self, id: u64, ticket: Option<proto::Ticket>) -> Result<Call, Error> {
         let request = Request::AwaitDelivery(required(ticket, "ticket")?);
-        let limits = &self.gateway.limits;
+        let limits = &self.caller.limits;
         if self.deliveries >= limits.settings.deliveries_per_stream as usize {
             return Err(FULL);
         }

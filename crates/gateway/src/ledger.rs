@@ -39,7 +39,7 @@ impl Service {
         request: Request<M>,
     ) -> Result<(Arc<Caller>, M, Lease), Error> {
         let (caller, message) = Caller::of(request)?;
-        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let (limits, usage) = (&caller.limits, &caller.usage);
         let lease =
             limits.pace_refusal(usage, limits.forwarded_calls.take(&usage.holdings, 1)).await?;
         Ok((caller, message, lease))
@@ -77,7 +77,7 @@ impl Ledger for Service {
     async fn pay(&self, request: Request<proto::PayRequest>) -> Answer<proto::PayResponse> {
         let (caller, request) = Caller::of(request)?;
         let tag = request.tag;
-        let payments = start_payment(&self.0, &caller, request)?.await?;
+        let payments = start_payment(&caller, request)?.await?;
         Ok(Response::new(proto::PayResponse { tag, payments, failure: None }))
     }
 
@@ -87,10 +87,9 @@ impl Ledger for Service {
     ) -> Answer<Self::PayStreamStream> {
         let (caller, requests) = Caller::of(request)?;
         caller.may(Scope::Pay)?;
-        let gateway = self.0.clone();
-        let (outlet, replies) = gateway.limits.open(&caller, &gateway.limits.streams)?;
+        let (outlet, replies) = caller.limits.open(&caller, &caller.limits.streams)?;
         tokio::spawn(async move {
-            outlet.serve(pay_stream(&gateway, &caller, requests, &outlet)).await;
+            outlet.serve(pay_stream(&caller, requests, &outlet)).await;
         });
         Ok(Response::new(replies))
     }
@@ -150,7 +149,7 @@ impl Ledger for Service {
     ) -> Answer<Self::FollowFeedStream> {
         let (caller, request) = Caller::of(request)?;
         let (shard, from) = (number(request.shard)?, request.from.unwrap_or_default().into());
-        let (outlet, replies) = self.0.limits.open(&caller, &self.0.limits.streams)?;
+        let (outlet, replies) = caller.limits.open(&caller, &caller.limits.streams)?;
         tokio::spawn(async move {
             outlet.serve(follow_feed(&caller.client, shard, from, &outlet)).await;
         });
@@ -198,7 +197,6 @@ pub(crate) fn page_limit(asked: u32) -> u32 {
 
 /// Submits the orders at once, and gives the wait for what becomes of them.
 fn start_payment(
-    gateway: &Gateway,
     caller: &Caller,
     request: proto::PayRequest,
 ) -> Result<impl Future<Output = Result<Vec<proto::Payment>, Error>> + use<>, Error> {
@@ -212,8 +210,7 @@ fn start_payment(
     if orders.body.0.is_empty() {
         return Err(Refusal::Flawed(Flaw::BatchSize).into());
     }
-    let lease =
-        gateway.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
+    let lease = caller.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
     // A task of its own keeps the lease for as long as the work lasts, even if the caller goes.
     let fates = caller.client.with_timeout(timeout).submit(orders, stage);
     let fates = tokio::spawn(async move { (fates.await, drop(lease)).0 });
@@ -245,12 +242,11 @@ fn bare(state: State) -> proto::Payment {
 
 /// A stream that has its fill of orders is not read until some are answered.
 async fn pay_stream(
-    gateway: &Gateway,
     caller: &Caller,
     mut requests: Streaming<proto::PayRequest>,
     outlet: &Outlet<proto::PayResponse>,
 ) -> Result<(), Breakoff> {
-    let limit = gateway.limits.settings.orders_per_stream as usize;
+    let limit = caller.limits.settings.orders_per_stream as usize;
     let (mut waits, mut orders, mut is_reading) = (FuturesUnordered::new(), 0, true);
     loop {
         let (tag, result) = tokio::select! {
@@ -260,7 +256,7 @@ async fn pay_stream(
                     continue;
                 };
                 let (tag, count) = (request.tag, request.orders.as_ref().map_or(0, |it| it.orders.len()));
-                match start_payment(gateway, caller, request) {
+                match start_payment(caller, request) {
                     Ok(wait) => {
                         orders += count;
                         waits.push(async move { (tag, count, wait.await) });

@@ -8,6 +8,8 @@
 //! that a caller can make the node hold is counted against a limit in [`Settings`], and past that
 //! limit it is refused with a time to retry. The tokens share each limit, the checking of signatures,
 //! and a fixed part of the processor for reads and for refusals, so that none can starve the others.
+//! Tokens that can only read share nothing with those that can pay, but the port's connections, and
+//! they give those up when another caller comes.
 
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
@@ -19,6 +21,7 @@ mod exchange;
 mod http;
 mod ledger;
 mod limits;
+mod meter;
 mod node;
 mod pace;
 mod port;
@@ -28,6 +31,7 @@ mod tokens;
 
 use std::{io, sync::Arc, time::Duration};
 
+use axum::middleware::from_fn_with_state;
 pub use backend::{Answered, Backend, Call, Responder};
 pub use certificate::Certificate;
 use kedge_api::{
@@ -45,7 +49,7 @@ use tonic::{
 };
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{checker::Checker, limits::Limits, tokens::Tokens};
+use crate::{checker::Checker, limits::Tiers, tokens::Tokens};
 
 /// How long a connection may be quiet before it is pinged, and then how long it has to answer.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
@@ -88,7 +92,7 @@ struct Gateway {
     network: Arc<Network>,
     backend: Arc<dyn Backend>,
     checker: Checker,
-    limits: Limits,
+    tiers: Tiers,
 }
 
 /// Accepts clients until `shutdown`. Connections that are open then end with the runtime.
@@ -99,11 +103,11 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
     let Config { genesis, certificate, network, settings, strain } = config;
-    let tokens = Tokens::new(genesis.clone(), network.clone());
+    let tiers = Tiers::new(settings, &strain);
+    let tokens = Tokens::new(genesis.clone(), network.clone(), tiers.clone());
     let ready = backend.ready();
-    let checker = Checker::start(genesis.clone(), backend.clone(), strain.clone())?;
-    let limits = Limits::new(settings, strain);
-    let gateway = Arc::new(Gateway { genesis, network, backend, checker, limits });
+    let checker = Checker::start(genesis.clone(), backend.clone(), strain)?;
+    let gateway = Arc::new(Gateway { genesis, network, backend, checker, tiers });
 
     let web = http::routes(gateway.clone(), tokens.clone());
     let node = node_server::NodeServer::new(node::Service(gateway.clone()))
@@ -118,19 +122,21 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
 
-    let http_2 = port::open(listener, port::tls(certificate)?, settings, web.clone());
+    let meter = from_fn_with_state(tokens.clone(), meter::measure);
+    let routes = Routes::from(web.clone())
+        .add_service(InterceptedService::new(node, tokens.clone()))
+        .add_service(InterceptedService::new(ledger, tokens))
+        .add_service(health)
+        .add_service(reflection().build_v1().expect("the schema was compiled"))
+        .add_service(reflection().build_v1alpha().expect("the schema was compiled"));
+    let http_2 = port::open(listener, port::tls(certificate)?, settings, web.layer(meter.clone()));
     let server = Server::builder()
         .http2_keepalive_interval(Some(KEEP_ALIVE))
         .http2_keepalive_timeout(Some(KEEP_ALIVE))
         .max_concurrent_streams(CALLS_PER_CONNECTION)
         // A node that wakes from a pause finds many calls that their clients have since dropped.
         .http2_max_pending_accept_reset_streams(Some(CALLS_PER_CONNECTION as usize))
-        .add_routes(Routes::from(web))
-        .add_service(InterceptedService::new(node, tokens.clone()))
-        .add_service(InterceptedService::new(ledger, tokens))
-        .add_service(health)
-        .add_service(reflection().build_v1().expect("the schema was compiled"))
-        .add_service(reflection().build_v1alpha().expect("the schema was compiled"))
+        .add_routes(routes.into_axum_router().layer(meter).into())
         .serve_with_incoming(http_2);
     tokio::select! {
         result = server => Ok(result?),

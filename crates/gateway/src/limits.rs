@@ -1,12 +1,13 @@
 //! How much callers can make a node hold. Each kind of work has room of its own, so that a flood
-//! of one kind starves no other.
+//! of one kind starves no other. Tokens that can only read have a whole set of rooms to themselves,
+//! so that no number of them can stop a payment.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use kedge_api::Error;
+use kedge_api::{Error, Scope};
 use kedge_service::{Gauges, Overload, Refusal, Request};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -30,6 +31,8 @@ pub(crate) const FULL: Error = Error::Refused(CROWDED);
 
 /// The most statuses and operator's instructions unanswered.
 const MAX_CONTROL: u32 = 1024;
+/// The memory that readers' calls may hold, in [pages](crate::meter::PAGE_BYTES).
+const MAX_PAGES: u32 = 16_384;
 /// The most reads that wait for their turn.
 const MAX_WAITING: u32 = 16_384;
 /// The most reads that one token has in the node, whose queue for the disk is not much longer.
@@ -49,12 +52,13 @@ const STRAINED_COST: u32 = 8;
 /// The most messages waiting to be written to one stream.
 const STREAM_MESSAGES: usize = 2;
 
-/// A gateway's limits. What exceeds one is refused, with a time to retry. One token can have three
-/// quarters of any that they all share.
+/// A gateway's limits. What exceeds one is refused, with a time to retry. Tokens that can only read
+/// share one set of them, and all other tokens a second. One token can have three quarters of any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The most connections. Further ones wait to be accepted.
+    /// The most connections, of all callers. A further one takes the place of the oldest that has
+    /// shown no token that can pay, or else waits to be accepted.
     pub connections: u32,
     /// The most open streams of payments or of the feed.
     pub streams: u32,
@@ -110,6 +114,44 @@ impl Default for Settings {
     }
 }
 
+/// The two sets of limits.
+#[derive(Clone)]
+pub(crate) struct Tiers {
+    readers: Arc<Limits>,
+    payers: Arc<Limits>,
+}
+
+impl Tiers {
+    pub(crate) fn new(settings: Settings, strain: &Arc<Strain>) -> Self {
+        let limits = || Arc::new(Limits::new(settings, strain.clone()));
+        Self { readers: limits(), payers: limits() }
+    }
+
+    pub(crate) fn of(&self, scope: Scope) -> &Arc<Limits> {
+        if scope == Scope::Read { &self.readers } else { &self.payers }
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        let Self { readers, payers } = self;
+        for (name, room) in [
+            ("gateway.streams", &payers.streams),
+            ("gateway.orders", &payers.orders),
+            ("gateway.deliveries", &payers.deliveries),
+            ("gateway.reads", &payers.reads),
+            ("gateway.downloads", &payers.downloads),
+            ("gateway.forwarded_orders", &payers.forwarded_orders),
+            ("gateway.forwarded_calls", &payers.forwarded_calls),
+            ("gateway.streams.readers", &readers.streams),
+            ("gateway.reads.readers", &readers.reads),
+            ("gateway.downloads.readers", &readers.downloads),
+            ("gateway.forwarded_calls.readers", &readers.forwarded_calls),
+            ("gateway.pages.readers", &readers.pages),
+        ] {
+            gauges.set(name, (room.size() - room.free()) as u64, room.size() as u64);
+        }
+    }
+}
+
 pub(crate) struct Limits {
     pub(crate) settings: Settings,
     pub(crate) streams: Room,
@@ -120,6 +162,7 @@ pub(crate) struct Limits {
     pub(crate) downloads: Room,
     pub(crate) forwarded_orders: Room,
     pub(crate) forwarded_calls: Room,
+    pub(crate) pages: Room,
     waiting: Room,
     reading: Pace,
     refusing: Pace,
@@ -150,7 +193,7 @@ impl Default for Usage {
 }
 
 impl Limits {
-    pub(crate) fn new(settings: Settings, strain: Arc<Strain>) -> Self {
+    fn new(settings: Settings, strain: Arc<Strain>) -> Self {
         let [
             streams,
             orders,
@@ -160,6 +203,7 @@ impl Limits {
             downloads,
             forwarded_orders,
             forwarded_calls,
+            pages,
             waiting,
         ] = Room::all([
             settings.streams,
@@ -170,6 +214,7 @@ impl Limits {
             settings.downloads,
             settings.forwarded_orders,
             settings.forwarded_calls,
+            MAX_PAGES,
             MAX_WAITING,
         ]);
         let (reading, refusing) = (
@@ -186,6 +231,7 @@ impl Limits {
             downloads,
             forwarded_orders,
             forwarded_calls,
+            pages,
             waiting,
             reading,
             refusing,
@@ -242,21 +288,6 @@ impl Limits {
             self.pay_for_refusals(usage, CALL_COST).await;
         }
         result
-    }
-
-    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
-        let settings = &self.settings;
-        for (name, room, size) in [
-            ("gateway.streams", &self.streams, settings.streams),
-            ("gateway.orders", &self.orders, settings.orders),
-            ("gateway.deliveries", &self.deliveries, settings.deliveries),
-            ("gateway.reads", &self.reads, settings.reads),
-            ("gateway.downloads", &self.downloads, settings.downloads),
-            ("gateway.forwarded_orders", &self.forwarded_orders, settings.forwarded_orders),
-            ("gateway.forwarded_calls", &self.forwarded_calls, settings.forwarded_calls),
-        ] {
-            gauges.set(name, (size as usize - room.free()) as u64, size.into());
-        }
     }
 
     /// A stream of replies, which takes a place in `room` for as long as its outlet lives.

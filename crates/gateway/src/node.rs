@@ -10,7 +10,10 @@ use kedge_api::{
 use kedge_ledger::{Format, Input, check_inputs};
 use kedge_service::{Query, Refusal, Reply, Request};
 use prost::Message;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc},
+    time::timeout,
+};
 use tonic::{Response, Status, Streaming};
 
 use crate::{
@@ -34,8 +37,9 @@ impl Node for Service {
         request: tonic::Request<Streaming<proto::Asks>>,
     ) -> Result<Response<Self::ExchangeStream>, Status> {
         let (caller, asks) = Caller::of(request)?;
+        caller.may(Scope::Pay)?;
         let gateway = self.0.clone();
-        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let (limits, usage) = (&caller.limits, &caller.usage);
         let (outlet, replies) =
             limits.pace_refusal(usage, limits.open(&caller, &limits.streams)).await?;
         tokio::spawn(async move {
@@ -49,7 +53,8 @@ impl Node for Service {
         request: tonic::Request<Streaming<proto::Asks>>,
     ) -> Result<Response<Self::RelayStream>, Status> {
         let (caller, asks) = Caller::of(request)?;
-        let (limits, usage) = (&self.0.limits, &caller.usage);
+        caller.may(Scope::Pay)?;
+        let (limits, usage) = (&caller.limits, &caller.usage);
         let turn = limits.await_turn(usage, &Request::Status).await?;
         let (outlet, replies) = limits.open(&caller, &limits.streams)?;
         let (responder, status) = once(limits.control.take(&usage.holdings, 1)?);
@@ -66,7 +71,7 @@ impl Node for Service {
         let (caller, submission) = Caller::of(request)?;
         let input = Input::try_from(submission)?;
         caller.may(if matches!(input, Input::Orders(_)) { Scope::Pay } else { Scope::Operate })?;
-        let (limits, usage) = (&self.0.limits, &caller.usage);
+        let (limits, usage) = (&caller.limits, &caller.usage);
         let submit = async {
             // A move is how an overload ends, so it does not queue with orders, to be shed with them.
             if let Input::Move(_) = input {
@@ -90,7 +95,7 @@ impl Node for Service {
         request: tonic::Request<proto::Question>,
     ) -> Result<Response<proto::Reply>, Status> {
         let (caller, question) = Caller::of(request)?;
-        let (request, limits) = (Request::try_from(question)?, &self.0.limits);
+        let (request, limits) = (Request::try_from(question)?, &caller.limits);
         let room = match request {
             _ if is_large(&request) => return Err(Malformed("use Download for that".into()).into()),
             Request::Amend(_)
@@ -102,17 +107,21 @@ impl Node for Service {
                 &limits.control
             }
             Request::Status => &limits.control,
-            Request::AwaitDelivery(_) => &limits.deliveries,
+            Request::AwaitDelivery(_) => {
+                caller.may(Scope::Pay)?;
+                &limits.deliveries
+            }
             _ => &limits.reads,
         };
         let turn = limits.await_turn(&caller.usage, &request).await?;
         let (responder, answer) = once(room.take(&caller.usage.holdings, 1)?);
-        self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
+        let responder = responder.for_caller(&caller).in_turn(turn);
+        self.0.backend.ask(vec![Call { request, responder }]);
         let mut reply = answer.await?;
         // A node that has just started may have heard of a revocation only since the call came.
         caller.ensure_not_revoked()?;
         if let Reply::Status(status) = &mut reply {
-            limits.gauge(&mut status.gauges);
+            self.0.tiers.gauge(&mut status.gauges);
         }
         let reply = proto::Reply::try_from(reply)?;
         limits.pay_for_reply(&caller.usage, reply.encoded_len()).await;
@@ -124,19 +133,16 @@ impl Node for Service {
         request: tonic::Request<proto::Question>,
     ) -> Result<Response<Self::DownloadStream>, Status> {
         let (caller, question) = Caller::of(request)?;
-        let (request, limits, usage) =
-            (Request::try_from(question)?, &self.0.limits, &caller.usage);
+        let (request, limits) = (Request::try_from(question)?, &caller.limits);
         if !is_large(&request) {
             return Err(Malformed("use Ask for that".into()).into());
         }
-        let turn = limits.await_turn(usage, &request).await?;
+        let turn = limits.await_turn(&caller.usage, &request).await?;
         let (outlet, replies) = limits.open(&caller, &limits.downloads)?;
-        let (responder, answer) = once(limits.reads.take(&usage.holdings, 1)?);
-        self.0.backend.ask(vec![Call { request, responder: responder.in_turn(turn) }]);
         let gateway = self.0.clone();
-        tokio::spawn(
-            async move { outlet.serve(send_parts(&gateway, &caller, answer, &outlet)).await },
-        );
+        tokio::spawn(async move {
+            outlet.serve(send_parts(&gateway, &caller, (request, turn), &outlet)).await;
+        });
         Ok(Response::new(replies))
     }
 }
@@ -169,42 +175,63 @@ async fn relay(
     Ok(())
 }
 
+/// The node is asked for more only when the client has taken what it gave before.
 async fn send_parts(
     gateway: &Gateway,
     caller: &Caller,
-    answer: impl Future<Output = Result<Reply, Error>>,
+    (mut request, mut turn): (Request, OwnedSemaphorePermit),
     outlet: &Outlet<proto::Part>,
 ) -> Result<(), Breakoff> {
+    let (limits, usage) = (&caller.limits, &caller.usage);
     let send = |kind| async move {
         let part = proto::Part { kind: Some(kind) };
-        gateway.limits.pay_for_reply(&caller.usage, part.encoded_len()).await;
+        limits.pay_for_reply(usage, part.encoded_len()).await;
         outlet.send(part).await
     };
-    let mut answer = pin!(answer);
-    let reply = loop {
-        match timeout(HEARTBEAT, &mut answer).await {
-            Ok(reply) => break reply?,
-            Err(_) => outlet.send(proto::Part::default()).await?,
-        }
-    };
-    match reply {
-        Reply::Snapshot(snapshot) => {
-            send(part::Kind::Books(snapshot.books().encode().into())).await?;
-            let mut accounts: Box<dyn Iterator<Item = _> + Send> = Box::new(snapshot.accounts());
-            loop {
-                let chunk = AccountChunk(accounts.by_ref().take(AccountChunk::MAX).collect());
-                if chunk.0.is_empty() {
-                    break;
+    loop {
+        let (responder, answer) = once(limits.reads.take(&usage.holdings, 1)?);
+        let responder = responder.for_caller(caller).in_turn(turn);
+        gateway.backend.ask(vec![Call { request: request.clone(), responder }]);
+        let (bundles, rest) = match with_heartbeats(answer, outlet).await? {
+            Reply::Snapshot(snapshot) => {
+                send(part::Kind::Books(snapshot.books().encode().into())).await?;
+                let mut accounts: Box<dyn Iterator<Item = _> + Send> =
+                    Box::new(snapshot.accounts());
+                loop {
+                    let chunk = AccountChunk(accounts.by_ref().take(AccountChunk::MAX).collect());
+                    if chunk.0.is_empty() {
+                        break;
+                    }
+                    send(part::Kind::Accounts(chunk.encode().into())).await?;
                 }
-                send(part::Kind::Accounts(chunk.encode().into())).await?;
+                break;
             }
+            Reply::Bundles(bundles) => (bundles, None),
+            Reply::LaterBundles { bundles, after } => (bundles, Some(after)),
+            _ => return Err(Error::Unknown.into()),
+        };
+        for bundle in bundles {
+            send(part::Kind::Bundle(bundle.encode().into())).await?;
         }
-        Reply::Bundles(bundles) => {
-            for bundle in bundles {
-                send(part::Kind::Bundle(bundle.encode().into())).await?;
-            }
+        match (&mut request, rest) {
+            (Request::Query(Query::InFlightAt { height, .. }), Some(rest)) => *height = rest,
+            _ => break,
         }
-        _ => return Err(Error::Unknown.into()),
+        turn = with_heartbeats(limits.await_turn(usage, &request), outlet).await?;
     }
     send(part::Kind::End(proto::Nothing {})).await
+}
+
+/// Waits for `work`, and shows the client meanwhile that the download is alive.
+async fn with_heartbeats<T>(
+    work: impl Future<Output = Result<T, Error>>,
+    outlet: &Outlet<proto::Part>,
+) -> Result<T, Breakoff> {
+    let mut work = pin!(work);
+    loop {
+        match timeout(HEARTBEAT, &mut work).await {
+            Ok(result) => return Ok(result?),
+            Err(_) => outlet.send(proto::Part::default()).await?,
+        }
+    }
 }

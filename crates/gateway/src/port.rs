@@ -4,7 +4,11 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use futures_util::{Stream, StreamExt};
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -24,7 +28,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use crate::{
     Certificate, Settings,
-    connections::{self, Connection},
+    connections::{self, Connection, Place},
 };
 
 /// How long a new connection may take over TLS.
@@ -77,14 +81,18 @@ struct Port {
 impl Port {
     /// An error here is the client's own, and concerns nobody else.
     async fn serve(self: Arc<Self>, connection: Connection) -> io::Result<()> {
+        let place = connection.place.clone();
         let (socket, mut first) = (&connection.socket, [0]);
         let unread = Duration::from_millis(self.settings.unread_ms.into());
         if self.settings.plain_on_loopback && socket.peer_addr()?.ip().to_canonical().is_loopback()
         {
-            timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await??;
+            tokio::select! {
+                peeked = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)) => peeked??,
+                error = place.until_evicted() => return Err(error),
+            };
             if first != [TLS_HANDSHAKE] {
                 connection.close_if_unread_for(unread)?;
-                return self.serve_http_1(connection).await;
+                return self.serve_http_1(connection, place).await;
             }
         }
         let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(connection)).await??;
@@ -93,15 +101,24 @@ impl Port {
             return self.http_2.send(stream).map_err(|_| io::ErrorKind::BrokenPipe.into());
         }
         connection.close_if_unread_for(unread)?;
-        self.serve_http_1(stream).await
+        self.serve_http_1(stream, place).await
     }
 
-    async fn serve_http_1(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    async fn serve_http_1(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        place: Arc<Place>,
+    ) -> io::Result<()> {
+        let service = TowerToHyperService::new(self.routes.clone());
+        let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(place.clone());
+            service.call(request)
+        });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(Duration::from_millis(self.settings.unsent_ms.into()))
             .max_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.routes.clone()))
+            .serve_connection(TokioIo::new(stream), service)
             .await
             .map_err(io::Error::other)
     }

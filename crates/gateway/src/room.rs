@@ -1,4 +1,4 @@
-//! A limit that all tokens share, and that no one of them can use up.
+//! A limit that many tokens share, and that no one of them can use up.
 
 use std::sync::{
     Arc,
@@ -10,14 +10,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::limits::FULL;
 
-/// The most rooms that a gateway has.
-const ROOMS: usize = 9;
+/// How many rooms one set of limits has.
+const ROOMS: usize = 10;
 /// A token gets no more once it holds this many times what is free. Alone it can have three
 /// quarters of a room, and however many crowd in, some is left for the next.
 const GREED: usize = 3;
 
 pub(crate) struct Room {
     places: Arc<Semaphore>,
+    size: usize,
     number: usize,
 }
 
@@ -33,12 +34,25 @@ pub(crate) struct Lease {
     room: usize,
 }
 
+impl Holdings {
+    /// Whether any lease is counted here.
+    pub(crate) fn has_leases(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}
+
 impl Room {
     /// Gives rooms of these sizes.
     pub(crate) fn all(sizes: [u32; ROOMS]) -> [Self; ROOMS] {
-        let room =
-            |number| Self { places: Arc::new(Semaphore::new(sizes[number] as usize)), number };
+        let room = |number| {
+            let size = sizes[number] as usize;
+            Self { places: Arc::new(Semaphore::new(size)), size, number }
+        };
         std::array::from_fn(room)
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.size
     }
 
     pub(crate) fn free(&self) -> usize {

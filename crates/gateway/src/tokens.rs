@@ -6,11 +6,15 @@ use kedge_api::{Error, Grant, Scope, Token, TokenError};
 use kedge_client::{Client, Network};
 use kedge_ledger::Genesis;
 use parking_lot::Mutex;
-use tonic::{Request, Status, metadata::AsciiMetadataValue, service::Interceptor};
+use tonic::{
+    Request, Status,
+    metadata::{AsciiMetadataValue, MetadataMap},
+    service::Interceptor,
+};
 
-use crate::limits::Usage;
+use crate::limits::{Limits, Tiers, Usage};
 
-/// The most good tokens that are remembered. One that is forgotten is just checked again.
+/// How many good tokens are remembered, unless more are in use. One that is forgotten is just checked again.
 const MAX_REMEMBERED: usize = 1024;
 
 /// Lets only calls with a good token through, and gives each its [`Caller`].
@@ -18,13 +22,23 @@ const MAX_REMEMBERED: usize = 1024;
 pub(crate) struct Tokens {
     genesis: Arc<Genesis>,
     network: Arc<Network>,
-    remembered: Arc<Mutex<HashMap<AsciiMetadataValue, Arc<Caller>>>>,
+    tiers: Tiers,
+    remembered: Arc<Mutex<Remembered>>,
+}
+
+#[derive(Default)]
+struct Remembered {
+    /// Headers whose signatures have been checked. One token can be spelt in many ways.
+    grants: HashMap<AsciiMetadataValue, Grant>,
+    callers: HashMap<Grant, Arc<Caller>>,
 }
 
 /// The holder of a good token.
 pub(crate) struct Caller {
     pub(crate) id: u64,
     scope: Scope,
+    /// The limits of its tier, and its own part of them.
+    pub(crate) limits: Arc<Limits>,
     pub(crate) usage: Usage,
     /// Shows that same token to other nodes, so a gateway needs no rights of its own.
     pub(crate) client: Client,
@@ -32,39 +46,57 @@ pub(crate) struct Caller {
 }
 
 impl Tokens {
-    pub(crate) fn new(genesis: Arc<Genesis>, network: Arc<Network>) -> Self {
-        Self { genesis, network, remembered: Arc::default() }
+    pub(crate) fn new(genesis: Arc<Genesis>, network: Arc<Network>, tiers: Tiers) -> Self {
+        Self { genesis, network, tiers, remembered: Arc::default() }
     }
 
-    fn identify(&self, header: Option<&AsciiMetadataValue>) -> Result<Arc<Caller>, TokenError> {
-        let header = header.ok_or(TokenError::Missing)?;
-        if let Some(caller) = self.remembered.lock().get(header) {
-            return Ok(caller.clone());
+    pub(crate) fn identify(&self, headers: &MetadataMap) -> Result<Arc<Caller>, TokenError> {
+        let header = headers.get("authorization").ok_or(TokenError::Missing)?;
+        if let Some(caller) = self.remembered.lock().caller(header) {
+            return Ok(caller);
         }
         let text = header.to_str().ok().and_then(|text| text.strip_prefix("Bearer "));
         let token: Token = text.ok_or(TokenError::Missing)?.parse()?;
-        let Grant { id, scope } = token.check(&self.genesis)?;
+        let grant = token.check(&self.genesis)?;
 
         let mut remembered = self.remembered.lock();
-        if remembered.len() >= MAX_REMEMBERED {
-            remembered.extract_if(|_, _| true).next();
-        }
+        remembered.make_room();
+        remembered.grants.insert(header.clone(), grant);
         let new = || {
             Arc::new(Caller {
-                id,
-                scope,
+                id: grant.id,
+                scope: grant.scope,
+                limits: self.tiers.of(grant.scope).clone(),
                 usage: Usage::default(),
                 client: Client::new(self.network.clone(), &token),
                 network: self.network.clone(),
             })
         };
-        Ok(remembered.entry(header.clone()).or_insert_with(new).clone())
+        Ok(remembered.callers.entry(grant).or_insert_with(new).clone())
+    }
+}
+
+impl Remembered {
+    fn caller(&self, header: &AsciiMetadataValue) -> Option<Arc<Caller>> {
+        self.callers.get(self.grants.get(header)?).cloned()
+    }
+
+    /// A caller that is using anything stays, or it would get a second share of every limit.
+    fn make_room(&mut self) {
+        if self.grants.len() >= MAX_REMEMBERED {
+            self.grants.extract_if(|_, _| true).next();
+        }
+        if self.callers.len() >= MAX_REMEMBERED {
+            let is_idle =
+                |it: &Arc<Caller>| Arc::strong_count(it) == 1 && !it.usage.holdings.has_leases();
+            self.callers.extract_if(|_, caller| is_idle(caller)).next();
+        }
     }
 }
 
 impl Interceptor for Tokens {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        let caller = self.identify(request.metadata().get("authorization")).map_err(Error::from)?;
+        let caller = self.identify(request.metadata()).map_err(Error::from)?;
         caller.ensure_not_revoked()?;
         request.extensions_mut().insert(caller);
         Ok(request)
@@ -88,6 +120,10 @@ impl Caller {
     pub(crate) async fn until_revoked(&self) -> Error {
         self.network.revocation(self.id).await;
         TokenError::Revoked.into()
+    }
+
+    pub(crate) fn is_reader(&self) -> bool {
+        self.scope == Scope::Read
     }
 
     pub(crate) fn may(&self, scope: Scope) -> Result<(), Error> {

@@ -171,8 +171,14 @@ struct Asked {
 impl Asked {
     fn enter(&mut self, Call { request, responder }: Call, now: Moment) -> Event {
         self.count += 1;
-        self.responders.insert(RequestId(self.count), (responder, now));
-        Event::Request(RequestId(self.count), request)
+        let id = RequestId(self.count);
+        let id = if responder.is_of_reader() { id.of_reader() } else { id };
+        self.responders.insert(id, (responder, now));
+        Event::Request(id, request)
+    }
+
+    fn is_abandoned(&self, id: RequestId) -> bool {
+        self.responders.get(&id).is_none_or(|(responder, _)| responder.is_abandoned())
     }
 }
 
@@ -207,7 +213,10 @@ impl Boot {
                 Effect::Send { to, message } => {
                     self.messages_dropped += u64::from(!driver.links.send(to, message));
                 }
-                Effect::Job(job) => self.lanes.push(job).map_err(NodeError::System)?,
+                Effect::Job(job) => match job.unless_abandoned(|id| self.asked.is_abandoned(id)) {
+                    Ok(job) => self.lanes.push(job).map_err(NodeError::System)?,
+                    Err(done) => driver.door.inbox.push_done(done),
+                },
                 Effect::Answer(id, answer) => self.answer(driver, id, answer, now),
                 Effect::Final(finality) => {
                     self.asked.stopwatch.finalize(finality.height, now);

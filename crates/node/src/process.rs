@@ -35,6 +35,13 @@ pub(crate) fn allow_many_files() {
     }
 }
 
+/// The most connections that clients may have. Half of all descriptors are kept for the disk and
+/// for other nodes, whatever the settings say.
+pub(crate) fn most_connections() -> u32 {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    u32::try_from(files / 2).unwrap_or(u32::MAX)
+}
+
 /// Lowers this thread's priority, but only a little. A processor that runs a thread of the lowest
 /// priority counts as idle, so every message would be handled there, at the proof's expense, while
 /// the other one really was idle. Only Linux gives each thread a priority of its own.

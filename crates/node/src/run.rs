@@ -153,7 +153,8 @@ impl Start {
 }
 
 fn gateway(config: &Config, network: Arc<Network>, tls: &Tls) -> kedge_gateway::Config {
-    let (genesis, settings) = (config.genesis.clone(), config.settings.gateway);
+    let (genesis, mut settings) = (config.genesis.clone(), config.settings.gateway);
+    settings.connections = settings.connections.min(process::most_connections());
     let (certificate, strain) = (tls.certificate.clone(), Arc::default());
     kedge_gateway::Config { genesis, certificate, network, settings, strain }
 }

@@ -37,7 +37,7 @@ use utoipa::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
-use self::problem::Problem;
+pub(crate) use self::problem::Problem;
 use crate::{
     Gateway, ledger,
     tokens::{Caller, Tokens},
@@ -130,7 +130,7 @@ impl Guest {
             return Ok(Bytes::new());
         }
         let (_, (), _lease) = self.ledger().admit(self.sends(())).await?;
-        let patience = Duration::from_millis(self.gateway.limits.settings.unsent_ms.into());
+        let patience = Duration::from_millis(self.caller.limits.settings.unsent_ms.into());
         let (error, status) =
             match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect()).await {
                 Ok(Ok(body)) => {
@@ -152,6 +152,6 @@ impl Guest {
 
     /// JSON is read and written on the thread that carries payments, so it is paced like reads.
     async fn pay_for(&self, length_bytes: usize) {
-        self.gateway.limits.pay_for_reply(&self.caller.usage, JSON_COST * length_bytes).await;
+        self.caller.limits.pay_for_reply(&self.caller.usage, JSON_COST * length_bytes).await;
     }
 }

@@ -56,7 +56,7 @@ const STATUSES: &[(u16, &[Code], &str)] = &[
 
 /// Why a call failed. Go by `outcome`, and not by the status, which a proxy could have made.
 #[derive(Debug, Serialize, ToSchema)]
-pub(super) struct Problem {
+pub(crate) struct Problem {
     /// `urn:kedge:problem:` and then the reason.
     r#type: String,
     /// The reason, in words.

@@ -17,6 +17,8 @@ pub(crate) enum Mood {
     Fails(Failure),
     /// It keeps calls, unexecuted and unanswered.
     Hoards,
+    /// It does that only to the calls of tokens that can only read.
+    IgnoresReaders,
     /// It executes submissions, and never answers them.
     Mute,
     /// It has no archive.
@@ -155,6 +157,9 @@ impl World {
             (Request::Status, _) => Ok(Reply::Status(self.status(node).into())),
             (_, Mood::Fails(failure)) => Err(failure),
             (_, Mood::Hoards) => return self.hoard.push((node, call)),
+            (_, Mood::IgnoresReaders) if call.responder.is_of_reader() => {
+                return self.hoard.push((node, call));
+            }
             (Request::Order(_), Mood::Forgetful) => Err(Refusal::HistoryIncomplete.into()),
             (request, _) => self.reply(node, request, mood).map_err(Failure::from),
         };
@@ -264,7 +269,18 @@ impl World {
                 Reply::Standings(accounts.iter().map(standing).collect())
             }
             Query::SnapshotAt(height) => Reply::Snapshot(at(height)),
-            Query::InFlightAt { .. } => Reply::Bundles(self.bundles(index)),
+            // Each reply has one block's bundles, so that a download needs several.
+            Query::InFlightAt { height, .. } => {
+                let mut bundles = self.bundles(index);
+                bundles.retain(|it| it.anchor.header.height() == height);
+                match height.0 {
+                    0 | 1 => Reply::Bundles(bundles),
+                    _ => Reply::LaterBundles { bundles, after: Height(height.0 - 1) },
+                }
+            }
+            Query::Feed { from, .. } => {
+                Reply::Feed(Page { items: Vec::new(), next: from, more: false })
+            }
             Query::RecordEvidence(Place { height, index }) => {
                 let block = height.0 as usize - 1;
                 let anchor = shard.anchors.get(block).ok_or(Refusal::NotYet)?.clone();

@@ -5,5 +5,6 @@ mod door;
 mod failover;
 mod fake;
 mod payments;
+mod readers;
 mod reads;
 mod rig;

@@ -53,6 +53,18 @@ async fn a_cut_shows_the_ledger_as_it_was_with_the_money_in_flight() {
 }
 
 #[tokio::test]
+async fn bundles_that_a_node_gives_in_several_replies_all_come_and_in_order() {
+    let rig = Rig::new();
+    for nonce in 0..3 {
+        rig.pay(transfer(0, nonce, 1, 10 + nonce)).await;
+    }
+    rig.world().anchor();
+    let cut = rig.client.cut(None).await.unwrap();
+    let bundles = rig.client.in_flight(&cut, shard(0), Vec::new()).await.unwrap();
+    assert_eq!(bundles.iter().map(|it| it.claim.total()).collect::<Vec<_>>(), [10, 11, 12]);
+}
+
+#[tokio::test]
 async fn a_reply_that_disagrees_with_the_anchored_root_is_passed_over() {
     let rig = Rig::new();
     let owner = rig.ledger.keys.owner(account(0)).public();

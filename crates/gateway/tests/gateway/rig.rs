@@ -14,7 +14,7 @@ use kedge_gateway::{Config, Settings, serve};
 use kedge_ledger::{testing::*, *};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{runtime, sync::oneshot, time::sleep};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::{
     authority::Authority,
@@ -157,10 +157,14 @@ impl Rig {
 
     /// A connection with none of the client's logic.
     pub(crate) fn channel(&self, node: NodeId) -> Channel {
+        self.endpoint(node).connect_lazy()
+    }
+
+    pub(crate) fn endpoint(&self, node: NodeId) -> Endpoint {
         let authority = Certificate::from_pem(&self.cluster.authority);
         let tls = ClientTlsConfig::new().ca_certificate(authority).domain_name(node.to_string());
         let endpoint = Channel::from_shared(format!("https://{}", self.cluster.nodes[&node]));
-        endpoint.unwrap().tls_config(tls).unwrap().connect_lazy()
+        endpoint.unwrap().tls_config(tls).unwrap()
     }
 
     pub(crate) fn authorized<M>(&self, message: M) -> tonic::Request<M> {
