@@ -37,7 +37,6 @@ pub enum Lane {
 #[derive(Debug)]
 pub struct Job {
     pub(crate) lane: Lane,
-    /// The request that alone needs it, if there is one.
     pub(crate) request: Option<RequestId>,
     #[debug(skip)]
     pub(crate) work: Box<Work>,
@@ -51,12 +50,10 @@ impl Job {
         self.lane
     }
 
-    /// Gives the job up if it serves only a request whose asker `has_gone`. That request then ends.
-    pub fn unless_abandoned(self, has_gone: impl FnOnce(RequestId) -> bool) -> Result<Self, Done> {
-        match self.request.filter(|&id| has_gone(id)) {
-            Some(id) => Err(Done(Outcome::Queried(id, Stepped::Answered(Err(Failure::Unknown))))),
-            None => Ok(self),
-        }
+    /// The request that alone needs it, if there is one. Should that request's asker have gone, the
+    /// job need not run, and the host is given [`Done::abandoned`] instead.
+    pub fn request(&self) -> Option<RequestId> {
+        self.request
     }
 
     /// Does it. Only hashing, proving and verifying use `cpu`.
@@ -69,6 +66,13 @@ impl Job {
 #[derive(Debug)]
 #[debug("Done")]
 pub struct Done(pub(crate) Outcome);
+
+impl Done {
+    /// Stands for the result of a job that was not run, and ends the [request](Job::request) it served.
+    pub fn abandoned(request: RequestId) -> Self {
+        Self(Outcome::Queried(request, Stepped::Answered(Err(Failure::Unknown))))
+    }
+}
 
 pub(crate) enum Outcome {
     Disk(DiskOutcome),

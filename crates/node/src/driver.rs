@@ -8,7 +8,7 @@ use std::{
 
 use kedge_committee::{BootId, Moment};
 use kedge_gateway::{Backend, Call, Responder, Strain};
-use kedge_host::{Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
+use kedge_host::{Done, Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
 use kedge_ledger::{NodeId, Timestamp};
 use kedge_service::{Counter, Counters, Failure, Finality, Readiness, Reply, RequestId};
 use kedge_store::{FjallIndex, FolderDisk};
@@ -213,9 +213,9 @@ impl Boot {
                 Effect::Send { to, message } => {
                     self.messages_dropped += u64::from(!driver.links.send(to, message));
                 }
-                Effect::Job(job) => match job.unless_abandoned(|id| self.asked.is_abandoned(id)) {
-                    Ok(job) => self.lanes.push(job).map_err(NodeError::System)?,
-                    Err(done) => driver.door.inbox.push_done(done),
+                Effect::Job(job) => match job.request().filter(|&id| self.asked.is_abandoned(id)) {
+                    Some(id) => driver.door.inbox.push_done(Done::abandoned(id)),
+                    None => self.lanes.push(job).map_err(NodeError::System)?,
                 },
                 Effect::Answer(id, answer) => self.answer(driver, id, answer, now),
                 Effect::Final(finality) => {

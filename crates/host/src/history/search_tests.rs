@@ -189,10 +189,9 @@ impl Lanes {
             match effect {
                 Effect::Answer(id, answer) => self.answers.push((id, answer)),
                 Effect::Job(job) if job.lane() == lane => {
-                    let job = job.unless_abandoned(|id| Some(id) == gone);
-                    let Done(Outcome::Queried(id, stepped)) =
-                        job.map_or_else(|done| done, |job| job.run(&mut NoCpu))
-                    else {
+                    let abandoned = job.request().filter(|&id| Some(id) == gone);
+                    let done = abandoned.map_or_else(|| job.run(&mut NoCpu), Done::abandoned);
+                    let Done(Outcome::Queried(id, stepped)) = done else {
                         unreachable!("only queries were asked");
                     };
                     self.queries.handle_stepped(&mut self.outlet, id, stepped);
