@@ -85,24 +85,42 @@ async fn readers_who_hold_every_stream_do_not_stop_a_payment() {
 }
 
 #[tokio::test]
-async fn readers_who_fill_a_front_door_and_its_connections_do_not_stop_a_payment_through_it() {
-    // More than one connection between two nodes can carry.
-    const CALLS: u32 = 1100;
-    let rig = Rig::with(Settings { forwarded_calls: CALLS, reads: CALLS, ..Settings::default() });
-    let (door, leader) = (member(1, 4), member(0, 0));
+async fn readers_who_fill_their_connection_leave_a_payer_who_shares_their_network_its_own() {
+    let (rig, leader) = (Rig::new(), member(0, 0));
+    rig.set_mood(leader, Mood::IgnoresReaders);
+    // This is how a front door reaches other nodes.
+    let Cluster { genesis, authority, nodes, token, .. } = &rig.cluster;
+    let network = Network::new(genesis.clone(), authority, nodes).unwrap();
+    let mut calls = JoinSet::new();
+    for id in 0..1100 {
+        let client = Client::new(network.clone(), &reader(&rig, id)).with_timeout(10 * LONG);
+        calls.spawn(async move { client.node(leader).ask(Request::Account(account(0))).await });
+    }
+    until_gauge(&rig, leader, "gateway.reads.readers", |used, _| used >= 1024).await;
+
+    let payer = Client::new(network, token).with_timeout(LONG).with_patience(LONG);
+    let fates = payer.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
+    assert!(matches!(fates[..], [Fate::Acknowledged(_)]), "{fates:?}");
+}
+
+#[tokio::test]
+async fn readers_who_fill_a_front_door_do_not_stop_a_payment_or_its_nonce_passing_through() {
+    let rig = Rig::with(Settings { forwarded_calls: 8, reads: 8, ..Settings::default() });
+    let (door, mut calls) = (member(1, 4), JoinSet::new());
     (0..SEATS).for_each(|seat| rig.set_mood(member(0, seat), Mood::IgnoresReaders));
-    let (channels, mut calls) = ([(); 2].map(|()| rig.channel(door)), JoinSet::new());
-    for id in 0..u64::from(CALLS) {
-        let (token, mut door) =
-            (reader(&rig, id), LedgerClient::new(channels[id as usize % 2].clone()));
+    for id in 0..8 {
+        let (token, mut door) = (reader(&rig, id), LedgerClient::new(rig.channel(door)));
         calls.spawn(async move {
-            while door.get_account(showing(&token, proto::AccountRequest::default())).await.is_err()
-            {
+            loop {
+                drop(door.get_account(showing(&token, proto::AccountRequest::default())).await);
             }
         });
     }
-    until_gauge(&rig, door, "gateway.forwarded_calls.readers", |used, limit| used == limit).await;
-    until_gauge(&rig, leader, "gateway.reads.readers", |used, _| used >= 1024).await;
+    let is_full = |used, limit| used == limit;
+    until_gauge(&rig, door, "gateway.forwarded_calls.readers", is_full).await;
+    for seat in 0..SEATS {
+        until_gauge(&rig, member(0, seat), "gateway.reads.readers", is_full).await;
+    }
 
     let mut door = LedgerClient::new(rig.channel(door));
     let payer = door.get_account(rig.authorized(proto::AccountRequest::default())).await.unwrap();
