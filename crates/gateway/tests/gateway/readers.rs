@@ -98,9 +98,8 @@ async fn readers_who_fill_their_connection_leave_a_payer_who_shares_their_networ
     }
     until_gauge(&rig, leader, "gateway.reads.readers", |used, _| used >= 1024).await;
 
-    let payer = Client::new(network, token).with_timeout(LONG).with_patience(LONG);
-    let fates = payer.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
-    assert!(matches!(fates[..], [Fate::Acknowledged(_)]), "{fates:?}");
+    let leader = Client::new(network, token).with_timeout(LONG).node(leader);
+    leader.submit(&rig.ledger.pay(transfer(0, 0, 2, 1))).await.unwrap();
 }
 
 #[tokio::test]
