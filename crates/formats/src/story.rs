@@ -8,7 +8,7 @@ use kedge_ledger::{
     Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
-use kedge_proof::{Proof, Trace};
+use kedge_proof::{Proof, Segment};
 
 /// The story, which is the same every time.
 pub static STORY: LazyLock<Story> = LazyLock::new(Story::tell);
@@ -113,7 +113,7 @@ impl Story {
         (sealed.block, sent)
     }
 
-    fn keep_sealed(&mut self, Sealed { block, witness }: &Sealed) {
+    fn keep_sealed(&mut self, Sealed { block, witness, .. }: &Sealed) {
         let Block { header, pieces, records, .. } = block;
         let endorsements = self.ledger.endorse(header);
         let verdict = |verifier| self.ledger.verdict(header, verifier, true);
@@ -123,8 +123,8 @@ impl Story {
         self.keep(&Candidate { header: *header, endorsements: endorsements.clone(), verdicts });
 
         let enrolment = (header.shard() == shard(1)).then(|| self.ledger.enrolment(shard(1)));
-        let trace = Trace { pieces: pieces.clone(), witness: witness.clone() };
-        self.keep(&Proof { header: *header, endorsements, enrolment, trace });
+        let segments = vec![Segment::whole(pieces.clone(), witness.clone())];
+        self.keep(&Proof { header: *header, endorsements, enrolment, segments });
         self.keep(block);
         self.samples.extend([Guide::NAME, Run::NAME].into_iter().zip(block.parts()));
         self.keep(header);

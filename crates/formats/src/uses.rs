@@ -4,7 +4,7 @@ use kedge_ledger::{
     Amendment, Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Roster,
     RosterEvidence, Sealed, check_pieces,
 };
-use kedge_proof::{Proof, Trace, verify};
+use kedge_proof::{Proof, Segment, verify};
 
 use crate::STORY;
 
@@ -69,10 +69,10 @@ fn execute_and_verify(piece: Piece) {
     let (ledger, mut state) = (&STORY.ledger, STORY.state.clone());
     let piece = check_pieces(&ledger.genesis, vec![piece]).remove(0);
     _ = state.execute(&ledger.genesis, piece);
-    let Some(Sealed { block, witness }) = state.seal(&ledger.genesis) else { return };
+    let Some(Sealed { block, witness, .. }) = state.seal(&ledger.genesis) else { return };
 
-    let (header, trace) = (block.header, Trace { pieces: block.pieces, witness });
-    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, trace };
+    let (header, segments) = (block.header, vec![Segment::whole(block.pieces, witness)]);
+    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments };
     verify(&ledger.genesis, header.prior_root, proof).expect("a block that executed verifies");
 }
 

@@ -72,6 +72,12 @@ impl Done {
     pub fn abandoned(request: RequestId) -> Self {
         Self(Outcome::Queried(request, Stepped::Answered(Err(Failure::Unknown))))
     }
+
+    /// Whether it is a proof that the host no longer wants. A simulator, which runs a job at once and
+    /// then lets its time pass, learns from this when a real one would have stopped.
+    pub fn is_cancelled(&self) -> bool {
+        matches!(&self.0, Outcome::Proved(proved) if proved.is_cancelled())
+    }
 }
 
 pub(crate) enum Outcome {

@@ -6,7 +6,6 @@ use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
     AccountId, Anchor, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket,
 };
-use kedge_proof::Cost;
 use kedge_service::{Counter, Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
 use kedge_wire::{Message, ToShard};
@@ -52,6 +51,7 @@ impl ShardRole {
         now: Now,
     ) -> Result<Self, OpenError> {
         let NodeId::Shard(shard, seat) = node else { return Err(OpenError::Identity(node)) };
+        settings.proof.validate().map_err(|error| OpenError::Setting(error.to_string()))?;
         let kind = Kind { genesis: genesis.clone(), shard: Some(shard) };
         let (replica, loaded) = Replica::open(kind, seat, settings, storage, boot, now)?;
         let chain = match loaded {
@@ -195,7 +195,7 @@ impl Role for ShardRole {
             Request::Delivery(ticket) => self.start_read(outlet, id, Read::Delivery(ticket)),
             Request::Query(query) => self.start_read(outlet, id, Read::Query(query)),
             Request::SetProofCost { cpu_ms, cpu_us_per_transfer } => {
-                self.member.set_proof_cost(Cost { cpu_ms, cpu_us_per_transfer });
+                self.member.set_proof_cost(cpu_ms, cpu_us_per_transfer);
                 outlet.reply(id, Reply::Done);
             }
             request => self.replica.handle_request(outlet, id, &request),

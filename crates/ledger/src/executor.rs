@@ -164,6 +164,7 @@ impl Executor {
         for (id, summary) in buckets {
             self.closed.bucket_mut(id).summary = summary;
         }
+        let flaws = block.flaws;
         let block = Block {
             header,
             shifts: prior.map.shifts(&block.books.map),
@@ -176,7 +177,7 @@ impl Executor {
             prior_channels: prior.channels,
             prior_balances: prior.balances,
         };
-        Sealed { block, witness }
+        Sealed { block, witness, flaws }
     }
 
     /// The state after the last block that was closed. Its accounts and books are right at once,

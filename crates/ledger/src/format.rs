@@ -100,7 +100,7 @@ pub fn encoded_length(value: &impl BorshSerialize) -> u64 {
     borsh::object_length(value).expect("no list has 2^32 items") as u64
 }
 
-/// Gives types their [`Format`] names: `formats!(Header = "header")`.
+/// Gives types their [`Format`] names: `formats!(Header = "header", Proof = "proof" version 2)`.
 #[macro_export]
 macro_rules! formats {
     ($($type:ty = $name:literal $(version $version:literal)?),+ $(,)?) => {

@@ -1,13 +1,19 @@
 //! What goes into a block, and the checks on it that need no state.
 
-use std::{io, iter::Sum, ops::Add, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    iter::Sum,
+    ops::{Add, Range},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BUCKETS, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH, MAX_SHARDS,
-    MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Signature, SignatureBatch, Signed,
-    Timestamp, at_most, encoded_length, formats,
+    BUCKETS, Block, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH,
+    MAX_SHARDS, MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Signature,
+    SignatureBatch, Signed, Timestamp, at_most, encoded_length, formats,
 };
 
 /// The most operations that a block of any ledger can hold, and so a bound on most lists.
@@ -129,6 +135,15 @@ impl<I: AsRef<Input>> Piece<I> {
         self.inputs.iter().any(|input| matches!(input.as_ref(), Input::Move(_)))
     }
 
+    /// Whether it may hand a bucket over, or adopt one.
+    pub fn moves_buckets(&self) -> bool {
+        self.inputs.iter().any(|input| match input.as_ref() {
+            Input::Move(_) => true,
+            Input::Bundle(evidence) => !evidence.claim.hand_overs.is_empty(),
+            Input::Orders(_) | Input::Openings(_) | Input::Homes(_) => false,
+        })
+    }
+
     /// The buckets that its moves name.
     pub fn moved_buckets(&self) -> impl Iterator<Item = BucketId> {
         let orders = self.inputs.iter().filter_map(|input| match input.as_ref() {
@@ -138,11 +153,16 @@ impl<I: AsRef<Input>> Piece<I> {
         orders.flat_map(|order| order.signed.body.buckets.iter().map(|it| it.0))
     }
 
-    /// How much of a block it takes up. Even an empty piece counts as an operation.
+    /// How much of a block it takes up.
     pub fn size(&self) -> Size {
-        let inputs: Size = self.inputs.iter().map(|input| input.as_ref().size()).sum();
+        let inputs: u64 = self.inputs.iter().map(|input| encoded_length(input.as_ref())).sum();
         let frame = encoded_length(&(self.time, &self.busy, 0u32));
-        inputs + Size { operations: u64::from(inputs.operations == 0), bytes: frame }
+        Size { operations: self.operations(), bytes: frame.saturating_add(inputs) }
+    }
+
+    /// How many operations it counts as. Even an empty piece, or an empty input, counts as one.
+    pub fn operations(&self) -> u64 {
+        self.inputs.iter().map(|input| input.as_ref().len().max(1) as u64).sum::<u64>().max(1)
     }
 }
 
@@ -169,7 +189,7 @@ pub enum Flaw {
     Evidence(#[from] EvidenceError),
 }
 
-/// An input whose signatures and evidence have been looked at. Only [`check_inputs`] makes one.
+/// An input whose signatures and evidence have been looked at. Only [`check_inputs`] finds that out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checked {
     input: Input,
@@ -204,6 +224,23 @@ impl AsRef<Input> for Input {
 impl BorshSerialize for Checked {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.input.serialize(writer)
+    }
+}
+
+/// What checking found in a block's inputs, by piece and input. With it, a member can execute its own
+/// block again without checking the signatures again. An honest leader's blocks have no flaws.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flaws(pub(crate) BTreeMap<(usize, usize), Flaw>);
+
+impl Flaws {
+    /// These pieces of the block that the flaws were sealed with, as they were when it was executed.
+    pub fn checked(&self, block: &Block, pieces: Range<usize>) -> Vec<Piece<Checked>> {
+        let with_flaws = |at: usize| {
+            let Piece { time, busy, inputs } = block.pieces[at].clone();
+            let check = |(index, input)| Checked { input, flaw: self.0.get(&(at, index)).copied() };
+            Piece { time, busy, inputs: inputs.into_iter().enumerate().map(check).collect() }
+        };
+        pieces.map(with_flaws).collect()
     }
 }
 

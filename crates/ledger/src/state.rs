@@ -5,8 +5,8 @@ use std::io;
 use borsh::BorshDeserialize;
 
 use crate::{
-    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Executor, Genesis,
-    Hash, Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary,
+    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Executor, Flaws,
+    Genesis, Hash, Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary,
     ThisThread, Trees, Void, Witness,
 };
 
@@ -25,6 +25,8 @@ pub struct Sealed {
     pub block: Block,
     /// The prior state that it looked at.
     pub witness: Witness,
+    /// Which of its inputs had bad signatures or evidence.
+    pub flaws: Flaws,
 }
 
 /// What came of executing a piece.

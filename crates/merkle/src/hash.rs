@@ -73,6 +73,11 @@ impl Family {
         Self(bytes)
     }
 
+    /// The child at `index`.
+    pub(crate) fn child(&self, index: u32) -> Hash {
+        Hash(self.0.as_chunks().0[index as usize % 2])
+    }
+
     /// Gives [`Hash::node`] of each family, in order, hashing sixteen side by side.
     pub(crate) fn parents(mut families: impl Iterator<Item = Self>, mut parent: impl FnMut(Hash)) {
         let mut blocks = [[0; 64]; LANES];

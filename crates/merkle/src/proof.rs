@@ -81,6 +81,52 @@ impl Multiproof {
     /// [`Tree::update`](crate::Tree::update) would leave it. It means something only after
     /// [`root`](Self::root) has matched for the same positions.
     pub fn root_after(&self, leaves: &[(Position, Leaf)]) -> Result<Hash, ProofError> {
+        let (depth, top) = self.climb_to_top(leaves, |_, _| {})?;
+        Ok(Hash::root(depth, top))
+    }
+
+    /// The proof that [`Tree::multiproof`](crate::Tree::multiproof) would give for `wanted` once the
+    /// proved positions hold `leaves`, and the root then. `wanted` must be among those positions.
+    pub fn narrow(
+        &self,
+        leaves: &[(Position, Leaf)],
+        wanted: impl IntoIterator<Item = Position>,
+    ) -> Result<(Self, Hash), ProofError> {
+        let depth = self.depth_with(leaves);
+        let mut wanted = Vec::from_iter(wanted.into_iter().filter(|&at| depth_for(at) <= depth));
+        let mut siblings = Vec::new();
+        let (_, top) = self.climb_to_top(leaves, |parents, families| {
+            for family in wanted.chunk_by(|left, right| left / 2 == right / 2) {
+                if let [only_child] = family {
+                    // Only where the tree has deepened can a path pass through nodes that were
+                    // not hashed, and there is nothing under those.
+                    let found = parents.binary_search_by_key(&(only_child / 2), |parent| parent.0);
+                    siblings
+                        .push(found.map_or(Hash::EMPTY, |at| families[at].child(only_child ^ 1)));
+                }
+            }
+            wanted.iter_mut().for_each(|index| *index /= 2);
+            wanted.dedup();
+        })?;
+        if wanted.is_empty() {
+            siblings.push(top);
+        }
+        Ok((Self { depth, siblings }, Hash::root(depth, top)))
+    }
+
+    /// The tree's depth once the proved positions hold `leaves`.
+    fn depth_with(&self, leaves: &[(Position, Leaf)]) -> u8 {
+        let last = leaves.iter().rfind(|(_, leaf)| *leaf != Leaf::ABSENT);
+        last.map_or(0, |&(at, _)| depth_for(at)).max(self.depth)
+    }
+
+    /// The depth and the top of the tree once the proved positions hold `leaves`. After each level,
+    /// `visit` sees the nodes that have just been hashed, and the children of each.
+    fn climb_to_top(
+        &self,
+        leaves: &[(Position, Leaf)],
+        mut visit: impl FnMut(&[(Position, Hash)], &[Family]),
+    ) -> Result<(u8, Hash), ProofError> {
         if self.depth > MAX_DEPTH {
             return Err(ProofError::TooDeep);
         }
@@ -89,7 +135,7 @@ impl Multiproof {
         }
         let matters = |&&(at, leaf): &&(Position, Leaf)| leaf != Leaf::ABSENT || self.holds(0, at);
         let mut nodes: Vec<_> = leaves.iter().filter(matters).map(|(at, it)| (*at, it.0)).collect();
-        let depth = nodes.last().map_or(0, |last| depth_for(last.0)).max(self.depth);
+        let depth = self.depth_with(leaves);
 
         let mut families = Vec::with_capacity(nodes.len() + 1);
         let mut siblings = self.siblings.iter().copied();
@@ -101,11 +147,12 @@ impl Multiproof {
             if level < depth {
                 let sibling = |at| if self.holds(level, at) { take() } else { Ok(Hash::EMPTY) };
                 climb(&mut nodes, &mut families, sibling)?;
+                visit(&nodes, &families);
             }
         }
         match siblings.next() {
             Some(_) => Err(ProofError::UnusedHash),
-            None => Ok(Hash::root(depth, nodes[0].1)),
+            None => Ok((depth, nodes[0].1)),
         }
     }
 

@@ -60,6 +60,7 @@ impl Settings {
         let host: kedge_host::Settings = read(table.into())?;
         host.store.check().map_err(|error| BadSetting(error.to_string()))?;
         host.committee.validate().map_err(|error| BadSetting(error.to_string()))?;
+        host.proof.validate().map_err(|error| BadSetting(error.to_string()))?;
         Ok(Self { links, runtime, gateway, host })
     }
 }

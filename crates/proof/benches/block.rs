@@ -15,7 +15,7 @@ use kedge_ledger::{
     AccountId, Amount, Checked, Format, Input, Piece, Record, Sealed, SignatureBatch, State,
     testing::{Fixture, Setup, account, shard, transfer},
 };
-use kedge_proof::{Proof, Trace, verify};
+use kedge_proof::{Proof, Segment, verify};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -52,20 +52,21 @@ impl<'a> Case<'a> {
             (0..PIECES).map(|nth| ledger.piece(share(nth).map(&mut pay))).collect();
 
         let state = ledger.origin(shard(0));
-        let Sealed { block, witness } =
+        let Sealed { block, witness, .. } =
             execute_and_seal(ledger, &mut state.clone(), pieces.clone());
         assert_eq!(
             block.records.iter().filter(|it| matches!(it, Record::Paid(_))).count(),
             TRANSFERS
         );
-        let (header, trace) = (block.header, Trace { pieces: block.pieces, witness });
-        let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, trace };
+        let (header, segments) = (block.header, vec![Segment::whole(block.pieces, witness)]);
+        let proof =
+            Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments };
         Self { ledger, state, pieces, bytes: proof.encode(), proof }
     }
 
     fn check_signatures(&self) {
         let mut batch = SignatureBatch::new(self.ledger.genesis.id());
-        for input in self.proof.trace.pieces.iter().flat_map(|piece| &piece.inputs) {
+        for input in self.proof.segments[0].pieces.iter().flat_map(|piece| &piece.inputs) {
             let Input::Orders(signed) = input else { unreachable!("the block holds only orders") };
             batch.add(signed.signer, &signed.body, signed.signature);
         }
@@ -105,7 +106,7 @@ impl<'a> Case<'a> {
             verifying = verifying.min(time(Self::decode_and_verify));
         }
         let ratio = verifying.div_duration_f64(signatures);
-        let witness = self.proof.trace.witness.encode().len();
+        let witness = self.proof.segments[0].witness.encode().len();
         let verdict = if ratio <= 1.4 && witness <= 1_000_000 { "met" } else { "MISSED" };
         format!(
             "{name:<26}{signatures:>12.1?}{verifying:>12.1?}{ratio:>8.2}{witness:>12}  {verdict}"

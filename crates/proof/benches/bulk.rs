@@ -9,7 +9,7 @@ use kedge_ledger::{
     AccountId, Checked, Format, Input, Order, Orders, Piece, State, ThisThread,
     testing::{Fixture, Setup, shard, transfer},
 };
-use kedge_proof::{Proof, Trace, verify};
+use kedge_proof::{Proof, Segment, verify};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 
@@ -61,9 +61,9 @@ fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
         let sealed = executor.finish(closed, commitment);
         marks.push(Instant::now());
         let (header, witness) = (sealed.block.header, sealed.witness.clone());
-        let trace = Trace { pieces: sealed.block.pieces.clone(), witness };
+        let segments = vec![Segment::whole(sealed.block.pieces.clone(), witness)];
         let endorsements = ledger.endorse(&header);
-        let bytes = Proof { header, endorsements, enrolment: None, trace }.encode();
+        let bytes = Proof { header, endorsements, enrolment: None, segments }.encode();
         marks.push(Instant::now());
         let proof = Proof::decode(&bytes).unwrap();
         marks.push(Instant::now());

@@ -5,14 +5,22 @@
 //! a Merkle witness, and the verifier executes the block again. It is neither succinct nor private,
 //! and the CPU that the prover burns only models what a real prover would cost. Nobody can check
 //! that it was burnt, and nothing depends on it.
+//!
+//! As with real provers, a block can be cut into [`Segment`]s that several machines prove at once.
+//! Each leads from one state root to the next, and the verifier checks that they form a chain. Every
+//! segment has a [fixed cost](Cost::fixed), so a block costs more CPU that way, and less time.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cost;
 mod prover;
 mod rejection;
+mod segment;
 mod verifier;
 mod witness;
 
-pub use prover::{Cost, Cpu, Proof, Trace, prove};
+pub use cost::{BadCost, Cost};
+pub use prover::{Cpu, Proof, prove};
 pub use rejection::{HeaderField, Rejection};
+pub use segment::{MAX_SEGMENTS, Segment, Span, is_divisible};
 pub use verifier::{Verified, verify, verify_on};

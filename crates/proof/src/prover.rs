@@ -4,40 +4,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Block, Checked, Enrolment, Genesis, Header, MAX_OPERATIONS, Piece, Quorum, ThisThread, Threads,
-    Witness, at_most, check_pieces, formats,
+    Checked, Enrolment, Format, Genesis, Header, Piece, Quorum, ThisThread, Threads, at_most,
+    check_pieces, formats,
 };
-use serde::{Deserialize, Serialize};
 
-/// What proving is made to cost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Cost {
-    /// CPU time for each block.
-    pub cpu_ms: u32,
-    /// More CPU time for each order in it.
-    pub cpu_us_per_transfer: u32,
-}
-
-impl Default for Cost {
-    fn default() -> Self {
-        Self { cpu_ms: 1000, cpu_us_per_transfer: 0 }
-    }
-}
-
-impl Cost {
-    /// The CPU time that proving `block` takes.
-    pub fn of(&self, block: &Block) -> Duration {
-        let orders = block.records.iter().filter(|record| record.order().is_some()).count();
-        self.of_orders(orders as u64)
-    }
-
-    /// The same, for a block that has this many orders.
-    pub fn of_orders(&self, orders: u64) -> Duration {
-        Duration::from_millis(self.cpu_ms.into())
-            + Duration::from_micros(u64::from(self.cpu_us_per_transfer) * orders)
-    }
-}
+use crate::{MAX_SEGMENTS, Segment};
 
 /// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
 pub trait Cpu: Threads {
@@ -58,16 +29,6 @@ impl Cpu for ThisThread {
     }
 }
 
-/// Shows that a header follows from its prior root. It is the part that a real prover would replace.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Trace {
-    /// The block's inputs.
-    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
-    pub pieces: Vec<Piece>,
-    /// The prior state that they looked at.
-    pub witness: Witness,
-}
-
 /// All that a verifier is sent.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proof {
@@ -77,14 +38,29 @@ pub struct Proof {
     pub endorsements: Quorum,
     /// The committee's keys, for a shard that was added after genesis.
     pub enrolment: Option<Enrolment>,
-    /// Shows that the block is valid.
-    pub trace: Trace,
+    /// Show that the block is valid. They are sent side by side, since joining real proofs into one
+    /// would take longer than proving the block whole.
+    #[borsh(deserialize_with = "at_most::<MAX_SEGMENTS, _>")]
+    pub segments: Vec<Segment>,
 }
 
-/// Proves `block` at the given cost, unless `cpu` gives up.
-pub fn prove(block: &Block, witness: &Witness, cost: Cost, cpu: &mut dyn Cpu) -> Option<Trace> {
-    let trace = Trace { pieces: block.pieces.clone(), witness: witness.clone() };
-    cpu.burn(cost.of(block)).then_some(trace)
+impl Proof {
+    /// The encoding of the proof that has the segments which [`prove`] gave, in this order.
+    pub fn assemble(
+        header: &Header,
+        endorsements: &Quorum,
+        enrolment: &Option<Enrolment>,
+        segments: &[&[u8]],
+    ) -> Vec<u8> {
+        let fields = (Self::VERSION, header, endorsements, enrolment, segments.len() as u32);
+        let fields = borsh::to_vec(&fields).expect("writing to memory cannot fail");
+        [&[&fields[..]], segments].concat().concat()
+    }
 }
 
-formats!(Proof = "proof");
+/// Burns `cost` on `cpu`, and only then gives the encoding of `segment`, unless `cpu` gives up.
+pub fn prove(segment: &Segment, cost: Duration, cpu: &mut dyn Cpu) -> Option<Vec<u8>> {
+    cpu.burn(cost).then(|| borsh::to_vec(segment).expect("writing to memory cannot fail"))
+}
+
+formats!(Proof = "proof" version 2);

@@ -16,9 +16,15 @@ pub enum Rejection {
     /// The committee is not shown to have committed this header.
     #[error("the header is not endorsed: {0}")]
     Endorsements(QuorumError),
-    /// An idle shard seals nothing, so no block is empty.
-    #[error("the block is empty")]
+    /// An idle shard seals nothing, so no block is empty, and neither is any segment.
+    #[error("the block, or one of its segments, is empty")]
     Empty,
+    /// A block that hands over or adopts a bucket must be proved whole.
+    #[error("the block moves a bucket, and is cut into segments")]
+    Indivisible,
+    /// A segment does not start from the root at which the one before it ended.
+    #[error("the segments do not form a chain")]
+    BrokenChain,
     /// The inputs exceed the ledger's limits.
     #[error("the block exceeds its limits")]
     TooLarge,
@@ -28,8 +34,8 @@ pub enum Rejection {
     /// One of the witness's multiproofs is not well formed.
     #[error("the witness is malformed: {0}")]
     Multiproof(#[from] ProofError),
-    /// The witness is not part of the state that has the prior root.
-    #[error("the witness does not hash to the prior root")]
+    /// The witness is not part of the state that its segment starts from.
+    #[error("a witness does not hash to the root that its segment starts from")]
     PriorRoot,
     /// The prior root is of a state that no chain of valid blocks can reach.
     #[error("the prior state is impossible")]

@@ -1,19 +1,22 @@
 //! The stateless verifier.
 
+use std::mem;
+
 use derive_more::Deref;
 use kedge_ledger::{
-    CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, ThisThread, Threads,
-    Void,
+    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, ThisThread,
+    Threads, Void,
 };
 
-use crate::{Cpu, HeaderField, Proof, Rejection, Trace, witness::Prior};
+use crate::{Cpu, HeaderField, Proof, Rejection, Segment, is_divisible, witness::Prior};
 
 /// Something that [`verify`] has accepted. There is no other way to make one.
 #[derive(Clone, Copy, Debug, Deref, PartialEq, Eq)]
 pub struct Verified<T>(T);
 
 /// Checks that the proof's committee committed its header, and that executing its inputs on the
-/// state with `prior_root` gives exactly that header.
+/// state with `prior_root` gives exactly that header. Each segment is executed over its own witness,
+/// and must end at the root that the next one starts from.
 pub fn verify(
     genesis: &Genesis,
     prior_root: Hash,
@@ -30,21 +33,31 @@ pub fn verify_on(
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
     let keys = committee(genesis, &proof)?;
-    let Proof { header, endorsements, trace: Trace { pieces, witness }, .. } = proof;
+    let Proof { header, endorsements, mut segments, .. } = proof;
     endorsements.check(genesis.id(), &keys, &header).map_err(Rejection::Endorsements)?;
-    let size = check_size(genesis, &pieces)?;
-    let prior = Prior::open(cpu, genesis, prior_root, &witness)?;
+    let size = check_shape(genesis, &segments)?;
+    let lengths = Vec::from_iter(segments.iter().map(|segment| segment.pieces.len()));
+    let pieces = segments.iter_mut().flat_map(|segment| mem::take(&mut segment.pieces)).collect();
+    let mut priors = Vec::new();
+    for Segment { intermediate_root, witness, .. } in &segments {
+        priors.push(Prior::open(cpu, genesis, intermediate_root.unwrap_or(prior_root), witness)?);
+    }
 
-    let mut block = OpenBlock::after(&witness.books);
-    block.reserve(witness.accounts.len(), size.operations as usize);
-    for piece in cpu.check_pieces(genesis, pieces) {
-        for void in block.execute(genesis, &prior, piece).expect("the size was checked") {
-            if let Void::OtherAccounts(bucket) = void {
-                return Err(Rejection::HandOver(bucket));
+    let mut pieces = cpu.check_pieces(genesis, pieces).into_iter();
+    let mut block = OpenBlock::after(&segments[0].witness.books);
+    block.reserve(segments[0].witness.accounts.len(), size.operations as usize);
+    for (index, (prior, length)) in priors.iter().zip(lengths).enumerate() {
+        execute(genesis, &mut block, prior, pieces.by_ref().take(length))?;
+        if let Some(next) = segments.get(index + 1) {
+            let root = block.books().summary(prior.buckets_after(cpu, &block)?).root();
+            if next.intermediate_root != Some(root) {
+                return Err(Rejection::BrokenChain);
             }
+            block.begin_segment();
         }
     }
 
+    let prior = priors.last().expect("there is a segment");
     // The roots of the block's lists need not wait for the root over its buckets.
     let threads: &dyn Threads = cpu;
     let (buckets, lists) = threads.both(
@@ -65,12 +78,37 @@ fn committee(genesis: &Genesis, proof: &Proof) -> Result<CommitteeKeys, Rejectio
     Ok(enrolment.keys)
 }
 
-fn check_size(genesis: &Genesis, pieces: &[Piece]) -> Result<Size, Rejection> {
-    if pieces.is_empty() {
+/// The checks that need no state. The limits are for the whole block, however it is cut.
+fn check_shape(genesis: &Genesis, segments: &[Segment]) -> Result<Size, Rejection> {
+    let [first, later @ ..] = segments else { return Err(Rejection::Empty) };
+    if segments.iter().any(|segment| segment.pieces.is_empty()) {
         return Err(Rejection::Empty);
     }
-    let size: Size = pieces.iter().map(Piece::size).sum();
+    if first.intermediate_root.is_some() || later.iter().any(|it| it.intermediate_root.is_none()) {
+        return Err(Rejection::BrokenChain);
+    }
+    let pieces = || segments.iter().flat_map(|segment| &segment.pieces);
+    if !later.is_empty() && !is_divisible(pieces()) {
+        return Err(Rejection::Indivisible);
+    }
+    let size: Size = pieces().map(Piece::size).sum();
     size.fits(genesis.limits.block()).then_some(size).ok_or(Rejection::TooLarge)
+}
+
+fn execute(
+    genesis: &Genesis,
+    block: &mut OpenBlock,
+    prior: &Prior,
+    pieces: impl Iterator<Item = Piece<Checked>>,
+) -> Result<(), Rejection> {
+    for piece in pieces {
+        for void in block.execute(genesis, prior, piece).expect("the size was checked") {
+            if let Void::OtherAccounts(bucket) = void {
+                return Err(Rejection::HandOver(bucket));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn compare(claimed: &Header, executed: &Header) -> Result<(), Rejection> {

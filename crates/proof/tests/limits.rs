@@ -4,7 +4,7 @@ use kedge_ledger::{
     Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, State, Void,
     testing::{Fixture, Setup, account, shard, transfer},
 };
-use kedge_proof::{Proof, Trace, verify};
+use kedge_proof::{Proof, Segment, verify};
 
 fn ledger(limits: Limits) -> Fixture {
     Setup { limits, ..Setup::new(2, [u64::MAX, 0]) }.build()
@@ -15,10 +15,10 @@ fn payments(ledger: &Fixture, first: u64, count: u64) -> Input {
     ledger.orders((first..first + count).map(|nonce| Order::Pay(transfer(0, nonce, 1, 1))))
 }
 
-fn assert_verifies(ledger: &Fixture, Sealed { block, witness }: &Sealed) {
-    let (header, trace) =
-        (block.header, Trace { pieces: block.pieces.clone(), witness: witness.clone() });
-    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, trace };
+fn assert_verifies(ledger: &Fixture, Sealed { block, witness, .. }: &Sealed) {
+    let (header, segments) =
+        (block.header, vec![Segment::whole(block.pieces.clone(), witness.clone())]);
+    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments };
     let proof = Proof::decode(&proof.encode()).unwrap();
     assert_eq!(verify(&ledger.genesis, header.prior_root, proof).map(|it| *it), Ok(header));
     assert!(Format::decode(&block.encode()).as_ref() == Ok(block));

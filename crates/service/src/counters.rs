@@ -27,6 +27,8 @@ pub enum Counter {
     AccountsFetched,
     /// Recoveries that ended on catching up with a leader.
     BarrierExits,
+    /// Blocks that this leader had proved in segments.
+    BlocksCut,
     /// Blocks sealed only so that an arriving bucket could be staged.
     BlocksForStaging,
     /// Blocks sealed early because the next piece would not fit.
@@ -63,6 +65,8 @@ pub enum Counter {
     Elections,
     /// Requests for a moving bucket's accounts that brought none.
     FetchesInVain,
+    /// Blocks proved again whole, because their segments did not reach the gatherer.
+    GatherTimeouts,
     /// Shard headers anchored in main blocks.
     HeadersAnchored,
     /// Leadership transfers from a member that is short of disk.
@@ -99,7 +103,7 @@ pub enum Counter {
     ProofsDropped,
     /// Proofs that a verifier checked.
     ProofsJudged,
-    /// Proofs made.
+    /// Proofs of whole blocks that this member made, or gathered from segments.
     ProofsMade,
     /// Proofs of this member's that verifiers rejected.
     ProofsRejected,
@@ -141,6 +145,8 @@ pub enum Counter {
     RostersRefused,
     /// Time that blocks waited for their proof to begin, in microseconds.
     SealingUs,
+    /// Segments proved. A block that is proved whole counts as one.
+    SegmentsProved,
     /// Stagings of an arriving bucket that ran out of room.
     StagingsOverflowed,
     /// Times that this member stopped leading because it heard from no majority.

@@ -12,8 +12,8 @@ use std::{
 use kedge_committee::{Moment, Position};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
-    Evidence, Executor, Genesis, Header, Height, LeftOut, Move, Piece, Record, Sealed, ShardId,
-    Size, Staging, State, Trees, Witness,
+    Evidence, Executor, Flaws, Genesis, Header, Height, LeftOut, Move, Piece, Record, Sealed,
+    ShardId, Size, Staging, State, Trees, Witness,
 };
 use kedge_service::{Counter, Finality, Refusal};
 
@@ -67,8 +67,16 @@ pub(crate) struct Recent {
 
 #[derive(Debug)]
 enum Stage {
-    Unanchored { witness: Arc<Witness>, books: Books },
+    Unanchored { provable: Arc<Provable>, books: Books },
     Anchored(Arc<Anchor>),
+}
+
+/// All that it takes to prove a block, or any segment of it.
+#[derive(Debug)]
+pub(crate) struct Provable {
+    pub(crate) block: Arc<Block>,
+    pub(crate) witness: Witness,
+    pub(crate) flaws: Flaws,
 }
 
 /// An anchored header is not the one that this member computed.
@@ -124,7 +132,7 @@ impl Chain {
 
     /// Whether `header` is that of a block which is sealed here and not yet anchored.
     pub fn has_unanchored(&self, header: &Header) -> bool {
-        self.provable(header.height()).is_some_and(|(block, _)| block.header == *header)
+        self.provable(header.height()).is_some_and(|it| it.block.header == *header)
     }
 
     /// An account as it stands, or the shard that it belongs on.
@@ -232,12 +240,13 @@ impl Chain {
         let Hashing::Busy { closed, directory, closed_at, .. } = busy else { return };
         let closed = Arc::into_inner(closed).expect("the job has let go of it");
         let (bytes, books) = (closed.block().size().bytes, closed.block().books().clone());
-        let Sealed { block, witness } = self.executor.finish(closed, commitment);
+        let Sealed { block, witness, flaws } = self.executor.finish(closed, commitment);
+        let provable = Arc::new(Provable { block: Arc::new(block), witness, flaws });
         context.counters.count(Counter::BlocksSealed);
         self.recent.push_back(Recent {
-            block: Arc::new(block),
+            block: provable.block.clone(),
             sealed_at: closed_at,
-            stage: Stage::Unanchored { witness: Arc::new(witness), books },
+            stage: Stage::Unanchored { provable, books },
             bytes,
             directory,
         });
@@ -275,10 +284,10 @@ impl Chain {
     }
 
     /// An unanchored block, and its witness.
-    pub(crate) fn provable(&self, height: Height) -> Option<(&Arc<Block>, &Arc<Witness>)> {
+    pub(crate) fn provable(&self, height: Height) -> Option<&Arc<Provable>> {
         let recent = self.recent.get(self.offset(height)?)?;
         match &recent.stage {
-            Stage::Unanchored { witness, .. } => Some((&recent.block, witness)),
+            Stage::Unanchored { provable, .. } => Some(provable),
             Stage::Anchored(_) => None,
         }
     }

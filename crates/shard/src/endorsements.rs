@@ -36,10 +36,9 @@ impl Endorsements {
     }
 
     pub(crate) fn handle_want(context: &mut Context, chain: &Chain, from: Seat, height: Height) {
-        if let Some((block, _)) =
-            chain.provable(height).filter(|_| height <= last_endorsable(chain))
+        if let Some(provable) = chain.provable(height).filter(|_| height <= last_endorsable(chain))
         {
-            let endorsement = endorse(context, &block.header);
+            let endorsement = endorse(context, &provable.block.header);
             context.tell(from, endorsement);
         }
     }
@@ -58,11 +57,11 @@ impl Endorsements {
         let heard = self.heard.entry(height).or_default();
         heard[from.index()] = Some(endorsement);
 
-        let Some((block, _)) = chain.provable(height) else { return Ok(()) };
+        let Some(provable) = chain.provable(height) else { return Ok(()) };
         let hashes = || heard.iter().flatten().map(|&(hash, _)| hash);
         let agreed = hashes().find(|&hash| hashes().filter(|&it| it == hash).count() >= MAJORITY);
         match agreed {
-            Some(hash) if hash != block.header.hash() => Err(Diverged(height)),
+            Some(hash) if hash != provable.block.header.hash() => Err(Diverged(height)),
             _ => Ok(()),
         }
     }

@@ -11,7 +11,7 @@
 //! | `departed` | the accounts of buckets that are handed over, until their adoption is final |
 //! | `sealing` | hashing each block once it is closed |
 //! | `endorsements` | the members' signatures over headers |
-//! | `prover` | the blocks that it is this member's turn to prove and have verified |
+//! | `prover` | the blocks and segments that this member proves, gathers and has verified |
 //! | `hearing` | the choice of verifiers for one of those proofs |
 //! | `pulls` | other shards' requests for receipts |
 //!
@@ -22,8 +22,7 @@
 //! | `rounds` | when to write to the log |
 //! | `stagger` | sealing out of step with other shards |
 //! | `room` | the limits on the open block and on unanchored work |
-//! | `turns` | who proves which block |
-//! | `form` | who has lately been quick at it |
+//! | `turns` | who proves which block, whole or in segments |
 //! | `anchoring` | getting proved blocks anchored, and their anchors into the log |
 //! | `inbox` | pulling receipts from other shards |
 //! | `deliveries` | clients that wait for one of those receipts |

@@ -168,7 +168,7 @@ impl Member {
         }
         if let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) {
             if shard == self.context.shard {
-                leader.turns.handle_link_down(seat);
+                leader.turns.handle_link_down(self.context.now, seat);
             }
             leader.inbox.handle_link_down(&mut self.context, (shard, seat));
         }
@@ -227,9 +227,16 @@ impl Member {
         self.chain.want_checkpoint(&mut self.context);
     }
 
-    /// Changes what proofs cost from now on.
-    pub fn set_proof_cost(&mut self, cost: Cost) {
-        self.context.settings.proof = cost;
+    /// Changes what proofs cost. Those that are under way are begun again if they got much cheaper.
+    pub fn set_proof_cost(&mut self, cpu_ms: u32, cpu_us_per_transfer: u32) {
+        let Self { context, chain, prover, leader, .. } = self;
+        let cost = Cost { cpu_ms, cpu_us_per_transfer, ..context.settings.proof };
+        if std::mem::replace(&mut context.settings.proof, cost) != cost {
+            prover.handle_new_cost(context, chain);
+            if let Some(leader) = leader {
+                leader.handle_new_cost(context, chain);
+            }
+        }
     }
 
     /// Takes a later roster, which has been checked.
@@ -352,7 +359,10 @@ impl Member {
             ToShard::WantEndorsement(height) => {
                 Endorsements::handle_want(context, chain, seat, height);
             }
-            ToShard::Prove(height) => prover.handle_turn(context, chain, height),
+            ToShard::Prove(task) => prover.handle_task(context, chain, task),
+            ToShard::Segment { height, span, bytes } => {
+                prover.handle_segment(chain, height, span, bytes);
+            }
             ToShard::Proved(candidate) => {
                 let height = candidate.header.height();
                 prover.handle_candidate(context, chain, *candidate);
@@ -410,7 +420,7 @@ impl Member {
             context.counters.count(Counter::ProofsRejected);
             self.last_rejection = Some((context.now, alarm));
             if let Some(leader) = &mut self.leader {
-                leader.turns.handle_rejection(height, prover);
+                leader.turns.handle_rejection(context.now, height, prover);
             }
         }
     }
@@ -442,7 +452,9 @@ impl Member {
 
     /// Tells the leader at once of any change, and now and then that there is still work in hand.
     fn pulse(&mut self, leader: Option<Seat>) {
-        let (now, pulse) = (self.context.now, self.prover.pulse(&self.context));
+        let Context { now, stopping, .. } = self.context;
+        let mut pulse = Pulse { stopping, ..Pulse::default() };
+        self.prover.report(&mut pulse);
         let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
         if let Some(leader) = leader
             && (due || pulse != self.last_pulse.1)

@@ -1,25 +1,25 @@
-//! A member's turn with a block: gather endorsements, prove it, have two verifiers accept it, and
-//! send the result to the main shard.
+//! A member's part in proving blocks.
+//!
+//! The leader gives it a task: a segment of a block, or all of one. It waits for three endorsements
+//! of the block, proves the segment, and sends the result to the member that the task names as the
+//! *gatherer*. The gatherer puts the segments side by side, has two verifiers accept them, and sends
+//! the candidate to the main shard. The prover of a whole block is its own gatherer.
+//!
+//! A member keeps what it has proved until the block has its verdicts, in case the gatherer dies.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+mod job;
+
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{
-    Block, Candidate, Enrolment, Format, Header, Height, NodeId, Quorum, Threads, Verdict,
-    VerifierId, Witness,
-};
-use kedge_proof::{Cost, Cpu, Proof, prove};
+use kedge_ledger::{Block, Candidate, Height, NodeId, Quorum, Seat, Verdict, VerifierId};
+use kedge_proof::{MAX_SEGMENTS, Proof, Span};
 use kedge_service::Counter;
-use kedge_wire::{ANCHORS_KEPT, Pulse, ToMain, ToShard};
+use kedge_wire::{ANCHORS_KEPT, MAX_ITEMS, ProofTask, Pulse, ToMain, ToShard};
 
+use self::job::JobHandle;
+pub use self::job::{ProveJob, Proved};
 use crate::{
     Action, Chain, Experience, Hearing, context::Context, endorsements::Endorsements,
     settings::millis,
@@ -27,88 +27,47 @@ use crate::{
 
 /// How long to wait for endorsements before asking for them.
 const ENDORSEMENT_PATIENCE: Duration = millis(50);
-/// How often a burning prover looks up to see whether the proof is still wanted.
-const BURN_SLICE: Duration = millis(10);
-
-/// Proves one block.
-#[derive(Debug)]
-pub struct ProveJob {
-    block: Arc<Block>,
-    witness: Arc<Witness>,
-    endorsements: Quorum,
-    enrolment: Option<Enrolment>,
-    cost: Cost,
-    wanted: Arc<AtomicBool>,
-}
-
-/// The result of a [`ProveJob`].
-#[derive(Debug)]
-pub struct Proved {
-    height: Height,
-    /// `None` if it was called off.
-    proof: Option<Bytes>,
-}
-
-impl ProveJob {
-    /// Does the work.
-    pub fn run(self, cpu: &mut dyn Cpu) -> Proved {
-        let Self { block, witness, endorsements, enrolment, cost, wanted } = self;
-        let trace = prove(&block, &witness, cost, &mut WhileWanted { cpu, wanted: &wanted });
-        let proof = |trace| Proof { header: block.header, endorsements, enrolment, trace };
-        Proved { height: block.header.height(), proof: trace.map(|it| proof(it).encode().into()) }
-    }
-}
-
-struct WhileWanted<'a> {
-    cpu: &'a mut dyn Cpu,
-    wanted: &'a AtomicBool,
-}
-
-impl Threads for WhileWanted<'_> {}
-
-impl Cpu for WhileWanted<'_> {
-    fn burn(&mut self, mut time: Duration) -> bool {
-        while !time.is_zero() {
-            let slice = time.min(BURN_SLICE);
-            if !self.wanted.load(Ordering::Relaxed) || !self.cpu.burn(slice) {
-                return false;
-            }
-            time -= slice;
-        }
-        true
-    }
-}
-
-/// Calls its job off when it is dropped.
-struct Wanted(Arc<AtomicBool>);
-
-impl Drop for Wanted {
-    fn drop(&mut self) {
-        self.0.store(false, Ordering::Relaxed);
-    }
-}
-
-enum Stage {
-    /// The block may not even be sealed here yet.
-    Gathering {
-        ask_at: Moment,
-    },
-    Burning {
-        header: Header,
-        endorsements: Quorum,
-        _wanted: Wanted,
-    },
-    Submitted(Hearing),
-}
+/// The most tasks, and the most segments from colleagues, for one block. More are ignored.
+const MAX_SPANS: usize = 2 * MAX_SEGMENTS;
+/// The most bytes of colleagues' segments that are kept. More are dropped, and the leader then has
+/// their block proved whole.
+const MAX_GATHERED_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(crate) struct Prover {
-    turns: BTreeMap<Height, Stage>,
+    blocks: BTreeMap<Height, Work>,
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
     experience: Experience,
-    /// When each turn's present stage began.
-    since: BTreeMap<Height, Moment>,
+}
+
+/// What this member has in hand for one block.
+#[derive(Default)]
+struct Work {
+    tasks: BTreeMap<Span, Task>,
+    endorsements: Option<Quorum>,
+    /// When to ask colleagues for their endorsements.
+    ask_at: Moment,
+    /// What colleagues have proved, for this member to gather. The verifiers will judge it.
+    received: BTreeMap<Span, Bytes>,
+    hearing: Option<Hearing>,
+    /// When the present step began: proving, or verifying.
+    since: Moment,
+}
+
+struct Task {
+    gatherer: Seat,
+    stage: Stage,
+}
+
+enum Stage {
+    /// The block is not endorsed yet, and may not even be sealed here.
+    Waiting,
+    Burning {
+        cost: Duration,
+        _handle: JobHandle,
+    },
+    Proved(Bytes),
 }
 
 impl Prover {
@@ -116,42 +75,78 @@ impl Prover {
         self.candidates.get(&height)
     }
 
-    pub(crate) fn pulse(&self, context: &Context) -> Pulse {
-        let is_submitted = |height: &Height| matches!(self.turns[height], Stage::Submitted(_));
-        let (submitted, proving) = self.turns.keys().copied().partition(is_submitted);
-        Pulse { proving, submitted, stopping: context.stopping }
+    /// Fills in what this member is doing.
+    pub(crate) fn report(&self, pulse: &mut Pulse) {
+        for (&height, work) in &self.blocks {
+            for (&span, Task { gatherer, stage }) in &work.tasks {
+                let is_proved = matches!(stage, Stage::Proved(_));
+                let list = if is_proved { &mut pulse.proved } else { &mut pulse.proving };
+                if list.len() < MAX_ITEMS {
+                    list.push(ProofTask { height, span, gatherer: *gatherer });
+                }
+            }
+            if work.hearing.is_some() {
+                pulse.submitted.push(height);
+            }
+        }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.turns.is_empty()
+        self.blocks.values().all(|work| work.tasks.is_empty())
     }
 
-    pub(crate) fn handle_turn(&mut self, context: &mut Context, chain: &Chain, height: Height) {
+    /// Takes a task, or a new gatherer for a task that it has.
+    pub(crate) fn handle_task(&mut self, context: &mut Context, chain: &Chain, task: ProofTask) {
+        let ProofTask { height, span, gatherer } = task;
         if let Some(candidate) = self.candidates.get(&height) {
-            context.tell_all(&ToShard::Proved(Box::new(candidate.clone())));
-        } else if height.0.saturating_sub(chain.finality().height.0) <= 2 * ANCHORS_KEPT {
-            let ask_at = context.now + ENDORSEMENT_PATIENCE;
-            self.turns.entry(height).or_insert(Stage::Gathering { ask_at });
+            return context.tell_all(&ToShard::Proved(Box::new(candidate.clone())));
+        }
+        let Some(work) = self.work(chain, height) else { return };
+        if work.tasks.is_empty() {
+            work.ask_at = context.now + ENDORSEMENT_PATIENCE;
+        }
+        if let Some(known) = work.tasks.get_mut(&span) {
+            if known.gatherer != gatherer {
+                known.gatherer = gatherer;
+                known.deliver(context, height, span);
+            }
+        } else if work.tasks.len() < MAX_SPANS {
+            work.tasks.insert(span, Task { gatherer, stage: Stage::Waiting });
         }
     }
 
-    pub(crate) fn handle_proved(
-        &mut self,
-        context: &mut Context,
-        Proved { height, proof }: Proved,
-    ) {
-        let Some(proof) = proof else { return };
-        context.counters.count(Counter::ProofsMade);
-        if let Some(stage) = self.turns.get_mut(&height)
-            && let Stage::Burning { header, endorsements, .. } = stage
+    pub(crate) fn handle_proved(&mut self, context: &mut Context, proved: Proved) {
+        if proved.is_cancelled() {
+            return;
+        }
+        let Proved { height, span, segment: Some(segment), .. } = proved else { return };
+        if let Some(task) = self.blocks.get_mut(&height).and_then(|work| work.tasks.get_mut(&span))
         {
-            note_time(context, &mut self.since, height, Counter::ProvingUs);
-            *stage =
-                Stage::Submitted(Hearing::new(*header, endorsements.clone(), proof, context.seat));
+            context.counters.count(Counter::SegmentsProved);
+            task.stage = Stage::Proved(segment);
+            task.deliver(context, height, span);
         }
     }
 
-    /// Takes a genuine verdict on one of this member's proofs.
+    /// Takes a colleague's segment. It may come before the leader's word to gather it.
+    pub(crate) fn handle_segment(
+        &mut self,
+        chain: &Chain,
+        height: Height,
+        span: Span,
+        bytes: Bytes,
+    ) {
+        let held = self.blocks.values().flat_map(|work| work.received.values()).map(Bytes::len);
+        if held.sum::<usize>() + bytes.len() <= MAX_GATHERED_BYTES
+            && !self.candidates.contains_key(&height)
+            && let Some(work) = self.work(chain, height)
+            && work.received.len() < MAX_SPANS
+        {
+            work.received.entry(span).or_insert(bytes);
+        }
+    }
+
+    /// Takes a genuine verdict on a proof that this member has gathered.
     pub(crate) fn handle_verdict(
         &mut self,
         context: &mut Context,
@@ -159,18 +154,20 @@ impl Prover {
         verdict: Verdict,
     ) {
         self.experience.handle_verdict(context.now, verdict.verifier);
-        let Some(Stage::Submitted(hearing)) = self.turns.get_mut(&height) else { return };
+        let Some(Work { hearing: Some(hearing), since, .. }) = self.blocks.get_mut(&height) else {
+            return;
+        };
         if !verdict.finding.accepted && hearing.handle_rejection(verdict.verifier) {
-            self.turns.remove(&height);
+            self.blocks.remove(&height);
             return;
         }
         let candidate = hearing.handle_verdict(context.now, verdict, &mut self.experience);
         if let Some(candidate) = candidate.map(Box::new) {
-            note_time(context, &mut self.since, height, Counter::VerifyingUs);
+            note_time(context, height, Counter::VerifyingUs, *since);
             context.tell_main(&ToMain::Candidate(candidate.clone()));
             context.tell_all(&ToShard::Proved(candidate.clone()));
             self.candidates.insert(height, *candidate);
-            self.turns.remove(&height);
+            self.blocks.remove(&height);
         }
     }
 
@@ -181,15 +178,26 @@ impl Prover {
             && it.check(context.genesis.id(), &context.roster).is_ok()
         {
             self.candidates.insert(height, it);
-            self.turns.remove(&height);
+            self.blocks.remove(&height);
         }
     }
 
     pub(crate) fn handle_link_down(&mut self, context: &Context, verifier: VerifierId) {
         self.experience.suspect(context.now, verifier);
-        for stage in self.turns.values_mut() {
-            if let Stage::Submitted(hearing) = stage {
-                hearing.handle_link_down(verifier);
+        for hearing in self.blocks.values_mut().filter_map(|work| work.hearing.as_mut()) {
+            hearing.handle_link_down(verifier);
+        }
+    }
+
+    /// Begins again whatever is burning at more than twice the cost that is now set.
+    pub(crate) fn handle_new_cost(&mut self, context: &Context, chain: &Chain) {
+        for (&height, work) in &mut self.blocks {
+            let Some(provable) = chain.provable(height) else { continue };
+            for (&span, task) in &mut work.tasks {
+                let new_cost = context.settings.proof.of_segment(&provable.block, span);
+                if matches!(task.stage, Stage::Burning { cost, .. } if cost > 2 * new_cost) {
+                    task.stage = Stage::Waiting;
+                }
             }
         }
     }
@@ -201,53 +209,124 @@ impl Prover {
         heard: &mut Endorsements,
     ) {
         let anchored = chain.finality().height;
-        self.turns.retain(|&height, _| height > anchored);
+        self.blocks.retain(|&height, _| height > anchored);
         self.candidates.retain(|&height, _| height > anchored);
-        self.since.retain(|&height, _| height > anchored);
-        for (&height, stage) in &mut self.turns {
-            match stage {
-                Stage::Gathering { ask_at } => {
-                    let Some((block, witness)) = chain.provable(height) else { continue };
-                    if let Some(endorsements) = heard.quorum(context, &block.header) {
-                        self.since.insert(height, chain.closed_at(height).unwrap_or(context.now));
-                        note_time(context, &mut self.since, height, Counter::SealingUs);
-                        *stage = start(context, block, witness, endorsements);
-                    } else if context.now >= *ask_at {
-                        *ask_at = context.now + ENDORSEMENT_PATIENCE;
-                        context.tell_all(&ToShard::WantEndorsement(height));
-                    }
-                }
-                Stage::Burning { .. } => {}
-                Stage::Submitted(it) => ask_verifiers(context, it, &mut self.experience),
+        for (&height, work) in &mut self.blocks {
+            work.start_tasks(context, chain, height, heard);
+            if work.hearing.is_none()
+                && let Some(provable) = chain.provable(height)
+            {
+                work.gather(context, &provable.block);
             }
+            if let Some(hearing) = &mut work.hearing {
+                ask_verifiers(context, hearing, &mut self.experience);
+            }
+        }
+    }
+
+    /// The work on a block, unless that is anchored or too far ahead to be real.
+    fn work(&mut self, chain: &Chain, height: Height) -> Option<&mut Work> {
+        let ahead = height.since(chain.finality().height);
+        (1..=2 * ANCHORS_KEPT).contains(&ahead).then(|| self.blocks.entry(height).or_default())
+    }
+}
+
+impl Work {
+    /// Nothing is burned until the block is committed, sealed and endorsed.
+    fn start_tasks(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        height: Height,
+        heard: &mut Endorsements,
+    ) {
+        let is_waiting = |task: &Task| matches!(task.stage, Stage::Waiting);
+        let Some(provable) = chain.provable(height).filter(|_| self.tasks.values().any(is_waiting))
+        else {
+            return;
+        };
+        if self.endorsements.is_none() {
+            self.endorsements = heard.quorum(context, &provable.block.header);
+            self.since = context.now;
+            if self.endorsements.is_some() && self.is_gatherer(context) {
+                let closed_at = chain.closed_at(height).unwrap_or(context.now);
+                note_time(context, height, Counter::SealingUs, closed_at);
+            }
+        }
+        if self.endorsements.is_none() {
+            if context.now >= self.ask_at {
+                self.ask_at = context.now + ENDORSEMENT_PATIENCE;
+                context.tell_all(&ToShard::WantEndorsement(height));
+            }
+            return;
+        }
+        self.tasks.retain(|span, task| !is_waiting(task) || span.fits(&provable.block));
+        for (&span, task) in self.tasks.iter_mut().filter(|(_, task)| is_waiting(task)) {
+            let cost = context.settings.proof.of_segment(&provable.block, span);
+            let (job, _handle) =
+                ProveJob::new(context.genesis.clone(), provable.clone(), span, cost);
+            context.act(Action::Prove(Box::new(job)));
+            task.stage = Stage::Burning { cost, _handle };
+        }
+    }
+
+    fn is_gatherer(&self, context: &Context) -> bool {
+        self.tasks.values().any(|task| task.gatherer == context.seat)
+    }
+
+    /// Begins the hearing, if this member is the gatherer and has segments for all of `block`.
+    fn gather(&mut self, context: &mut Context, block: &Block) {
+        let Some(endorsements) = self.endorsements.as_ref().filter(|_| self.is_gatherer(context))
+        else {
+            return;
+        };
+        let Some(segments) = self.chain_of_segments(Span::whole(block)) else { return };
+        let proof = Proof::assemble(&block.header, endorsements, &context.enrolment, &segments);
+        context.counters.count(Counter::ProofsMade);
+        note_time(context, block.header.height(), Counter::ProvingUs, self.since);
+        self.since = context.now;
+        self.hearing =
+            Some(Hearing::new(block.header, endorsements.clone(), proof.into(), context.seat));
+    }
+
+    /// Segments that cover `whole`, in order. A member that is told to prove a block whole uses no
+    /// colleague's work, since that is what the leader falls back on when some was bad.
+    fn chain_of_segments(&self, whole: Span) -> Option<Vec<&[u8]>> {
+        if let Some(task) = self.tasks.get(&whole) {
+            return Some(vec![task.segment()?]);
+        }
+        let own = || self.tasks.iter().filter_map(|(span, task)| Some((span, task.segment()?)));
+        let (mut segments, mut reached) = (Vec::new(), whole.start);
+        while reached != whole.end && segments.len() < MAX_SEGMENTS {
+            let (span, segment) = own().chain(&self.received).find(|it| it.0.start == reached)?;
+            segments.push(&segment[..]);
+            reached = span.end;
+        }
+        (reached == whole.end).then_some(segments)
+    }
+}
+
+impl Task {
+    fn segment(&self) -> Option<&Bytes> {
+        match &self.stage {
+            Stage::Proved(segment) => Some(segment),
+            Stage::Waiting | Stage::Burning { .. } => None,
+        }
+    }
+
+    /// Sends the segment to its gatherer, if it is proved and the gatherer is a colleague.
+    fn deliver(&self, context: &mut Context, height: Height, span: Span) {
+        if let Some(segment) = self.segment().filter(|_| self.gatherer != context.seat) {
+            context.tell(self.gatherer, ToShard::Segment { height, span, bytes: segment.clone() });
         }
     }
 }
 
-/// Adds the time since the last stage ended to `counter`, which shows where a payment's wait goes.
-fn note_time(
-    context: &mut Context,
-    since: &mut BTreeMap<Height, Moment>,
-    height: Height,
-    counter: Counter,
-) {
-    let began = since.insert(height, context.now).unwrap_or(context.now);
+/// Adds the time that a step took to `counter`, which shows where a payment's wait goes.
+fn note_time(context: &mut Context, height: Height, counter: Counter, began: Moment) {
     let took_us = context.now.since(began).as_micros() as u64;
     tracing::debug!(%height, took_us, "{counter}");
     context.counters.add(counter, took_us);
-}
-
-fn start(context: &mut Context, block: &Arc<Block>, witness: &Arc<Witness>, by: Quorum) -> Stage {
-    let wanted = Arc::new(AtomicBool::new(true));
-    context.act(Action::Prove(Box::new(ProveJob {
-        block: block.clone(),
-        witness: witness.clone(),
-        endorsements: by.clone(),
-        enrolment: context.enrolment.clone(),
-        cost: context.settings.proof,
-        wanted: wanted.clone(),
-    })));
-    Stage::Burning { header: block.header, endorsements: by, _wanted: Wanted(wanted) }
 }
 
 fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, experience: &mut Experience) {

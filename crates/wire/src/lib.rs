@@ -19,6 +19,7 @@ use kedge_ledger::{
     HandOver, Hash, Height, MainHeight, MapPage, NodeId, Parcel, RosterEvidence, Seat, Sequence,
     Signature, Verdict, Wanted, at_most, formats,
 };
+use kedge_proof::Span;
 
 /// The most items in any list of a message.
 pub const MAX_ITEMS: usize = 256;
@@ -75,6 +76,7 @@ impl Message {
     pub fn traffic(&self) -> Traffic {
         match self {
             Self::Committee(_) => Traffic::Consensus,
+            Self::Shard(ToShard::Segment { .. }) => Traffic::Bulk,
             Self::Shard(_)
             | Self::Main(_)
             | Self::Gossip(_)
@@ -99,8 +101,8 @@ pub enum ToShard {
     },
     /// From a colleague who is proving this block and lacks a quorum.
     WantEndorsement(Height),
-    /// From the leader: it is your turn, with this block.
-    Prove(Height),
+    /// From the leader: prove this.
+    Prove(ProofTask),
     /// From a colleague to the leader.
     Pulse(Pulse),
     /// From a verifier. An acceptance goes to the prover, and a rejection to the whole committee.
@@ -124,6 +126,27 @@ pub enum ToShard {
     Nudge,
     /// From another shard's member, about buckets that move.
     Moving(Moving),
+    /// From a colleague to the gatherer: a segment that it has proved.
+    Segment {
+        /// The block.
+        height: Height,
+        /// The pieces that the segment covers.
+        span: Span,
+        /// Its encoding, which the gatherer passes on unread.
+        #[debug("{} bytes", bytes.len())]
+        bytes: Bytes,
+    },
+}
+
+/// A block to prove, or one segment of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofTask {
+    /// The block.
+    pub height: Height,
+    /// The pieces to prove.
+    pub span: Span,
+    /// The member that collects the block's segments, and sends them to the verifiers.
+    pub gatherer: Seat,
 }
 
 /// What shards tell each other about buckets. Nothing in it is believed without a check, unless it
@@ -151,10 +174,13 @@ pub enum Moving {
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pulse {
-    /// The blocks that it is proving, or is about to.
+    /// The tasks that it is proving, or is about to.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
-    pub proving: Vec<Height>,
-    /// The blocks whose proofs are with the verifiers.
+    pub proving: Vec<ProofTask>,
+    /// The tasks that it has proved, of blocks that have no verdicts yet.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub proved: Vec<ProofTask>,
+    /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
     /// Whether it is about to stop, and so wants no more turns.
@@ -293,4 +319,4 @@ pub enum CatchUp {
     Pruned(u64),
 }
 
-formats!(Message = "message" version 2);
+formats!(Message = "message" version 3);

@@ -16,7 +16,7 @@ use kedge_node::file;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{share, tether};
+use super::{share::Sharing, tether};
 use crate::provision::{Ledger, PUBLIC, write_file};
 
 /// How long nodes are given to stop before they are killed.
@@ -45,7 +45,7 @@ impl Fleet {
         ["logs", "pids"]
             .into_iter()
             .try_for_each(|name| fs::create_dir_all(self.folder.join(name)))?;
-        let (program, sharing) = (env::current_exe()?, share::argument(&ledger.topology)?);
+        let (program, sharing) = (env::current_exe()?, Sharing::choose(&ledger.topology)?);
         let (path, mut listing) = (self.folder.join("nodes.json"), Vec::new());
         if !self.nodes.is_empty() {
             // A script that has restarted a node may have noted its pid there.
@@ -67,7 +67,7 @@ impl Fleet {
                 "--pid-file".into(),
                 self.pid_file(node),
             ];
-            argv.extend(sharing.iter().map(PathBuf::from));
+            argv.extend(sharing.arguments.iter().map(PathBuf::from));
             let child = self.spawn(node, &argv).with_context(|| format!("cannot start {node}"))?;
             let pid = child.id();
             self.children.push((node, child));

@@ -26,7 +26,7 @@ use kedge_node::{Assignment, StopSignals};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::{fleet::Fleet, ports::Claim};
+use self::{fleet::Fleet, ports::Claim, share::Sharing};
 use crate::{
     bootstrap, output,
     provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
@@ -61,6 +61,10 @@ pub(crate) struct Args {
     /// More CPU time for each transfer in the block, in microseconds [default: 0]
     #[arg(long, value_name = "U")]
     proof_us_per_transfer: Option<u32>,
+    /// The most segments that a block is proved in; 1 proves blocks whole [default: 4 if there are
+    /// five cores for each shard, or else 1]
+    #[arg(long, value_name = "N")]
+    proof_segments: Option<u32>,
     /// Change a setting of every node, for this run and later ones
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Assignment>,
@@ -193,7 +197,8 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
-    tokio::spawn(welcome::greet(client, cluster, ledger.cluster_file(), with_payment));
+    let proofs = Sharing::choose(&ledger.topology)?.explanation;
+    tokio::spawn(welcome::greet(client, cluster, ledger.cluster_file(), proofs, with_payment));
     loop {
         tokio::select! {
             _ = deaths.recv() => {}
@@ -228,6 +233,7 @@ impl Args {
         let costs = [
             ("proof.cpu_ms", self.proof_ms),
             ("proof.cpu_us_per_transfer", self.proof_us_per_transfer),
+            ("proof.segments", self.proof_segments),
         ];
         let costs = costs.into_iter().filter_map(|(key, value)| Some(Assignment::new(key, value?)));
         costs.chain(self.set.iter().cloned()).for_each(|it| it.apply(&mut topology.settings));

@@ -16,13 +16,20 @@ const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONSOLE: Grant = Grant { id: 1 << 32, scope: Scope::Read };
 
 /// The ledger runs on whatever becomes of this, even if nobody reads stdout any more.
-pub(super) async fn greet(client: Client, cluster: Cluster, file: PathBuf, with_payment: bool) {
+pub(super) async fn greet(
+    client: Client,
+    cluster: Cluster,
+    file: PathBuf,
+    proofs: String,
+    with_payment: bool,
+) {
     let greeting = async {
         let roster = client.known_roster();
         let (shards, nodes) = (roster.committees.len(), roster.nodes().count());
         let plural = if shards == 1 { "" } else { "s" };
         writeln!(io::stdout(), "ready: {shards} shard{plural}, {nodes} nodes, {}", file.display())?;
         writeln!(io::stdout(), "console: {}", console_link(&cluster)?)?;
+        writeln!(io::stdout(), "proofs: {proofs}")?;
         if with_payment {
             show_payment(&client, &cluster).await.context("the first payment failed")?;
             writeln!(io::stdout(), "{}", suggestions())?;

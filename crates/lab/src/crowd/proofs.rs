@@ -17,7 +17,7 @@ use kedge_ledger::{
     Piece, Quorum, Sealed, Seat, SecretKey, ShardId, Signed, State, Timestamp, check_pieces,
     testing::{account, transfer},
 };
-use kedge_proof::{Proof, Trace};
+use kedge_proof::{Proof, Segment};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -126,14 +126,15 @@ impl<'a> Maker<'a> {
                 "the block is too large"
             );
         }
-        let Sealed { block, witness } = self.state.seal(genesis).context("the block is empty")?;
+        let Sealed { block, witness, .. } =
+            self.state.seal(genesis).context("the block is empty")?;
 
         let header = block.header;
         let key = |seat| self.layout.secrets.key(NodeId::Shard(self.shard, seat));
         let endorse = |seat| (seat, key(seat).sign(genesis.id(), &header));
         let endorsements = Quorum(Seat::first(MAJORITY).map(endorse).collect());
-        let trace = Trace { pieces: block.pieces, witness };
-        let proof = Proof { header, endorsements: endorsements.clone(), enrolment: None, trace };
+        let segments = vec![Segment::whole(block.pieces, witness)];
+        let proof = Proof { header, endorsements: endorsements.clone(), enrolment: None, segments };
         Ok(Finished { header, endorsements, proof: proof.encode().into() })
     }
 

@@ -44,6 +44,11 @@ impl<T> Agenda<T> {
         self.items.remove(&slot);
     }
 
+    /// Takes the item in `slot` out, if it is still there and is `wanted`.
+    pub(super) fn take_if(&mut self, slot: Slot, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
+        self.items.get(&slot).is_some_and(wanted).then(|| self.items.remove(&slot))?
+    }
+
     /// When the first item is due. With none, that is never.
     pub(super) fn next_at(&self) -> Time {
         self.items.first_key_value().map_or(Time::MAX, |(slot, _)| slot.at)

@@ -139,9 +139,9 @@ impl Liars {
     fn proof(&mut self, request: &mut ToVerifier) -> Injected {
         let mut proof = Proof::decode(&request.proof).expect("honest code made it");
         match self.dice.within(0..5) {
-            0 => drop(proof.trace.pieces.pop()),
-            1 => proof.trace.pieces[0].time.0 ^= 1,
-            2 => proof.trace.witness.books.balances.0 += 1,
+            0 => drop(proof.segments[0].pieces.pop()),
+            1 => proof.segments[0].pieces[0].time.0 ^= 1,
+            2 => proof.segments[0].witness.books.balances.0 += 1,
             3 => proof.header = self.other_header(proof.header),
             _ => proof.endorsements.0[1] = proof.endorsements.0[0],
         }

@@ -68,7 +68,7 @@ impl Plan {
     pub(super) fn quiet(shards: usize) -> Self {
         let settings = Settings {
             block: BlockSettings { interval_ms: 200, ..BlockSettings::default() },
-            proof: Cost { cpu_ms: 200, cpu_us_per_transfer: 0 },
+            proof: Cost { cpu_ms: 200, segments: 1, ..Cost::default() },
             disk: DiskSettings { reserve_bytes: RESERVE_BYTES, ..DiskSettings::default() },
             store: kedge_store::Settings::tiny(),
             ..Settings::default()
@@ -120,6 +120,7 @@ impl Plan {
         };
         let share = dice.pick(&[8, 15, 30, 70]);
         let (mut settings, moves) = (settings(dice), &mut Dice::new(seed.rotate_right(3)));
+        settings.proof.segments = Dice::new(seed.rotate_right(5)).pick(&[1, 2, 4, 4, 5]);
         let move_gap = move_gap(moves);
         if moves.percent(40) {
             settings.limits.uncopied_accounts = moves.within(0..2);
@@ -175,6 +176,7 @@ fn settings(dice: &mut Dice) -> Settings {
         proof: Cost {
             cpu_ms: dice.pick(&[0, 50, 300, 1000]),
             cpu_us_per_transfer: dice.pick(&[0, 0, 10_000]),
+            ..Cost::default()
         },
         limits: limits(dice),
         verifier: VerifierSettings {

@@ -44,7 +44,7 @@ fn damage(
     random: &mut Random,
     how: impl FnOnce(&mut Vec<u8>, usize, &mut Random),
 ) -> Option<Vec<u8>> {
-    let (honest, witness) = (proof.encode(), &proof.trace.witness);
+    let (honest, witness) = (proof.encode(), &proof.segments[0].witness);
     let books = &witness.books;
     let map_start = honest.len() as u64 - encoded_length(witness)
         + encoded_length(&(books.shard, books.height));

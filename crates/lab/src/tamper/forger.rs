@@ -8,7 +8,7 @@ use kedge_ledger::{
     Ticket, Transfer, bundles, testing::Fixture,
 };
 use kedge_merkle::Tree;
-use kedge_proof::{Proof, Trace};
+use kedge_proof::{Proof, Segment};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
@@ -174,7 +174,7 @@ impl<'a> Forger<'a> {
             header,
             endorsements: self.scene.proof.endorsements.clone(),
             enrolment: self.scene.proof.enrolment.clone(),
-            trace: Trace { pieces, witness: self.prior.witness(touched) },
+            segments: vec![Segment::whole(pieces, self.prior.witness(touched))],
         };
         Forgery { prior_root: header.prior_root, proof }
     }

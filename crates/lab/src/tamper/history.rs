@@ -6,7 +6,7 @@ use kedge_ledger::{
     SecretKey, ShardId, State, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
-use kedge_proof::{Proof, Trace};
+use kedge_proof::{Proof, Segment};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
@@ -113,7 +113,12 @@ impl History {
         blocks
     }
 
-    fn scene(&self, prior: Vault, Sealed { block, witness }: Sealed, random: &mut Random) -> Scene {
+    fn scene(
+        &self,
+        prior: Vault,
+        Sealed { block, witness, .. }: Sealed,
+        random: &mut Random,
+    ) -> Scene {
         let (ledger, header) = (&self.ledger, block.header);
         let is_late = ledger.genesis.registry.committee(header.shard()).is_none();
         let enrols = is_late || random.random_ratio(1, 8);
@@ -125,7 +130,7 @@ impl History {
                 header,
                 endorsements: ledger.endorse(&header),
                 enrolment: enrols.then(|| ledger.enrolment(header.shard())),
-                trace: Trace { pieces: block.pieces, witness },
+                segments: vec![Segment::whole(block.pieces, witness)],
             },
         }
     }

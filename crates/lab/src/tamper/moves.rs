@@ -165,7 +165,7 @@ fn adopt_falsely(mut forger: Forger, lie: Lie) -> Option<Forgery> {
     if shows_it {
         accounts.retain(|it, _| it.bucket() == id.bucket());
         prior.arriving = accounts;
-        let witness = &mut forgery.proof.trace.witness;
+        let witness = &mut forgery.proof.segments[0].witness;
         *witness = prior.witness(witness.accounts.iter().map(|it| it.0));
     }
     Some(forgery)

@@ -80,7 +80,7 @@ impl<'a> Lie<'a> {
 
     /// The accounts that the block looks at.
     fn touched(&self) -> impl Iterator<Item = AccountId> {
-        self.forgery.proof.trace.witness.accounts.iter().map(|entry| entry.0)
+        self.forgery.proof.segments[0].witness.accounts.iter().map(|entry| entry.0)
     }
 
     /// Offers the true witness of those accounts, once `dress` has worked the lie into it. It is
@@ -99,7 +99,7 @@ impl<'a> Lie<'a> {
     }
 
     fn with(mut self, witness: Witness) -> Forgery {
-        self.forgery.proof.trace.witness = witness;
+        self.forgery.proof.segments[0].witness = witness;
         self.forgery
     }
 }
@@ -158,7 +158,7 @@ fn unhashed_leaf(mut forger: Forger) -> Option<Forgery> {
 /// What a witness holds besides accounts, and execution relies on.
 fn unhashed_books(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let Witness { books, buckets, .. } = &mut forgery.proof.trace.witness;
+    let Witness { books, buckets, .. } = &mut forgery.proof.segments[0].witness;
     match forger.random.random_range(0..5) {
         0 => buckets.iter_mut().choose(forger.random)?.total.0 ^= 1,
         1 => books.balances.0 ^= 1,
@@ -184,7 +184,7 @@ fn unconsumed_leaf(forger: Forger) -> Option<Forgery> {
 /// The honest proof, with one of its multiproofs changed.
 fn with_multiproof(forger: Forger, change: fn(&mut Multiproof) -> Option<()>) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let Witness { buckets, proof, .. } = &mut forgery.proof.trace.witness;
+    let Witness { buckets, proof, .. } = &mut forgery.proof.segments[0].witness;
     change(buckets.iter_mut().map(|it| &mut it.proof).chain([proof]).choose(forger.random)?)?;
     Some(forgery)
 }
@@ -227,9 +227,9 @@ fn relocate(mut forger: Forger) -> Option<Forgery> {
 /// The tree is said to have a level more, with nothing in its new half.
 fn deepen(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let proof = &mut forgery.proof.trace.witness.proof;
+    let proof = &mut forgery.proof.segments[0].witness.proof;
     proof.depth += 1;
-    if !forger.scene.proof.trace.witness.accounts.is_empty() {
+    if !forger.scene.proof.segments[0].witness.accounts.is_empty() {
         proof.siblings.push(Hash::EMPTY);
     }
     Some(forgery)
@@ -237,7 +237,8 @@ fn deepen(forger: Forger) -> Option<Forgery> {
 
 fn absurd_depth(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    forgery.proof.trace.witness.proof.depth = forger.random.random_range(MAX_DEPTH + 1..=u8::MAX);
+    forgery.proof.segments[0].witness.proof.depth =
+        forger.random.random_range(MAX_DEPTH + 1..=u8::MAX);
     Some(forgery)
 }
 
@@ -285,7 +286,7 @@ fn pad_inputs(mut forger: Forger) -> Option<Forgery> {
 
 fn unused_account(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let witness = &mut forgery.proof.trace.witness;
+    let witness = &mut forgery.proof.segments[0].witness;
     let extra = forger.history.any_account(forger.random);
     *witness = forger.scene.prior.witness(witness.accounts.iter().map(|it| it.0).chain([extra]));
     Some(forgery)
@@ -302,11 +303,11 @@ fn impossible_state(forger: Forger) -> Option<Forgery> {
         3 => books.channels.iter_mut().choose(forger.random)?.received.amount = u128::MAX,
         4 => books.channels.push(*books.channels.first()?),
         _ => {
-            let buckets = &forgery.proof.trace.witness.buckets;
+            let buckets = &forgery.proof.segments[0].witness.buckets;
             books.balances.0 = buckets.iter().map(|it| it.total.0).sum::<u64>().checked_sub(1)?;
         }
     }
-    let witness = &mut forgery.proof.trace.witness;
+    let witness = &mut forgery.proof.segments[0].witness;
     *witness = prior.witness(witness.accounts.iter().map(|entry| entry.0));
     forgery.prior_root = prior.root();
     forgery.proof.header.prior_root = forgery.prior_root;

@@ -11,10 +11,12 @@
 
 mod moving;
 
+use std::collections::BTreeMap;
+
 use crate::{
     Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Bundle, Busy, Checked,
-    Decline, Delivery, Evidence, Flaw, Genesis, Input, Nonce, Opening, Order, Piece, PublicKey,
-    Receipt, Record, ShardId, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
+    Decline, Delivery, Evidence, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Piece,
+    PublicKey, Receipt, Record, ShardId, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
 };
 
 /// Some accounts.
@@ -88,6 +90,7 @@ pub struct OpenBlock {
     pub(crate) pieces: Vec<Piece>,
     pub(crate) records: Vec<Record>,
     pub(crate) stamps: Vec<Stamp>,
+    pub(crate) flaws: Flaws,
     prior_map: BucketMap,
     size: Size,
 }
@@ -101,6 +104,7 @@ impl OpenBlock {
             pieces: Vec::new(),
             records: Vec::new(),
             stamps: Vec::new(),
+            flaws: Flaws(BTreeMap::new()),
             prior_map: prior.map.clone(),
             size: Size::default(),
         }
@@ -129,9 +133,12 @@ impl OpenBlock {
 
         let mut step = Step { block: self, prior, busy: &busy, supply: genesis.supply };
         let mut voids = Vec::new();
-        for input in &inputs {
+        for (index, input) in inputs.iter().enumerate() {
             match input.sound() {
-                Err(flaw) => voids.push(flaw.into()),
+                Err(flaw) => {
+                    step.block.flaws.0.insert((step.block.pieces.len(), index), flaw);
+                    voids.push(flaw.into());
+                }
                 Ok(Input::Orders(signed)) => {
                     let orders = signed.body.0.iter();
                     voids.extend(orders.filter_map(|it| step.order(signed.signer, it).err()));
@@ -150,6 +157,12 @@ impl OpenBlock {
         let inputs = inputs.into_iter().map(Checked::into_input).collect();
         self.pieces.push(Piece { time, busy, inputs });
         Ok(voids)
+    }
+
+    /// Forgets the accounts that have been looked at. The pieces that follow must be executed over
+    /// a prior state that has the changes so far. The block must move no bucket.
+    pub fn begin_segment(&mut self) {
+        self.overlay = Overlay::default();
     }
 
     /// The books as they stand, with this block's height.

@@ -32,7 +32,7 @@ fn name(text: &str) -> NodeId {
 }
 
 fn control(number: u64) -> Message {
-    ToShard::Prove(Height(number)).into()
+    ToShard::WantEndorsement(Height(number)).into()
 }
 
 fn bulk(length_bytes: usize) -> Message {

@@ -76,7 +76,7 @@ fn an_enrolment_is_certified() {
 
 #[test]
 fn no_block_is_empty() {
-    assert_eq!(Case::spoiled(|case| case.proof.trace.pieces.clear()), Err(Rejection::Empty));
+    assert_eq!(Case::spoiled(|case| case.proof.segments[0].pieces.clear()), Err(Rejection::Empty));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_block_has_room_for_so_many_operations_and_no_more() {
     let mut case = Case::of(ledger.clone(), &mut ledger.origin(shard(0)), inputs);
     assert_eq!(case.verify(), Ok(()));
 
-    case.proof.trace.pieces.push(Piece { time: Timestamp(0), busy: vec![], inputs: vec![] });
+    case.proof.segments[0].pieces.push(Piece { time: Timestamp(0), busy: vec![], inputs: vec![] });
     assert_eq!(case.verify(), Err(Rejection::TooLarge));
 }
 
@@ -97,7 +97,10 @@ fn a_block_has_room_for_so_many_bytes_and_no_more() {
     evidence.path.siblings = vec![JUNK; 32];
     let bulky: Piece<Input> = Piece { time: Timestamp(0), busy, inputs: vec![evidence.into()] };
     let pieces = vec![bulky; LIMITS.block_operations as usize];
-    assert_eq!(Case::spoiled(|case| case.proof.trace.pieces = pieces), Err(Rejection::TooLarge));
+    assert_eq!(
+        Case::spoiled(|case| case.proof.segments[0].pieces = pieces),
+        Err(Rejection::TooLarge)
+    );
 }
 
 #[test]

@@ -14,7 +14,7 @@ use kedge_ledger::{
     Hash, Input, Limits, Sealed, State,
     testing::{Fixture, Setup, account, shard, transfer},
 };
-use kedge_proof::{Proof, Rejection, Trace, verify};
+use kedge_proof::{Proof, Rejection, Segment, verify};
 
 const LIMITS: Limits = Limits { block_operations: 4, block_bytes: 10_000, bundle_receipts: 2 };
 const JUNK: Hash = Hash([7; 32]);
@@ -50,12 +50,12 @@ impl Case {
     }
 
     fn of(ledger: Fixture, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Self {
-        let Sealed { block, witness } = ledger.block(state, inputs);
+        let Sealed { block, witness, .. } = ledger.block(state, inputs);
         let proof = Proof {
             header: block.header,
             endorsements: ledger.endorse(&block.header),
             enrolment: None,
-            trace: Trace { pieces: block.pieces, witness },
+            segments: vec![Segment::whole(block.pieces, witness)],
         };
         Self { ledger, prior_root: block.header.prior_root, proof }
     }

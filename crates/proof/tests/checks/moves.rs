@@ -97,11 +97,11 @@ fn a_witness_must_show_the_accounts_that_were_handed_over() {
     ];
     for spoil in spoilers {
         let mut case = Moving::new().adopted();
-        spoil(&mut case.proof.trace.witness.accounts[1].1);
+        spoil(&mut case.proof.segments[0].witness.accounts[1].1);
         assert_eq!(case.verify(), Err(Rejection::HandOver(BUCKET)));
     }
     let mut case = Moving::new().adopted();
-    case.proof.trace.witness.buckets[0].total.0 += 1;
+    case.proof.segments[0].witness.buckets[0].total.0 += 1;
     assert_eq!(case.verify(), Err(Rejection::HandOver(BUCKET)));
 }
 

@@ -12,7 +12,7 @@ use crate::{Case, JUNK, ledger};
 const COUNTER_END: u64 = 1 << 63;
 
 fn spoiled(spoil: impl FnOnce(&mut Witness)) -> Result<(), Rejection> {
-    Case::spoiled(|case| spoil(&mut case.proof.trace.witness))
+    Case::spoiled(|case| spoil(&mut case.proof.segments[0].witness))
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn the_root_binds_the_depth() {
     let mut case = Case::of(ledger, &mut state, [far]);
     assert_eq!(case.verify(), Ok(()));
 
-    case.proof.trace.witness.buckets[0].proof.depth -= 1;
+    case.proof.segments[0].witness.buckets[0].proof.depth -= 1;
     assert_eq!(case.verify(), Err(Rejection::PriorRoot));
 }
 
@@ -82,7 +82,7 @@ fn with_witness_of_another_block(payee: u64, other_payee: u64) -> Result<(), Rej
         let (mut state, input) = (ledger.origin(shard(0)), ledger.pay(transfer(0, 0, payee, 1)));
         Case::of(ledger, &mut state, [input])
     });
-    case.proof.trace.witness = other.proof.trace.witness;
+    case.proof.segments[0].witness = other.proof.segments[0].witness.clone();
     case.verify()
 }
 
@@ -103,8 +103,8 @@ fn every_account_is_used() {
 fn at_the_edge(invent: impl Fn(&mut Witness, u64)) {
     let outcomes = [0, 1].map(|excess| {
         Case::spoiled(|case| {
-            invent(&mut case.proof.trace.witness, excess);
-            case.prior_root = root_of(&case.proof.trace.witness);
+            invent(&mut case.proof.segments[0].witness, excess);
+            case.prior_root = root_of(&case.proof.segments[0].witness);
         })
     });
     let executed = Rejection::Mismatch(HeaderField::PriorRoot);

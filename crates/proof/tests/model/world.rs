@@ -8,7 +8,7 @@ use kedge_ledger::{
     ShardId, Size, State, Tally, Timestamp, Void, check_inputs,
     testing::{Fixture, Setup, account},
 };
-use kedge_proof::{Proof, Trace, verify};
+use kedge_proof::{Proof, Segment, verify};
 
 use crate::{
     naive::{self, Item, Meaning, total, unhashed},
@@ -170,11 +170,11 @@ impl World {
     }
 
     /// Verifies a block, compares it with the model's, anchors it and posts its bundles.
-    fn sealed(&mut self, at: usize, Sealed { block, witness }: Sealed) {
+    fn sealed(&mut self, at: usize, Sealed { block, witness, .. }: Sealed) {
         let (genesis, header) = (&self.ledger.genesis, block.header);
-        let trace = Trace { pieces: block.pieces.clone(), witness };
+        let segments = vec![Segment::whole(block.pieces.clone(), witness)];
         let endorsements = self.ledger.endorse(&header);
-        let proof = Proof { header, endorsements, enrolment: None, trace }.encode();
+        let proof = Proof { header, endorsements, enrolment: None, segments }.encode();
         let verified = verify(genesis, header.prior_root, Proof::decode(&proof).unwrap());
         assert_eq!(verified.map(|it| *it), Ok(header));
         assert!(block.matches_header());

@@ -8,15 +8,12 @@ mod copies;
 mod deliveries;
 mod departures;
 mod early;
-#[allow(clippy::arithmetic_side_effects, reason = "its numbers are its own measurements")]
-mod form;
 mod homes;
 mod inbox;
 #[allow(clippy::arithmetic_side_effects, reason = "its numbers are sizes, limits and settings")]
 mod room;
 mod rounds;
 mod stagger;
-#[allow(clippy::arithmetic_side_effects, reason = "it is given only heights near the last seal")]
 mod turns;
 
 use std::time::Duration;
@@ -135,6 +132,14 @@ impl Leader {
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
         self.turns.handle_pulse(context, seat, pulse);
+    }
+
+    /// Forgets every estimate that rested on the old cost of proofs, as a new leader would have.
+    pub(crate) fn handle_new_cost(&mut self, context: &Context, chain: &Chain) {
+        self.turns = Turns::new(context, chain);
+        self.room.forget_cost();
+        let interval = millis(context.settings.block.interval_ms);
+        self.next_seal = self.next_seal.min(context.now + interval);
     }
 
     /// Acknowledges what the entry that has just been applied holds. It is on three disks, or it

@@ -64,6 +64,10 @@ impl Room {
         std::mem::take(&mut self.orders)
     }
 
+    pub(crate) fn forget_cost(&mut self) {
+        self.oldest_cost = None;
+    }
+
     /// Whether the committee is short of disk. The log then takes only what finishes acknowledged
     /// work, which is finite: seals, anchors and settlements.
     pub(crate) fn lacks_disk(&self) -> bool {

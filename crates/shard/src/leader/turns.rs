@@ -1,50 +1,51 @@
-//! Who proves which block.
+//! Who proves what.
 //!
-//! Followers prove in turn, so that blocks are proved in a pipeline. A turn is only a hint: any
-//! member can prove any unanchored block, and two proving the same one waste nothing but time.
+//! While provers have time to spare, each block is cut into one segment for each of them. Otherwise
+//! they prove whole blocks in turn, in a pipeline. A task is only a hint: any member can prove any
+//! part of any unanchored block, and two that prove the same part waste nothing but time.
+//!
+//! A prover that fails loses only its own segment. After any other trouble, the block is proved whole.
+
+mod cut;
+mod form;
+mod turn;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Height, MAJORITY, SEATS, Seat};
+use kedge_ledger::{Block, Height, MAJORITY, Piece, SEATS, Seat};
+use kedge_proof::{Span, is_divisible};
 use kedge_service::Counter;
-use kedge_wire::{ANCHORS_KEPT, Pulse, ToShard};
+use kedge_wire::{ANCHORS_KEPT, ProofTask, Pulse, ToShard};
 
-use super::form::Form;
+use self::{
+    cut::{Backoff, Estimate},
+    form::Form,
+    turn::{Task, Turn},
+};
 use crate::{Chain, context::Context, prover::Prover, settings::millis};
 
-/// A prover that has said nothing of its block for this long is replaced.
+/// A prover that has said nothing of its task for this long is replaced.
 const SILENCE: Duration = millis(300);
 /// How long it is then passed over.
 const SHUNNED: Duration = millis(1000);
-/// How soon an unanswered turn is announced again.
-const REMINDER: Duration = millis(60);
 /// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
 const DAWDLING: Duration = millis(3000);
 /// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
 /// that did, and at least as long as a prover takes to try two more verifiers.
 const STRANDED: (u32, Duration) = (4, millis(500));
-/// A proof is slow if it takes this many hundredths of its cost. With the usual settings, its payments
-/// have then waited over 2 s already.
+/// How long proved segments may take to reach their gatherer.
+const GATHER_TIMEOUT: Duration = millis(400);
+/// A task is slow if it takes this many hundredths of its cost. With the usual settings, a whole
+/// proof's payments have then waited over 2 s, and segments can no longer keep up with the blocks.
 const SLOW_PERCENT: u32 = 140;
+/// What a task takes besides its cost, for messages and endorsements, without counting as late.
+const GRACE: Duration = millis(25);
+/// A block is cut only if its segments should be proved within this many hundredths of an interval.
+const MAX_CUT_PERCENT: u32 = 150;
 /// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
 /// long before it has replayed it, and would sit on its turn until then.
 const MAX_LAG: u64 = 2;
-
-/// A block that is not proved yet.
-struct Turn {
-    prover: Option<Seat>,
-    cost: Duration,
-    assigned_at: Moment,
-    /// When the prover last spoke of it. With no prover, it is not assigned until silence follows.
-    heard_at: Option<Moment>,
-    remind_at: Option<Moment>,
-    /// When its proof went to the verifiers, and when it will count as stranded there.
-    submitted_at: Option<Moment>,
-    stranded_at: Option<Moment>,
-    /// Those whose proofs were rejected, or who dawdled or were stranded.
-    failed: [bool; SEATS],
-}
 
 pub(crate) struct Turns {
     unproved: BTreeMap<Height, Turn>,
@@ -55,12 +56,15 @@ pub(crate) struct Turns {
     /// The last block that each member has endorsed in this term, and so has executed.
     executed: [Height; SEATS],
     last_chosen: Seat,
-    /// How long the latest follower's proof took, from its turn until it went to the verifiers.
+    /// When each member last finished a task, and so began any that was waiting behind it.
+    finished_at: [Moment; SEATS],
+    /// How long the latest follower's task took.
     last_took: Duration,
-    /// Whether each of the latest two proofs was slow. One alone may just have had a bad machine.
+    /// Whether each of the latest two tasks was slow. One alone may just have had a bad machine.
     were_slow: [bool; 2],
     shunned_until: [Moment; SEATS],
     form: Form,
+    backoff: Backoff,
 }
 
 impl Turns {
@@ -71,34 +75,29 @@ impl Turns {
             inherited: chain.closed(),
             executed: [chain.sealed(); SEATS],
             last_chosen: context.seat,
+            finished_at: Default::default(),
             last_took: Duration::ZERO,
             were_slow: [false; 2],
             shunned_until: Default::default(),
             form: Form::new(context.now),
+            backoff: Backoff::default(),
         }
     }
 
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
-        self.form.note_submitted(context.now, seat, &pulse.submitted);
+        let now = context.now;
+        self.form.note_audition(now, seat, &pulse.proved);
         if pulse.stopping {
-            self.shunned_until[seat.index()] = context.now + SILENCE;
+            self.shunned_until[seat.index()] = now + SILENCE;
         }
-        let proving = pulse.proving.iter().map(|height| (height, false));
-        for (height, submitted) in proving.chain(pulse.submitted.iter().map(|it| (it, true))) {
-            if let Some(turn) = self.unproved.get_mut(height)
-                && turn.prover.map_or(!turn.failed[seat.index()], |prover| prover == seat)
-            {
-                if submitted && turn.submitted_at.is_none() {
-                    let took = context.now.since(turn.assigned_at);
-                    self.form.note_proof(seat, turn.cost, took);
-                    self.were_slow = [self.were_slow[1], took > turn.cost * SLOW_PERCENT / 100];
-                    self.last_took = if seat == context.seat { self.last_took } else { took };
-                }
-                turn.prover = Some(seat);
-                turn.heard_at = Some(context.now);
-                turn.remind_at = None;
-                turn.submitted_at = submitted.then(|| turn.submitted_at.unwrap_or(context.now));
+        for (tasks, is_proved) in [(&pulse.proving, false), (&pulse.proved, true)] {
+            for said in tasks {
+                self.hear(context, seat, said, is_proved);
             }
+        }
+        for turn in self.unproved.values_mut().filter(|turn| turn.gatherer() == Some(seat)) {
+            let is_submitted = pulse.submitted.contains(&turn.height);
+            turn.submitted_at = is_submitted.then(|| turn.submitted_at.unwrap_or(now));
         }
     }
 
@@ -107,13 +106,13 @@ impl Turns {
         let Some(turn) = self.unproved.get(&height).filter(|it| !it.failed[seat.index()]) else {
             return;
         };
-        if turn.prover != Some(seat) {
+        if turn.gatherer() != Some(seat) {
             return self.form.note_overtaking(seat);
         }
         let Some(submitted_at) = turn.submitted_at else { return };
         let took = context.now.since(submitted_at);
         self.form.note_hearing(seat, took);
-        for turn in self.unproved.values_mut().filter(|turn| turn.prover != Some(seat)) {
+        for turn in self.unproved.values_mut().filter(|turn| turn.gatherer() != Some(seat)) {
             if let Some(at) = turn.submitted_at.filter(|&at| at < submitted_at) {
                 turn.stranded_at.get_or_insert(at + (STRANDED.0 * took).max(STRANDED.1));
             }
@@ -125,22 +124,28 @@ impl Turns {
     }
 
     /// A prover whose connection has closed is not waited for. Should it live, its proof still counts.
-    pub(crate) fn handle_link_down(&mut self, seat: Seat) {
-        self.unproved.values_mut().filter(|it| it.prover == Some(seat)).for_each(Turn::vacate);
+    pub(crate) fn handle_link_down(&mut self, now: Moment, seat: Seat) {
+        for turn in self.unproved.values_mut() {
+            if turn.gatherer() == Some(seat) || turn.submitted_at.is_none() {
+                turn.dismiss(now, seat);
+            }
+        }
     }
 
-    pub(crate) fn handle_rejection(&mut self, height: Height, prover: Seat) {
+    /// Nobody can tell which segment was bad, so each prover answers for whole blocks for a while.
+    pub(crate) fn handle_rejection(&mut self, now: Moment, height: Height, gatherer: Seat) {
+        self.backoff.note_trouble(now);
         if let Some(turn) = self.unproved.get_mut(&height) {
-            turn.failed[prover.index()] = true;
-            if turn.prover == Some(prover) {
-                turn.vacate();
+            turn.failed[gatherer.index()] = true;
+            if turn.gatherer() == Some(gatherer) {
+                turn.start_over();
             }
         }
     }
 
     /// Whether a block that was sealed now could be proved at once.
     pub(crate) fn has_free_prover(&self, context: &Context, followers: &[Seat]) -> bool {
-        self.unproved.values().all(|turn| turn.prover.is_some())
+        self.unproved.values().all(Turn::is_assigned)
             && self.provers(context, followers).any(|seat| self.is_free(seat))
     }
 
@@ -152,12 +157,11 @@ impl Turns {
     /// Whether provers are short of processor time. One alone may just have a bad machine.
     pub(crate) fn are_starved(&self, context: &Context) -> bool {
         let lag = millis(context.settings.limits.prover_lag_ms);
-        let is_late = |turn: &&Turn| {
-            turn.prover.is_some()
-                && turn.submitted_at.is_none()
-                && context.now.since(turn.assigned_at) > turn.cost + turn.cost.max(lag)
+        let is_late = |task: &&Task| {
+            task.busy_prover().is_some()
+                && context.now.since(task.assigned_at) > task.cost + task.cost.max(lag)
         };
-        self.unproved.values().filter(is_late).count() >= 2
+        self.tasks().filter(is_late).count() >= 2
     }
 
     /// How long after a block of this cost the next may be sealed. Were dear blocks sealed whenever a
@@ -186,68 +190,170 @@ impl Turns {
         prover: &Prover,
         followers: &[Seat],
     ) {
-        let anchored = chain.finality().height;
-        let provable = chain.unanchored().take(ANCHORS_KEPT as usize);
-        for recent in provable.filter(|recent| recent.height() > self.known).collect::<Vec<_>>() {
-            self.known = recent.height();
-            let turn = Turn {
-                prover: None,
-                cost: context.settings.proof.of(&recent.block),
-                assigned_at: context.now,
-                heard_at: (self.known <= self.inherited).then_some(context.now),
-                remind_at: None,
-                submitted_at: None,
-                stranded_at: None,
-                failed: [false; SEATS],
-            };
-            self.unproved.insert(self.known, turn);
+        self.follow_chain(context, chain, prover);
+        self.replace_silent(context);
+        self.replace_slow(context, followers);
+        let is_due = |turn: &&Turn| !turn.is_assigned() && context.now >= turn.claim_by;
+        for height in Vec::from_iter(self.unproved.values().filter(is_due).map(|it| it.height)) {
+            let block = &chain.provable(height).expect("it is unanchored").block;
+            if self.unproved[&height].is_cut() {
+                self.reassign_segments(context, height, followers);
+            } else if !self.assign_segments(context, block, followers) {
+                self.assign_whole(context, height, followers);
+            }
         }
-        self.unproved.retain(|&height, _| height > anchored && prover.candidate(height).is_none());
+        self.unproved.values_mut().for_each(|turn| turn.announce(context));
+    }
 
-        self.replace_failing(context, followers);
-        let vacant = |(height, turn): (&Height, &Turn)| turn.heard_at.is_none().then_some(*height);
-        for height in self.unproved.iter().filter_map(vacant).collect::<Vec<_>>() {
-            self.assign(context, height, followers);
+    fn hear(&mut self, context: &Context, seat: Seat, said: &ProofTask, is_proved: bool) {
+        let now = context.now;
+        let Some(turn) = self.unproved.get_mut(&said.height) else { return };
+        if said.span == turn.whole {
+            turn.adopt(now, seat);
         }
-        for (&height, turn) in &mut self.unproved {
-            if let (Some(seat), Some(at)) = (turn.prover, turn.remind_at)
-                && at <= context.now
-            {
-                turn.remind_at = Some(context.now + REMINDER);
-                context.tell(seat, ToShard::Prove(height));
+        let Some(task) = turn.hear(now, seat, said) else { return };
+        if is_proved && task.proved_at.is_none() {
+            let finished_before = std::mem::replace(&mut self.finished_at[seat.index()], now);
+            let took = now.since(task.assigned_at.max(finished_before));
+            self.form.note_proof(seat, task.cost, took);
+            self.were_slow = [self.were_slow[1], took > task.cost * SLOW_PERCENT / 100 + GRACE];
+            if self.were_slow == [true; 2] {
+                self.backoff.note_trouble(now);
+            }
+            if seat != context.seat {
+                self.last_took = took;
+            }
+        }
+        task.proved_at = is_proved.then(|| task.proved_at.unwrap_or(now));
+    }
+
+    /// Adds a turn for each newly sealed block, and drops those of blocks that have their verdicts.
+    fn follow_chain(&mut self, context: &Context, chain: &Chain, prover: &Prover) {
+        for recent in chain.unanchored().take(ANCHORS_KEPT as usize) {
+            let (height, block) = (recent.height(), &recent.block);
+            if height > self.known {
+                self.known = height;
+                let cost = context.settings.proof.of(block);
+                let mut turn = Turn::new(context.now, height, Span::whole(block), cost);
+                if height <= self.inherited {
+                    (turn.claim_by, turn.may_cut) = (context.now + SILENCE, false);
+                }
+                self.unproved.insert(height, turn);
+            }
+        }
+        let anchored = chain.finality().height;
+        self.unproved.retain(|&height, _| height > anchored && prover.candidate(height).is_none());
+    }
+
+    fn replace_silent(&mut self, context: &mut Context) {
+        let now = context.now;
+        for turn in self.unproved.values_mut() {
+            // Once the gatherer has all the segments, their provers are no longer needed.
+            let is_needed = |seat| turn.submitted_at.is_none() || turn.gatherer() == Some(seat);
+            let silent = turn.tasks.iter().filter(|task| now.since(task.heard_at) >= SILENCE);
+            let silent = silent.filter_map(|task| task.prover).filter(|&seat| is_needed(seat));
+            for seat in Vec::from_iter(silent) {
+                context.counters.count(Counter::ProversSilent);
+                self.shunned_until[seat.index()] = now + SHUNNED;
+                turn.dismiss(now, seat);
+            }
+            let has_timed_out = turn.proved_at().is_some_and(|at| now.since(at) >= GATHER_TIMEOUT);
+            if turn.is_cut() && turn.submitted_at.is_none() && has_timed_out {
+                context.counters.count(Counter::GatherTimeouts);
+                self.backoff.note_trouble(now);
+                turn.start_over();
             }
         }
     }
 
-    fn replace_failing(&mut self, context: &mut Context, followers: &[Seat]) {
+    /// Only the oldest block is looked at, and only if a colleague is free to do better. When all
+    /// are slow, proving anything twice makes them slower still.
+    fn replace_slow(&mut self, context: &mut Context, followers: &[Seat]) {
         let now = context.now;
         let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
-        for (rank, turn) in self.unproved.values_mut().enumerate() {
-            if turn.heard_at.is_some_and(|heard_at| now.since(heard_at) >= SILENCE) {
-                if let Some(seat) = turn.prover {
-                    context.counters.count(Counter::ProversSilent);
-                    self.shunned_until[seat.index()] = now + SHUNNED;
-                }
-                turn.vacate();
+        let Some(turn) = self.unproved.values_mut().next().filter(|_| has_spare) else { return };
+        let Some(gatherer) = turn.gatherer() else { return };
+        let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
+        let slow = if let [straggler] = unproved[..]
+            && let Some(seat) = straggler.prover
+            && turn.is_cut()
+            && now >= straggler.due_at + straggler.cost + GRACE
+        {
+            let began = straggler.assigned_at.max(self.finished_at[seat.index()]);
+            self.form.note_straggler(seat, straggler.cost, now.since(began));
+            seat
+        } else if turn.stranded_at.is_some_and(|at| now >= at)
+            || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
+        {
+            if turn.submitted_at.is_some() {
+                self.form.note_stranded(gatherer);
             }
-            // Only the oldest block, and only if a colleague would do better: when all are slow,
-            // proving anything twice makes them slower still.
-            if let (0, true, Some(seat)) = (rank, has_spare, turn.prover)
-                && (turn.stranded_at.is_some_and(|at| now >= at)
-                    || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING)
-            {
-                context.counters.count(Counter::ProversSlow);
-                if turn.submitted_at.is_some() {
-                    self.form.note_stranded(seat);
-                }
-                turn.failed[seat.index()] = true;
-                turn.vacate();
-            }
+            gatherer
+        } else {
+            return;
+        };
+        context.counters.count(Counter::ProversSlow);
+        turn.failed[slow.index()] = true;
+        turn.dismiss(now, slow);
+    }
+
+    /// Cuts a new block into segments if that pays, and tells whether it has.
+    fn assign_segments(
+        &mut self,
+        context: &mut Context,
+        block: &Block,
+        followers: &[Seat],
+    ) -> bool {
+        let (now, cost, height) = (context.now, context.settings.proof, block.header.height());
+        let with_verifiers = self.unproved.values().filter(|it| it.submitted_at.is_some()).count();
+        let Turn { may_cut, cost: whole_cost, .. } = self.unproved[&height];
+        if !may_cut || cost.segments == 1 || !self.backoff.is_over(now) || with_verifiers >= 2 {
+            return false;
+        }
+        let provers = self.provers(context, followers).map(|seat| self.estimate(now, seat));
+        let (fixed, most) = (cost.fixed(), cost.segments.into());
+        let shares = cut::shares(provers.collect(), most, fixed, whole_cost - fixed);
+        let operations = Vec::from_iter(block.pieces.iter().map(Piece::operations));
+        let task = |(seat, span)| {
+            let cost = cost.of_segment(block, span);
+            Task::new(now, span, cost, seat, self.estimate(now, seat).finish(cost))
+        };
+        let tasks = Vec::from_iter(cut::spans(&shares, &operations).into_iter().map(task));
+        let latest = now + millis(context.settings.block.interval_ms) * MAX_CUT_PERCENT / 100;
+        if tasks.len() < 2
+            || tasks.iter().any(|it| it.due_at > latest)
+            || !is_divisible(&block.pieces)
+        {
+            return false;
+        }
+
+        let team = self.provers(context, followers);
+        let team = Vec::from_iter(team.filter(|&it| tasks.iter().any(|t| t.prover == Some(it))));
+        team.iter().for_each(|&seat| self.form.note_turn(now, seat));
+        let rank = |&seat: &Seat| self.form.rank(seat, context.seat, whole_cost);
+        let gatherer = team.into_iter().min_by_key(rank).expect("each task has a prover");
+        context.counters.count(Counter::BlocksCut);
+        self.assign(context, height, gatherer, tasks, followers);
+        true
+    }
+
+    /// Gives each segment that has lost its prover to whoever would finish it first.
+    fn reassign_segments(&mut self, context: &Context, height: Height, followers: &[Seat]) {
+        let now = context.now;
+        while let turn = &self.unproved[&height]
+            && let Some(index) = turn.tasks.iter().position(|task| task.prover.is_none())
+        {
+            let Task { span, cost, .. } = turn.tasks[index];
+            let rank =
+                |&seat: &Seat| (turn.failed[seat.index()], self.estimate(now, seat).finish(cost));
+            let Some(seat) = self.provers(context, followers).min_by_key(rank) else { return };
+            let task = Task::new(now, span, cost, seat, self.estimate(now, seat).finish(cost));
+            self.unproved.get_mut(&height).expect("it was just read").tasks[index] = task;
         }
     }
 
-    fn assign(&mut self, context: &mut Context, height: Height, followers: &[Seat]) {
-        let Turn { failed, cost, .. } = self.unproved[&height];
+    fn assign_whole(&mut self, context: &mut Context, height: Height, followers: &[Seat]) {
+        let Turn { failed, cost, whole, .. } = self.unproved[&height];
         let all_failed = self.provers(context, followers).all(|seat| failed[seat.index()]);
         let may_try = |seat: &Seat| self.is_free(*seat) && (all_failed || !failed[seat.index()]);
         if !self.provers(context, followers).any(|seat| may_try(&seat)) {
@@ -262,22 +368,33 @@ impl Turns {
         let stand_in = has_bad_machines.then_some(context.seat);
         let candidates = self.provers(context, followers).chain(stand_in).filter(may_try);
         let Some(seat) = candidates.min_by_key(rank) else { return };
-        self.last_chosen = seat;
+        if all_failed {
+            self.unproved.entry(height).and_modify(|turn| turn.failed = [false; SEATS]);
+        }
         self.form.note_turn(context.now, seat);
-        self.unproved.entry(height).and_modify(|turn| {
-            turn.prover = Some(seat);
-            turn.assigned_at = context.now;
-            turn.heard_at = Some(context.now);
-            turn.remind_at = Some(context.now);
-            turn.failed = if all_failed { [false; SEATS] } else { failed };
-        });
+        let due_in = self.estimate(context.now, seat).finish(cost);
+        let task = Task::new(context.now, whole, cost, seat, due_in);
+        self.assign(context, height, seat, vec![task], followers);
+    }
 
-        let idle: Vec<_> =
-            self.provers(context, followers).filter(|&it| self.is_free(it)).collect();
-        if let Some(seat) = self.form.start_audition(context.now, idle.into_iter(), (height, cost))
-        {
+    /// A member that has sat out for long is given a copy of the first task, to show if it has mended.
+    fn assign(
+        &mut self,
+        context: &mut Context,
+        height: Height,
+        gatherer: Seat,
+        tasks: Vec<Task>,
+        followers: &[Seat],
+    ) {
+        let (Task { span, cost, .. }, is_cut) = (tasks[0], tasks.len() > 1);
+        self.last_chosen = gatherer;
+        self.unproved.entry(height).and_modify(|turn| turn.assign(context.now, gatherer, tasks));
+
+        let idle = Vec::from_iter(self.provers(context, followers).filter(|&it| self.is_free(it)));
+        if let Some(seat) = self.form.start_audition(context.now, &idle, height, cost) {
             context.counters.count(Counter::ProversAuditioned);
-            context.tell(seat, ToShard::Prove(height));
+            let gatherer = if is_cut { gatherer } else { seat };
+            context.tell(seat, ToShard::Prove(ProofTask { height, span, gatherer }));
         }
     }
 
@@ -287,7 +404,7 @@ impl Turns {
         let newest = self.executed[context.seat.index()];
         let is_fit = move |seat: &Seat| {
             followers.contains(seat)
-                && self.executed[seat.index()].0 + MAX_LAG >= newest.0
+                && self.executed[seat.index()].plus(MAX_LAG) >= newest
                 && self.shunned_until[seat.index()] <= context.now
         };
         let spared = Seat::ALL.into_iter().filter(is_fit).count() >= MAJORITY;
@@ -295,14 +412,18 @@ impl Turns {
         rota.filter(move |seat| if *seat == context.seat { !spared } else { is_fit(seat) })
     }
 
-    fn is_free(&self, seat: Seat) -> bool {
-        self.unproved.values().all(|turn| turn.prover != Some(seat) || turn.submitted_at.is_some())
+    /// A task that is overdue is expected to take as long again as it is overdue.
+    fn estimate(&self, now: Moment, seat: Seat) -> Estimate {
+        let own = self.tasks().filter(|task| task.busy_prover() == Some(seat));
+        let busy_for = own.map(|task| task.due_at.0.abs_diff(now.0)).max().unwrap_or_default();
+        Estimate { seat, busy_for, slowness: self.form.slowness(seat) }
     }
-}
 
-impl Turn {
-    fn vacate(&mut self) {
-        (self.prover, self.heard_at, self.remind_at) = (None, None, None);
-        (self.submitted_at, self.stranded_at) = (None, None);
+    fn is_free(&self, seat: Seat) -> bool {
+        self.tasks().all(|task| task.busy_prover() != Some(seat))
+    }
+
+    fn tasks(&self) -> impl Iterator<Item = &Task> {
+        self.unproved.values().flat_map(|turn| &turn.tasks)
     }
 }

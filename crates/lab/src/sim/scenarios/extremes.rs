@@ -2,8 +2,11 @@
 
 use kedge_committee::{LogIndex, Position, Term};
 use kedge_host::Event;
-use kedge_ledger::{Edition, Hash, Height, MainHeight, Sequence, Signature};
-use kedge_wire::{CatchUp, Gossip, Message, Moving, Pull, Pulse, Receipts, ToMain, ToShard};
+use kedge_ledger::{Edition, Hash, Height, MainHeight, Seat, Sequence, Signature};
+use kedge_proof::Span;
+use kedge_wire::{
+    CatchUp, Gossip, Message, Moving, ProofTask, Pull, Pulse, Receipts, ToMain, ToShard,
+};
 
 use super::{Check, Committee, Plan, Run, committee};
 use crate::sim::agenda::seconds;
@@ -19,12 +22,16 @@ fn extremes() -> Vec<Message> {
         credited: sequence,
         settled: None,
     };
+    let task =
+        ProofTask { height, span: Span { start: u32::MAX, end: u32::MAX }, gatherer: Seat::ALL[4] };
     let to_shard = [
         ToShard::Endorsement { height, header: Hash::EMPTY, signature },
         ToShard::WantEndorsement(height),
-        ToShard::Prove(height),
+        ToShard::Prove(task),
+        ToShard::Segment { height, span: task.span, bytes: vec![0].into() },
         ToShard::Pulse(Pulse {
-            proving: vec![height],
+            proving: vec![task],
+            proved: vec![task],
             submitted: vec![height],
             ..Pulse::default()
         }),

@@ -40,6 +40,7 @@ impl Story {
     fn new(shards: usize, change: impl FnOnce(&mut Plan)) -> Check<Self> {
         let mut plan = Plan::quiet(shards);
         (plan.settings.block, plan.settings.proof) = Default::default();
+        plan.settings.proof.segments = 1;
         plan.setup = kedge_ledger::testing::Setup::new(shards, vec![1 << 30; 4 * shards]);
         change(&mut plan);
         let mut run = Run::new(plan, false);

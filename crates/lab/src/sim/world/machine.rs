@@ -63,6 +63,8 @@ pub(super) struct Process {
     pub(super) host: Host,
     pub(super) inbox: Vec<Event>,
     pub(super) wake: Option<Slot>,
+    /// When its latest proof ends.
+    pub(super) proof_end: Option<Slot>,
     pub(super) paused_until: Time,
     pub(super) spins: u32,
     /// As of its last step, until it first became ready.
@@ -156,6 +158,7 @@ impl Process {
             host,
             inbox: Vec::new(),
             wake: None,
+            proof_end: None,
             paused_until: Time::ZERO,
             spins: 0,
             readiness: Readiness::Waiting,

@@ -253,6 +253,7 @@ impl World {
             process.readiness = status.readiness;
             self.note_start(&status);
         }
+        self.stop_cancelled_proof(node);
         self.wake_by(node, now + sleep + Duration::from_micros(1));
         effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
     }
@@ -399,8 +400,21 @@ impl World {
             self.notices.push_back(Notice::Cue(cue, node));
         }
         let at = self.now + burnt + self.dice.up_to(longest);
-        self.agenda.add(at, Due::Finish(node, lane, done));
+        let end = self.agenda.add(at, Due::Finish(node, lane, done));
+        if lane == Lane::Prove {
+            self.machine(node).running().proof_end = Some(end);
+        }
         self.report_syncs(node)
+    }
+
+    /// A real prover stops burning once its proof is no longer wanted.
+    fn stop_cancelled_proof(&mut self, node: NodeId) {
+        let is_cancelled = |due: &Due| matches!(due, Due::Finish(.., done) if done.is_cancelled());
+        if let Some(end) = self.machine(node).running().proof_end
+            && let Some(finish) = self.agenda.take_if(end, is_cancelled)
+        {
+            self.agenda.add(self.now, finish);
+        }
     }
 
     fn report_syncs(&mut self, node: NodeId) -> Check {

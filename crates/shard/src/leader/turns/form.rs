@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kedge_committee::Moment;
 use kedge_ledger::{Height, SEATS, Seat};
+use kedge_wire::ProofTask;
 
 use crate::settings::millis;
 
@@ -20,12 +21,16 @@ const LEADER_HANDICAP: u32 = 4;
 /// limit. What all of them wait for is the verifiers' doing.
 const UNEVENNESS: u32 = 3;
 const MAX_DETOUR: Duration = millis(1000);
+/// A cheaper task counts as costing this much, since most of its time goes on messages.
+const MIN_COST: Duration = millis(50);
+/// No task counts as having overrun its cost by more than so many times.
+const MAX_OVERRUN: f64 = 1000.0;
 /// How long a member sits out before it is given another's block as well, to show if it has mended.
 const AUDITION_AFTER: Duration = millis(10_000);
 
 pub(super) struct Form {
-    /// By how much its proofs have lately overrun their cost.
-    lateness: [Duration; SEATS],
+    /// By how much its tasks have lately overrun their cost, as a part of that cost.
+    overrun: [f64; SEATS],
     /// How long its last proof waited for verdicts, and by how much such waits have lately been late.
     hearings: [Option<Duration>; SEATS],
     detours: [Duration; SEATS],
@@ -36,15 +41,20 @@ pub(super) struct Form {
 
 impl Form {
     pub(super) fn new(now: Moment) -> Self {
-        let (lateness, hearings, detours) = Default::default();
-        Self { lateness, hearings, detours, tried_at: [now; SEATS], audition: None }
+        let (overrun, hearings, detours) = Default::default();
+        Self { overrun, hearings, detours, tried_at: [now; SEATS], audition: None }
     }
 
     /// The lower, the better.
     pub(super) fn rank(&self, seat: Seat, leader: Seat, cost: Duration) -> u32 {
         let grain = (cost / GRAIN).max(millis(50));
         let handicap = if seat == leader { LEADER_HANDICAP } else { 0 };
-        self.delay(seat).div_duration_f32(grain) as u32 + handicap
+        (self.delay(seat, cost).div_duration_f32(grain) as u32).saturating_add(handicap)
+    }
+
+    /// How much time it has lately taken for each second of CPU.
+    pub(super) fn slowness(&self, seat: Seat) -> f64 {
+        1.0 + self.overrun[seat.index()]
     }
 
     pub(super) fn note_turn(&mut self, now: Moment, seat: Seat) {
@@ -52,8 +62,12 @@ impl Form {
     }
 
     pub(super) fn note_proof(&mut self, seat: Seat, cost: Duration, took: Duration) {
-        let lateness = &mut self.lateness[seat.index()];
-        *lateness = (*lateness + took.saturating_sub(cost)) / 2;
+        self.overrun[seat.index()] = self.overrun[seat.index()].midpoint(overrun(cost, took));
+    }
+
+    /// It has taken this long already, and its task was taken from it.
+    pub(super) fn note_straggler(&mut self, seat: Seat, cost: Duration, took: Duration) {
+        self.overrun[seat.index()] = self.overrun[seat.index()].max(overrun(cost, took));
     }
 
     pub(super) fn note_hearing(&mut self, seat: Seat, took: Duration) {
@@ -77,12 +91,13 @@ impl Form {
     pub(super) fn start_audition(
         &mut self,
         now: Moment,
-        mut idle: impl Iterator<Item = Seat>,
-        (height, cost): (Height, Duration),
+        idle: &[Seat],
+        height: Height,
+        cost: Duration,
     ) -> Option<Seat> {
-        let seat = idle.find(|seat| {
+        let seat = idle.iter().copied().find(|seat| {
             now.since(self.tried_at[seat.index()]) >= AUDITION_AFTER.max(10 * cost)
-                && self.delay(*seat) > cost / GRAIN
+                && self.delay(*seat, cost) > cost / GRAIN
         })?;
         self.note_turn(now, seat);
         self.audition = Some((seat, height, cost));
@@ -95,15 +110,21 @@ impl Form {
     }
 
     /// A member that is still slow is overtaken and called off, so only good news ever comes.
-    pub(super) fn note_submitted(&mut self, now: Moment, seat: Seat, submitted: &[Height]) {
-        let is_it = |it: &mut (Seat, Height, Duration)| it.0 == seat && submitted.contains(&it.1);
-        if let Some((_, _, cost)) = self.audition.take_if(is_it) {
-            self.lateness[seat.index()] =
-                now.since(self.tried_at[seat.index()]).saturating_sub(cost);
+    pub(super) fn note_audition(&mut self, now: Moment, seat: Seat, proved: &[ProofTask]) {
+        let is_over = |&mut (on_trial, height, _): &mut (Seat, Height, Duration)| {
+            on_trial == seat && proved.iter().any(|task| task.height == height)
+        };
+        if let Some((_, _, cost)) = self.audition.take_if(is_over) {
+            self.overrun[seat.index()] = overrun(cost, now.since(self.tried_at[seat.index()]));
         }
     }
 
-    fn delay(&self, seat: Seat) -> Duration {
-        self.lateness[seat.index()] + self.detours[seat.index()]
+    /// How late it would be with a task of this cost.
+    fn delay(&self, seat: Seat, cost: Duration) -> Duration {
+        cost.max(MIN_COST).mul_f64(self.overrun[seat.index()]) + self.detours[seat.index()]
     }
+}
+
+fn overrun(cost: Duration, took: Duration) -> f64 {
+    took.saturating_sub(cost).div_duration_f64(cost.max(MIN_COST)).min(MAX_OVERRUN)
 }

@@ -1,0 +1,79 @@
+//! What proving is made to cost.
+
+use std::time::Duration;
+
+use kedge_ledger::{Block, Piece};
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_SEGMENTS, Span};
+
+/// What proving is made to cost, and how far a block's proof may be shared out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cost {
+    /// CPU time for each block.
+    pub cpu_ms: u32,
+    /// More CPU time for each order in it.
+    pub cpu_us_per_transfer: u32,
+    /// The most segments that a block is proved in. With 1, every block is proved whole.
+    pub segments: u8,
+    /// The part of `cpu_ms` that every segment costs, however small it is.
+    pub segment_fixed_percent: u8,
+}
+
+impl Default for Cost {
+    fn default() -> Self {
+        Self { cpu_ms: 1000, cpu_us_per_transfer: 0, segments: 4, segment_fixed_percent: 15 }
+    }
+}
+
+/// Why a [`Cost`] makes no sense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadCost {
+    /// A block would have no segment, or more than a verifier accepts.
+    #[error("proof.segments must be from 1 to {MAX_SEGMENTS}")]
+    Segments,
+    /// A segment would cost more than its block.
+    #[error("proof.segment_fixed_percent must be at most 100")]
+    FixedPercent,
+}
+
+impl Cost {
+    /// Checks that the settings make sense.
+    pub fn validate(&self) -> Result<(), BadCost> {
+        if !(1..=MAX_SEGMENTS).contains(&self.segments.into()) {
+            return Err(BadCost::Segments);
+        }
+        if self.segment_fixed_percent > 100 {
+            return Err(BadCost::FixedPercent);
+        }
+        Ok(())
+    }
+
+    /// The CPU time that proving `block` whole takes.
+    pub fn of(&self, block: &Block) -> Duration {
+        let orders = block.records.iter().filter(|record| record.order().is_some()).count();
+        self.of_orders(orders as u64)
+    }
+
+    /// The CPU time that proving a block of this many orders whole takes.
+    pub fn of_orders(&self, orders: u64) -> Duration {
+        Duration::from_millis(self.cpu_ms.into())
+            + Duration::from_micros(u64::from(self.cpu_us_per_transfer) * orders)
+    }
+
+    /// The CPU time that every segment takes, on top of its share of the rest.
+    pub fn fixed(&self) -> Duration {
+        self.of_orders(0) * self.segment_fixed_percent.min(100).into() / 100
+    }
+
+    /// The CPU time that proving `span` of `block` takes: the fixed part, and as much of the rest as
+    /// the span has of the block's operations. It rounds up, so cutting a block never saves any.
+    pub fn of_segment(&self, block: &Block, span: Span) -> Duration {
+        let operations = |pieces: &[Piece]| pieces.iter().map(Piece::operations).sum::<u64>();
+        let own = operations(block.pieces.get(span.range()).unwrap_or_default());
+        let divisible = (self.of(block) - self.fixed()).as_nanos();
+        let share = (divisible * u128::from(own)).div_ceil(operations(&block.pieces).max(1).into());
+        self.fixed() + Duration::from_nanos_u128(share)
+    }
+}

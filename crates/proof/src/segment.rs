@@ -1,0 +1,164 @@
+//! A run of a block's pieces, with a witness of its own.
+//!
+//! A segment's witness is cut from its block's, with no trees. So any member can prove any segment
+//! of any block that is not yet anchored, however far its own state has moved on.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    Account, AccountId, Accounts, Block, Books, BucketId, BucketSummary, BucketWitness, Flaws,
+    Genesis, Hash, MAX_OPERATIONS, OpenBlock, Piece, PriorState, SEATS, Touched, Witness, at_most,
+};
+
+/// The most segments in a proof: one for each member of a committee.
+pub const MAX_SEGMENTS: usize = SEATS;
+
+/// Which of a block's pieces a segment has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// The index of its first piece.
+    pub start: u32,
+    /// The index after its last piece.
+    pub end: u32,
+}
+
+impl Span {
+    /// All of `block`.
+    pub fn whole(block: &Block) -> Self {
+        Self { start: 0, end: block.pieces.len() as u32 }
+    }
+
+    /// Whether a verifier would accept this part of `block` as one of its segments.
+    pub fn fits(self, block: &Block) -> bool {
+        let whole = Self::whole(block);
+        self == whole
+            || (self.start < self.end && self.end <= whole.end && is_divisible(&block.pieces))
+    }
+
+    /// The indexes of its pieces.
+    pub fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// Whether a block of these pieces may be proved in segments. One that moves a bucket may not, since
+/// the rules for moves look at the state before the whole block.
+pub fn is_divisible<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> bool {
+    !pieces.into_iter().any(Piece::moves_buckets)
+}
+
+/// Shows that some pieces lead from one state root to the next. It is the part that a real prover
+/// would replace. A block that is proved whole has just one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    /// The state root that the block's earlier segments lead to. The first segment has none, and
+    /// starts from the block's prior root.
+    pub intermediate_root: Option<Hash>,
+    /// Its part of the block's inputs.
+    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
+    pub pieces: Vec<Piece>,
+    /// Exactly as much of the state at its start as those inputs look at.
+    pub witness: Witness,
+}
+
+impl Segment {
+    /// The only segment of a block that is proved whole.
+    pub fn whole(pieces: Vec<Piece>, witness: Witness) -> Self {
+        Self { intermediate_root: None, pieces, witness }
+    }
+
+    /// The segment for `span` of `block`, given the witness and the flaws that sealing it gave.
+    ///
+    /// # Panics
+    ///
+    /// If the span does not [fit](Span::fits) the block.
+    pub fn cut(
+        genesis: &Genesis,
+        block: &Block,
+        witness: &Witness,
+        flaws: &Flaws,
+        span: Span,
+    ) -> Self {
+        assert!(span.fits(block), "{span:?} is no segment of block {}", block.header.height());
+        let pieces = block.pieces[span.range()].to_vec();
+        if span == Span::whole(block) {
+            return Self::whole(pieces, witness.clone());
+        }
+
+        let mut state = Replayed::before(witness);
+        let mut open = OpenBlock::after(&witness.books);
+        let replay = |open: &mut OpenBlock, state: &Replayed, range| {
+            for piece in flaws.checked(block, range) {
+                open.execute(genesis, state, piece).expect("it fitted when the block was made");
+            }
+        };
+        replay(&mut open, &state, 0..span.range().start);
+        state.apply(&open.touched());
+        let books = if span.start == 0 { witness.books.clone() } else { open.books().clone() };
+        open.begin_segment();
+        replay(&mut open, &state, span.range());
+
+        let (witness, root) = state.narrow(witness, books, &open.touched());
+        Self { intermediate_root: (span.start > 0).then_some(root), pieces, witness }
+    }
+}
+
+/// Every account that a block looks at, in tree order, as it stands at some point within the block.
+struct Replayed(Vec<Touched>);
+
+impl Replayed {
+    fn before(witness: &Witness) -> Self {
+        let unchanged = |&(id, account)| Touched { id, before: account, after: account };
+        Self(witness.accounts.iter().map(unchanged).collect())
+    }
+
+    fn apply(&mut self, changes: &[Touched]) {
+        for change in changes {
+            let index = self.index_of(change.id);
+            self.0[index].after = change.after;
+        }
+    }
+
+    /// The witness of just the `wanted` accounts as they stand, and the state root that it hashes to.
+    fn narrow(&self, whole: &Witness, books: Books, wanted: &[Touched]) -> (Witness, Hash) {
+        const SOUND: &str = "this member made the block's witness itself";
+        let mut wanted_groups = Touched::by_bucket(wanted).peekable();
+        let (mut buckets, mut bucket_leaves) = (Vec::new(), Vec::new());
+        for (group, bucket) in Touched::by_bucket(&self.0).zip(&whole.buckets) {
+            let id = group[0].id.bucket();
+            let own = wanted_groups.next_if(|it| it[0].id.bucket() == id).unwrap_or_default();
+            let leaves = Account::leaves_at(group.iter().map(|it| (it.id.slot(), it.after)));
+            let slots = own.iter().map(|it| it.id.slot());
+            let (proof, root) = bucket.proof.narrow(&leaves, slots).expect(SOUND);
+            let total = Touched::total_after(bucket.total, group).expect(SOUND);
+            let summary = BucketSummary { root, total };
+            bucket_leaves.push((id.position(), BucketSummary::leaf_of(summary.occupied())));
+            if !own.is_empty() {
+                buckets.push(BucketWitness { total, proof });
+            }
+        }
+        let positions = Touched::by_bucket(wanted).map(|it| it[0].id.bucket().position());
+        let (proof, buckets_root) = whole.proof.narrow(&bucket_leaves, positions).expect(SOUND);
+        let root = books.summary(buckets_root).root();
+        let accounts = wanted.iter().map(|it| (it.id, it.before)).collect();
+        (Witness { books, accounts, buckets, proof }, root)
+    }
+
+    fn index_of(&self, id: AccountId) -> usize {
+        let found = self.0.binary_search_by_key(&id.tree_order(), |it| it.id.tree_order());
+        found.expect("a witness has every account that its block looks at")
+    }
+}
+
+impl Accounts for Replayed {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.0[self.index_of(id)].after
+    }
+}
+
+impl PriorState for Replayed {
+    fn bucket(&self, _: BucketId) -> BucketSummary {
+        unreachable!("only a move asks for a bucket, and a block with one is proved whole")
+    }
+}
