@@ -18,8 +18,8 @@ pub(crate) struct Verifying {
     queue: VecDeque<(Moment, Prover, ToVerifier)>,
     queued_bytes: usize,
     max_queued_bytes: u64,
-    /// What each thread is working on.
-    threads: Vec<Option<(Prover, Height)>>,
+    /// What each thread is working on, and when that arrived.
+    threads: Vec<Option<(Prover, Height, Moment)>>,
     pub(crate) last_rejection: Option<(Moment, String)>,
 }
 
@@ -38,7 +38,12 @@ impl Verifying {
     pub(crate) fn handle_proof(&mut self, outlet: &mut Outlet, from: NodeId, request: ToVerifier) {
         let NodeId::Shard(shard, seat) = from else { return };
         let queued = self.queue.iter().map(|(_, prover, it)| (*prover, it.height));
-        let mut in_hand = self.threads.iter().flatten().copied().chain(queued);
+        let mut in_hand = self
+            .threads
+            .iter()
+            .flatten()
+            .map(|&(prover, height, _)| (prover, height))
+            .chain(queued);
         if in_hand.any(|it| it == ((shard, seat), request.height)) {
             return;
         }
@@ -51,7 +56,11 @@ impl Verifying {
     }
 
     pub(crate) fn handle_judged(&mut self, outlet: &mut Outlet, thread: u8, judged: Judged) {
-        self.threads[usize::from(thread)] = None;
+        if let Some((_, height, arrived)) = self.threads[usize::from(thread)].take() {
+            let took_us = outlet.now.moment.since(arrived).as_micros() as u64;
+            tracing::debug!(%height, took_us, "{}", Counter::JudgingUs);
+            outlet.counters.add(Counter::JudgingUs, took_us);
+        }
         outlet.counters.count(Counter::ProofsJudged);
         if let Some(rejection) = judged.rejection {
             tracing::error!("{rejection}");
@@ -73,9 +82,9 @@ impl Verifying {
             outlet.counters.count(Counter::ProofsDropped);
         }
         for (thread, slot) in (0..=u8::MAX).zip(&mut self.threads).filter(|(_, it)| it.is_none()) {
-            let Some((_, prover, request)) = self.queue.pop_front() else { return };
+            let Some((arrived, prover, request)) = self.queue.pop_front() else { return };
             self.queued_bytes -= request.proof.len();
-            *slot = Some((prover, request.height));
+            *slot = Some((prover, request.height, arrived));
             let verifier = self.verifier.clone();
             outlet.run(Lane::Verify(thread), move |cpu| {
                 Outcome::Judged(thread, verifier.judge(cpu, prover, &request))

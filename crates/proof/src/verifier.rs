@@ -8,7 +8,10 @@ use kedge_ledger::{
     Threads, Void,
 };
 
-use crate::{Cpu, HeaderField, Proof, Rejection, Segment, is_divisible, witness::Prior};
+use crate::{
+    Cpu, HeaderField, Proof, Rejection, Segment, is_divisible,
+    witness::{EAGERNESS, Prior},
+};
 
 /// Something that [`verify`] has accepted. There is no other way to make one.
 #[derive(Clone, Copy, Debug, Deref, PartialEq, Eq)]
@@ -61,7 +64,7 @@ pub fn verify_on(
     // The roots of the block's lists need not wait for the root over its buckets.
     let threads: &dyn Threads = cpu;
     let (buckets, lists) = threads.both(
-        block.records().len(),
+        EAGERNESS * block.records().len(),
         || prior.buckets_after(threads, &block),
         || block.header(threads, genesis, prior_root, header.checkpoint),
     );

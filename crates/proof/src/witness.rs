@@ -13,6 +13,10 @@ use crate::Rejection;
 /// No counter gets this far in a million years, and one that is below it cannot overflow in a block.
 const COUNTER_END: u64 = 1 << 63;
 
+/// A verifier has cores to spare, and every payment waits for it. So it shares its hashing out among
+/// threads as eagerly as a member would for a block of so many times the size.
+pub(crate) const EAGERNESS: usize = 32;
+
 /// A witness that is known to be part of the state with the prior root.
 pub(crate) struct Prior<'a> {
     witness: &'a Witness,
@@ -39,7 +43,7 @@ impl<'a> Prior<'a> {
             return Err(Rejection::BucketCount);
         }
         let pairs = groups().zip(&witness.buckets).collect();
-        let buckets = threads.map(witness.accounts.len(), pairs, &|(group, bucket)| {
+        let buckets = threads.map(EAGERNESS * witness.accounts.len(), pairs, &|(group, bucket)| {
             let leaves = Account::leaves_at(group.iter().map(|&(id, it)| (id.slot(), it)));
             let summary = BucketSummary { root: bucket.proof.root(&leaves)?, total: bucket.total };
             Ok((group[0].0.bucket(), summary))
@@ -88,7 +92,7 @@ impl<'a> Prior<'a> {
             );
         }
         let pairs = Touched::by_bucket(&touched).zip(&self.witness.buckets).collect();
-        let buckets = threads.map(touched.len(), pairs, &|(group, bucket)| {
+        let buckets = threads.map(EAGERNESS * touched.len(), pairs, &|(group, bucket)| {
             let leaves = Account::leaves_at(group.iter().map(|it| (it.id.slot(), it.after)));
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
             let summary = BucketSummary { root: bucket.proof.root_after(&leaves)?, total };

@@ -71,6 +71,8 @@ pub enum Counter {
     HeadersAnchored,
     /// Leadership transfers from a member that is short of disk.
     LeadsPassedForDisk,
+    /// Time that proofs spent at this verifier, in microseconds.
+    JudgingUs,
     /// Leadership transfers to a member that can reach more committees.
     LeadsPassedForLinks,
     /// Main blocks made.
