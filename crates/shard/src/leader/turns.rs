@@ -37,7 +37,7 @@ const STRANDED: (u32, Duration) = (4, millis(500));
 /// How long proved segments may take to reach their gatherer.
 const GATHER_TIMEOUT: Duration = millis(400);
 /// A task is slow if it takes this many hundredths of its cost. With the usual settings, a whole
-/// proof's payments have then waited over 2 s, and segments can no longer keep up with the blocks.
+/// proof's payments have then waited over 2 s.
 const SLOW_PERCENT: u32 = 140;
 /// What a task takes besides its cost, for messages and endorsements, without counting as late.
 const GRACE: Duration = millis(25);
@@ -217,9 +217,6 @@ impl Turns {
             let took = now.since(task.assigned_at.max(finished_before));
             self.form.note_proof(seat, task.cost, took);
             self.were_slow = [self.were_slow[1], took > task.cost * SLOW_PERCENT / 100 + GRACE];
-            if self.were_slow == [true; 2] {
-                self.backoff.note_trouble(now);
-            }
             if seat != context.seat {
                 self.last_took = took;
             }
