@@ -100,6 +100,29 @@ fn content_is_not_mistaken_for_the_same_content_filled_out() {
     assert!((0..leaves.len()).all(|at| !leaves[..at].contains(&leaves[at])));
 }
 
+/// Every tree of up to four leaves, and every way to leave, empty or fill each of five positions
+/// in and beyond it, and to want them.
+#[test]
+fn narrowing_agrees_with_the_tree_in_every_small_case() {
+    const POSITIONS: [Position; 5] = [0, 1, 3, 4, 9];
+    for filled in 0..16 {
+        let writes = (0..4).filter(|at| filled >> at & 1 == 1).map(|at| (at, Some(0)));
+        let (before, _) = both(0, &Vec::from_iter(writes));
+        for choices in 0..5u32.pow(POSITIONS.len() as u32) {
+            let choice = |(digit, at)| Some((at, (choices / 5u32.pow(digit) % 5).checked_sub(1)?));
+            let proved = Vec::from_iter((0..).zip(POSITIONS).filter_map(choice));
+            let leaves = proved.iter().map(|&(at, it)| (at, leaf((it & 1 == 1).then_some(1))));
+            let wanted = || proved.iter().filter(|it| it.1 & 2 == 2).map(|it| it.0);
+
+            let (leaves, mut after) = (Vec::from_iter(leaves), before.clone());
+            after.update(leaves.clone());
+            let narrowed =
+                before.multiproof(leaves.iter().map(|it| it.0)).narrow(&leaves, wanted());
+            assert_eq!(narrowed, Ok((after.multiproof(wanted()), after.root())), "{proved:?}");
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -153,6 +176,23 @@ proptest! {
         apply(&mut tree, &mut naive, &Vec::from_iter(changes.clone()));
         prop_assert_eq!(proof.root_after(&naive.leaves(positions())), Ok(naive.root()));
         prop_assert_eq!(tree.root(), naive.root());
+    }
+
+    /// Either set may be empty. Wanted leaves may be absent and beyond the tree, before the update
+    /// or after it, and the update may deepen the tree past them.
+    #[test]
+    fn a_narrowed_multiproof_is_the_one_that_the_updated_tree_gives(
+        depth in 0..4u8,
+        writes in writes(),
+        changes in collection::btree_map(position(), (content(), any::<bool>()), 0..10),
+    ) {
+        let (mut tree, mut naive) = both(depth, &writes);
+        let proof = tree.multiproof(changes.keys().copied());
+        apply(&mut tree, &mut naive, &Vec::from_iter(changes.iter().map(|(&at, it)| (at, it.0))));
+
+        let wanted = || changes.iter().filter(|(_, (_, is_wanted))| *is_wanted).map(|it| *it.0);
+        let narrowed = proof.narrow(&naive.leaves(changes.keys().copied()), wanted());
+        prop_assert_eq!(narrowed, Ok((tree.multiproof(wanted()), naive.root())));
     }
 
     /// Nodes are hashed side by side, so this fills every number of lanes.
