@@ -1,12 +1,13 @@
 //! Several real shards run a random script beside a naive model of the rules.
 //!
 //! After every step the two agree on each account, record, void and channel, and the money adds
-//! up. Every block verifies, whatever junk it was fed, and can be undone. Set `PROPTEST_CASES` to
-//! look for longer.
+//! up. Every block verifies, whole and in segments, whatever junk it was fed, and can be undone. Set
+//! `PROPTEST_CASES` to look for longer.
 
 mod inputs;
 mod naive;
 mod script;
+mod segments;
 mod world;
 
 use std::collections::BTreeSet;
@@ -74,6 +75,18 @@ fn the_scripts_reach_every_outcome() {
         "a piece that fits no block",
         "sealed by operations",
         "sealed by bytes",
+        "a proof in 1",
+        "a proof in 2",
+        "a proof in 3",
+        "a proof in 4",
+        "a proof in 5",
+        "a block that cannot be cut",
+        "an opening before a cut",
+        "a missing payee before a cut",
+        "a receipt before a cut",
+        "news of a home before a cut",
+        "something void before a cut",
+        "a flaw before a cut",
     ];
     let (mut runner, mut seen) = (TestRunner::deterministic(), BTreeSet::new());
     for _ in 0..128 {

@@ -13,6 +13,7 @@ use kedge_proof::{Proof, Segment, verify};
 use crate::{
     naive::{self, Item, Meaning, total, unhashed},
     script::{ACCOUNTS, Plan, Step},
+    segments,
 };
 
 pub(crate) type Page = (Evidence<MapPage>, Vec<(BucketId, Home)>);
@@ -170,7 +171,9 @@ impl World {
     }
 
     /// Verifies a block, compares it with the model's, anchors it and posts its bundles.
-    fn sealed(&mut self, at: usize, Sealed { block, witness, .. }: Sealed) {
+    fn sealed(&mut self, at: usize, sealed: Sealed) {
+        self.seen.extend(segments::check(&self.ledger, &sealed, self.shards[at].state.sealed()));
+        let Sealed { block, witness, .. } = sealed;
         let (genesis, header) = (&self.ledger.genesis, block.header);
         let segments = vec![Segment::whole(block.pieces.clone(), witness)];
         let endorsements = self.ledger.endorse(&header);
