@@ -8,6 +8,7 @@ mod evidence;
 mod header;
 mod inputs;
 mod moves;
+mod segments;
 mod witness;
 
 use kedge_ledger::{

@@ -111,7 +111,7 @@ fn at_the_edge(invent: impl Fn(&mut Witness, u64)) {
     assert_eq!(outcomes, [Err(executed), Err(Rejection::ImpossibleState)]);
 }
 
-fn root_of(witness: &Witness) -> Hash {
+pub(crate) fn root_of(witness: &Witness) -> Hash {
     let groups = witness.accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket());
     let mut buckets = Vec::new();
     for (group, bucket) in groups.zip(&witness.buckets) {
