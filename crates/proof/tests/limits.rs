@@ -1,10 +1,12 @@
 //! A block that is exactly at a limit is made and verified. One unit more starts the next.
 
+use std::collections::BTreeSet;
+
 use kedge_ledger::{
     Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, State, Void,
     testing::{Fixture, Setup, account, shard, transfer},
 };
-use kedge_proof::{Proof, Segment, verify};
+use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span, verify};
 
 fn ledger(limits: Limits) -> Fixture {
     Setup { limits, ..Setup::new(2, [u64::MAX, 0]) }.build()
@@ -15,12 +17,17 @@ fn payments(ledger: &Fixture, first: u64, count: u64) -> Input {
     ledger.orders((first..first + count).map(|nonce| Order::Pay(transfer(0, nonce, 1, 1))))
 }
 
-fn assert_verifies(ledger: &Fixture, Sealed { block, witness, .. }: &Sealed) {
-    let (header, segments) =
-        (block.header, vec![Segment::whole(block.pieces.clone(), witness.clone())]);
-    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments };
-    let proof = Proof::decode(&proof.encode()).unwrap();
-    assert_eq!(verify(&ledger.genesis, header.prior_root, proof).map(|it| *it), Ok(header));
+/// Whole, and in as many segments as it can have.
+fn assert_verifies(ledger: &Fixture, Sealed { block, witness, flaws }: &Sealed) {
+    let (header, pieces) = (block.header, Span::whole(block).end);
+    for count in BTreeSet::from([1, pieces.min(MAX_SEGMENTS as u32)]) {
+        let span = |nth| Span { start: nth * pieces / count, end: (nth + 1) * pieces / count };
+        let cut = |nth| Segment::cut(&ledger.genesis, block, witness, flaws, span(nth));
+        let (endorsements, segments) = (ledger.endorse(&header), (0..count).map(cut).collect());
+        let proof = Proof { header, endorsements, enrolment: None, segments };
+        let proof = Proof::decode(&proof.encode()).unwrap();
+        assert_eq!(verify(&ledger.genesis, header.prior_root, proof).map(|it| *it), Ok(header));
+    }
     assert!(Format::decode(&block.encode()).as_ref() == Ok(block));
 }
 
@@ -84,7 +91,9 @@ fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
     let pay = |nonce| Order::Pay(transfer(0, nonce, nonce + 1, 1));
     let inputs =
         (0..operations / batch).map(|nth| ledger.orders((nth * batch..).take(MAX_BATCH).map(pay)));
-    state.execute(&ledger.genesis, ledger.piece(inputs)).unwrap();
+    for input in inputs {
+        state.execute(&ledger.genesis, ledger.piece([input])).unwrap();
+    }
 
     let one_more = ledger.piece([ledger.open([account(1)])]);
     let sealed = state.execute(&ledger.genesis, one_more).unwrap().sealed.unwrap();

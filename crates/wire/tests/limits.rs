@@ -1,0 +1,40 @@
+//! The longest proof that any block can need fits in a message.
+
+use kedge_ledger::{
+    BUCKETS, BucketId, BucketWitness, Hash, Limits, MAX_OPERATIONS, MAX_SHARDS, Sealed, ShardId,
+    encoded_length,
+    testing::{Setup, shard, transfer},
+};
+use kedge_proof::{MAX_SEGMENTS, Proof, Segment};
+use kedge_wire::Traffic;
+
+/// An upper bound, in which no two accounts share a hash. A real block of that size would take
+/// minutes to build, and the bound holds however it is cut.
+#[test]
+fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
+    let ledger = Setup::new(1, [1]).build();
+    let payment = ledger.pay(transfer(0, 0, 0, 1));
+    let Sealed { block, mut witness, .. } = ledger.block(&mut ledger.origin(shard(0)), [payment]);
+
+    // What every segment has again: all the channels, all the buckets, and a hash above each.
+    let entry = witness.accounts.remove(0);
+    witness.books.channels =
+        ShardId::first(MAX_SHARDS).map(|it| witness.books.channel(it)).collect();
+    witness.proof.siblings = vec![Hash::EMPTY; BUCKETS];
+    witness.buckets = vec![BucketWitness::clone(&witness.buckets[0]); BUCKETS];
+    witness.buckets.iter_mut().for_each(|it| it.proof.siblings = vec![Hash::EMPTY]);
+    let segment = Segment { intermediate_root: Some(Hash::EMPTY), pieces: Vec::new(), witness };
+    let frame = Proof {
+        header: block.header,
+        endorsements: ledger.endorse(&block.header),
+        enrolment: Some(ledger.enrolment(shard(0))),
+        segments: vec![segment; MAX_SEGMENTS],
+    };
+
+    // An operation looks at two accounts at most, and is in only one segment.
+    let path = u64::from(BucketId::SLOTS.ilog2()) * encoded_length(&Hash::EMPTY);
+    let accounts = 2 * MAX_OPERATIONS as u64 * (encoded_length(&entry) + path);
+    let longest = encoded_length(&frame) + accounts + Limits::MAX.block_bytes;
+    let envelope = 1 << 20;
+    assert!(longest + envelope <= Traffic::Bulk.max_message_bytes() as u64, "{longest} bytes");
+}
