@@ -11,6 +11,9 @@
 //!   executing again can catch them.
 //! - **The forger's work is checked too.** Valid blocks that it builds must be accepted once the
 //!   committee signs them, like every honest block. Its hashes are right: only its lies are wrong.
+//!
+//! Honest blocks and forged ones alike are cut into segments more often than not. The prover's own
+//! code cuts the honest ones, and the forger cuts its blocks from whole states.
 
 mod bytes;
 mod forger;
@@ -21,6 +24,7 @@ mod moves;
 mod orders;
 mod receipts;
 mod report;
+mod segments;
 mod vault;
 mod witnesses;
 
@@ -103,6 +107,19 @@ enum Outcome {
     Panicked,
 }
 
+/// One tampered proof, once it has been judged.
+#[derive(Clone, Copy)]
+struct Trial {
+    outcome: Outcome,
+    expected: Expected,
+    /// Whether the proof had more than one segment.
+    is_cut: bool,
+}
+
+fn is_cut(proof: &Proof) -> bool {
+    proof.segments.len() > 1
+}
+
 /// Gives the verifier what it gets in life: the genesis, a root and some bytes.
 fn judge(genesis: &Genesis, prior_root: Hash, bytes: &[u8]) -> Outcome {
     let judge = || match Proof::decode(bytes).map(|proof| verify(genesis, prior_root, proof)) {
@@ -133,7 +150,8 @@ impl<'a> Batch<'a> {
         for scene in &history.scenes {
             report.count_honest(scene, history.judge(&scene.honest()));
             if let Some(lawful) = Forger::new(&history, scene, random).keep_the_rules() {
-                report.count_control(history.judge(&history.endorsed(lawful)));
+                let lawful = history.endorsed(lawful);
+                report.count_control(&lawful.proof, history.judge(&lawful));
             }
         }
         history
@@ -144,8 +162,8 @@ impl<'a> Batch<'a> {
         let (kind, turn) = (&kinds[(case % count) as usize], case / count);
         for _ in 0..HISTORIES_PER_CASE {
             for _ in 0..DRAWS_PER_HISTORY {
-                if let Some((outcome, expected)) = self.attempt(kind, turn) {
-                    return self.report.count_case(kind.name, case, outcome, expected(outcome));
+                if let Some(trial) = self.attempt(kind, turn) {
+                    return self.report.count_case(kind.name, case, trial);
                 }
                 self.report.count_redraw(kind.name);
             }
@@ -155,34 +173,41 @@ impl<'a> Batch<'a> {
     }
 
     /// Attacks a random block, unless the attack does not apply to it or changes nothing.
-    fn attempt(&mut self, kind: &Kind, turn: u64) -> Option<(Outcome, Expected)> {
+    fn attempt(&mut self, kind: &Kind, turn: u64) -> Option<Trial> {
         let Self { random, history, report } = self;
         let scene = history.scenes.choose(random)?;
         let forge = |forge: kind::Forge, random: &mut Random| {
             forge(Forger::new(history, scene, random)).filter(|it| *it != scene.honest())
         };
+        let trial = |forgery: Forgery, expected| Trial {
+            outcome: history.judge(&forgery),
+            expected,
+            is_cut: is_cut(&forgery.proof),
+        };
         match kind.attack {
             Attack::Bytes(damage) => {
                 let bytes = damage(&scene.proof, random)?;
                 let outcome = judge(&history.ledger.genesis, scene.prior_root(), &bytes);
-                Some((outcome, kind::ANY_REASON))
+                Some(Trial { outcome, expected: kind::ANY_REASON, is_cut: is_cut(&scene.proof) })
             }
-            Attack::Signatures(how, expected) => {
-                Some((history.judge(&forge(how, random)?), expected))
+            Attack::Undecodable(how) => {
+                Some(trial(history.endorsed(forge(how, random)?), |it| it == Outcome::Undecodable))
             }
+            Attack::Signatures(how, expected) => Some(trial(forge(how, random)?, expected)),
             Attack::Invalid(how, expected) if turn % 4 != 3 => {
                 let forgery = history.endorsed(forge(how, random)?);
-                (forgery != scene.honest()).then(|| (history.judge(&forgery), expected))
+                (forgery != scene.honest()).then(|| trial(forgery, expected))
             }
             Attack::Invalid(how, _) => {
                 let forgery = unendorsed(history, scene, forge(how, random)?, random);
-                Some((history.judge(&forgery), kind::NOT_ENDORSED))
+                Some(trial(forgery, kind::NOT_ENDORSED))
             }
             Attack::Uncommitted(how) => {
                 let forgery = forge(how, random)?;
-                report.count_control(history.judge(&history.endorsed(forgery.clone())));
+                let control = history.endorsed(forgery.clone());
+                report.count_control(&control.proof, history.judge(&control));
                 let forgery = unendorsed(history, scene, forgery, random);
-                Some((history.judge(&forgery), kind::NOT_ENDORSED))
+                Some(trial(forgery, kind::NOT_ENDORSED))
             }
         }
     }

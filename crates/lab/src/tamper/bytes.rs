@@ -38,20 +38,24 @@ fn splice(proof: &Proof, random: &mut Random) -> Option<Vec<u8>> {
     })
 }
 
-/// The bucket map is nine tenths of a small proof, so most draws that land in it are made again.
+/// Bucket maps are nine tenths of a small proof, so most draws that land in one are made again.
 fn damage(
     proof: &Proof,
     random: &mut Random,
     how: impl FnOnce(&mut Vec<u8>, usize, &mut Random),
 ) -> Option<Vec<u8>> {
-    let (honest, witness) = (proof.encode(), &proof.segments[0].witness);
-    let books = &witness.books;
-    let map_start = honest.len() as u64 - encoded_length(witness)
-        + encoded_length(&(books.shard, books.height));
-    let map = map_start..map_start + encoded_length(&books.map);
+    let honest = proof.encode();
+    let (mut maps, mut end) = (Vec::new(), honest.len() as u64);
+    for segment in proof.segments.iter().rev() {
+        let books = &segment.witness.books;
+        let start =
+            end - encoded_length(&segment.witness) + encoded_length(&(books.shard, books.height));
+        maps.push(start..start + encoded_length(&books.map));
+        end -= encoded_length(segment);
+    }
     let at = loop {
         let at = random.random_range(0..honest.len());
-        if !map.contains(&(at as u64)) || random.random_ratio(1, 100) {
+        if !maps.iter().any(|map| map.contains(&(at as u64))) || random.random_ratio(1, 100) {
             break at;
         }
     };

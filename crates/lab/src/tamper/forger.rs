@@ -8,12 +8,12 @@ use kedge_ledger::{
     Ticket, Transfer, bundles, testing::Fixture,
 };
 use kedge_merkle::Tree;
-use kedge_proof::{Proof, Segment};
+use kedge_proof::{MAX_SEGMENTS, Proof, Segment};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     Random,
-    history::{History, Scene, source},
+    history::{History, Scene, random_cuts, source},
     vault::Vault,
 };
 
@@ -40,6 +40,13 @@ pub(super) struct Forger<'a> {
     pub(super) records: Vec<Record>,
     /// The honest pieces that are still to come.
     pub(super) rest: VecDeque<Piece<Checked>>,
+    /// The cuts that the attack needs: how many pieces come before each, and the state that is said
+    /// to be there.
+    cuts: Vec<(usize, Vault)>,
+    /// How many pieces come before the segment that an attack on a witness is to be made in.
+    pub(super) earlier: usize,
+    /// The true state at the start of that segment.
+    pub(super) start: Vault,
 }
 
 impl<'a> Forger<'a> {
@@ -55,8 +62,14 @@ impl<'a> Forger<'a> {
             pieces: Vec::new(),
             records: Vec::new(),
             rest: scene.pieces.iter().cloned().collect(),
+            cuts: Vec::new(),
+            earlier: 0,
+            start: scene.prior.clone(),
         };
         forger.advance(cut);
+        if forger.random.random() {
+            (forger.earlier, forger.start) = (cut, forger.vault.clone());
+        }
         forger
     }
 
@@ -65,6 +78,26 @@ impl<'a> Forger<'a> {
         (self.vault, self.prior) = (prior.clone(), prior);
         self.pieces.clear();
         self.records.clear();
+    }
+
+    /// Begins a segment from `state`, where it should have begun from [`start`](Self::start).
+    pub(super) fn resume(&mut self, state: Vault) {
+        if self.earlier == 0 {
+            self.restart(state);
+        } else {
+            self.vault = state;
+            self.cut();
+        }
+    }
+
+    /// Ends a segment here. The next is said to start from the vault as it now stands.
+    pub(super) fn cut(&mut self) {
+        self.cuts.push((self.pieces.len(), self.vault.clone()));
+    }
+
+    /// Adds a piece with no inputs, which is enough to make a segment.
+    pub(super) fn idle(&mut self) {
+        self.execute(self.ledger.piece([]));
     }
 
     /// Executes the rest of the honest pieces.
@@ -143,26 +176,16 @@ impl<'a> Forger<'a> {
         fits.then(|| self.seal_at_any_size())
     }
 
-    /// The witness is the one that the verifier will ask for, so that no lie is given away by an
+    /// The witnesses are those that the verifier will ask for, so that no lie is given away by an
     /// account too many or too few. The signatures are still those of the honest header.
-    pub(super) fn seal_at_any_size(self) -> Forgery {
+    pub(super) fn seal_at_any_size(mut self) -> Forgery {
         let genesis = &self.ledger.genesis;
-        let (mut truth, mut true_records, mut touched) = (self.prior.clone(), vec![], vec![]);
-        for (records, ids) in self.pieces.iter().filter_map(|it| truth.execute(genesis, it.clone()))
-        {
-            true_records.extend(records);
-            touched.extend(ids);
-        }
+        let (segments, truth, true_records) = self.segments();
         // A lie that is in the state alone has to be caught by the later fields of the header.
         let hides = truth.accounts != self.vault.accounts && self.random.random();
         let records = if hides { true_records } else { self.records };
 
-        let bare = |Piece { time, busy, inputs }: Piece<Checked>| Piece {
-            time,
-            busy,
-            inputs: inputs.into_iter().map(Checked::into_input).collect(),
-        };
-        let pieces: Vec<Piece> = self.pieces.into_iter().map(bare).collect();
+        let pieces: Vec<Piece> = self.pieces.iter().map(bare).collect();
         let header = Header {
             state: self.vault.next_summary(),
             inputs: list(&pieces).root(),
@@ -174,7 +197,7 @@ impl<'a> Forger<'a> {
             header,
             endorsements: self.scene.proof.endorsements.clone(),
             enrolment: self.scene.proof.enrolment.clone(),
-            segments: vec![Segment::whole(pieces, self.prior.witness(touched))],
+            segments,
         };
         Forgery { prior_root: header.prior_root, proof }
     }
@@ -251,6 +274,55 @@ impl<'a> Forger<'a> {
         self.history.bundles.iter().filter(suits).choose(self.random).cloned()
     }
 
+    /// Where each segment starts, and from which state if the attack says so. Besides the attack's
+    /// cuts there are some at random.
+    fn choose_cuts(&mut self) -> Vec<(usize, Option<Vault>)> {
+        let room = (MAX_SEGMENTS - 1).saturating_sub(self.cuts.len());
+        let more = if self.pieces.iter().any(Piece::moves_buckets) {
+            Vec::new()
+        } else if self.cuts.is_empty() && self.pieces.len() == self.scene.pieces.len() {
+            // An attack that has changed nothing must give the very proof that it started from.
+            self.scene.starts().split_off(1)
+        } else {
+            random_cuts(self.pieces.len(), room, self.random)
+        };
+        let mut cuts = vec![(0, None)];
+        cuts.extend(self.cuts.drain(..).map(|(at, state)| (at, Some(state))));
+        for at in more {
+            if cuts.iter().all(|cut| cut.0 != at) {
+                cuts.push((at, None));
+            }
+        }
+        cuts.sort_by_key(|cut| cut.0);
+        cuts
+    }
+
+    /// Executes each segment by the rules, from the state that it is said to start from. Gives the
+    /// segments, the state after the last, and the records of all.
+    fn segments(&mut self) -> (Vec<Segment>, Vault, Vec<Record>) {
+        let (mut segments, mut state, mut records) = (Vec::new(), self.prior.clone(), Vec::new());
+        let mut cuts = self.choose_cuts().into_iter().peekable();
+        while let Some((first, said)) = cuts.next() {
+            let end = cuts.peek().map_or(self.pieces.len(), |next| next.0);
+            state = said.unwrap_or(state);
+            let is_later = !segments.is_empty();
+            let start = if is_later { state.midway() } else { state.clone() };
+            let mut touched = Vec::new();
+            for piece in &self.pieces[first..end] {
+                let executed = state.execute(&self.ledger.genesis, piece.clone());
+                let (more, ids) = executed.unwrap_or_default();
+                records.extend(more);
+                touched.extend(ids);
+            }
+            segments.push(Segment {
+                intermediate_root: is_later.then(|| start.root()),
+                pieces: self.pieces[first..end].iter().map(bare).collect(),
+                witness: start.witness(touched),
+            });
+        }
+        (segments, state, records)
+    }
+
     fn advance(&mut self, pieces: usize) {
         for piece in self.rest.drain(..pieces).collect::<Vec<_>>() {
             self.execute(piece);
@@ -279,6 +351,11 @@ impl<'a> Forger<'a> {
 /// The tree over a list.
 pub(super) fn list<T: Format>(items: &[T]) -> Tree {
     items.iter().map(T::leaf).collect()
+}
+
+fn bare(piece: &Piece<Checked>) -> Piece {
+    let Piece { time, busy, inputs } = piece.clone();
+    Piece { time, busy, inputs: inputs.into_iter().map(Checked::into_input).collect() }
 }
 
 fn count(tally: &mut Tally, receipt: Receipt) -> Sequence {

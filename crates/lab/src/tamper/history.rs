@@ -6,7 +6,7 @@ use kedge_ledger::{
     SecretKey, ShardId, State, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
-use kedge_proof::{Proof, Segment};
+use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
@@ -45,6 +45,20 @@ impl Scene {
     /// The proof as it is, with nothing forged yet.
     pub(super) fn honest(&self) -> Forgery {
         Forgery { prior_root: self.prior_root(), proof: self.proof.clone() }
+    }
+
+    /// The index of the first piece of each segment.
+    pub(super) fn starts(&self) -> Vec<usize> {
+        starts(&self.proof)
+    }
+
+    /// The state that the segment at `index` starts from.
+    pub(super) fn state_before(&self, genesis: &Genesis, index: usize) -> Vault {
+        let mut state = self.prior.clone();
+        for piece in &self.pieces[..self.starts()[index]] {
+            state.execute(genesis, piece.clone());
+        }
+        if index == 0 { state } else { state.midway() }
     }
 }
 
@@ -116,12 +130,19 @@ impl History {
     fn scene(
         &self,
         prior: Vault,
-        Sealed { block, witness, .. }: Sealed,
+        Sealed { block, witness, flaws }: Sealed,
         random: &mut Random,
     ) -> Scene {
         let (ledger, header) = (&self.ledger, block.header);
         let is_late = ledger.genesis.registry.committee(header.shard()).is_none();
         let enrols = is_late || random.random_ratio(1, 8);
+        let cuts = random_cuts(block.pieces.len(), MAX_SEGMENTS - 1, random);
+        let bounds = [&[0][..], &cuts, &[block.pieces.len()]].concat();
+        let segment = |&[start, end]: &[usize; 2]| {
+            let span = Span { start: start as u32, end: end as u32 };
+            Segment::cut(&ledger.genesis, &block, &witness, &flaws, span)
+        };
+        let segments = bounds.array_windows().map(segment).collect();
         Scene {
             prior,
             pieces: check_pieces(&ledger.genesis, block.pieces.clone()),
@@ -130,7 +151,7 @@ impl History {
                 header,
                 endorsements: ledger.endorse(&header),
                 enrolment: enrols.then(|| ledger.enrolment(header.shard())),
-                segments: vec![Segment::whole(block.pieces, witness)],
+                segments,
             },
         }
     }
@@ -191,6 +212,25 @@ impl History {
 /// The shard that sent a bundle.
 pub(super) fn source(evidence: &Evidence<Bundle>) -> ShardId {
     evidence.anchor.header.shard()
+}
+
+/// The index of the first piece of each of a proof's segments.
+pub(super) fn starts(proof: &Proof) -> Vec<usize> {
+    let advance = |next: &mut usize, segment: &Segment| {
+        Some(std::mem::replace(next, *next + segment.pieces.len()))
+    };
+    proof.segments.iter().scan(0, advance).collect()
+}
+
+/// At most `most` places between these many pieces, in order. A third of the time there are none.
+pub(super) fn random_cuts(pieces: usize, most: usize, random: &mut Random) -> Vec<usize> {
+    if most == 0 || random.random_ratio(1, 3) {
+        return Vec::new();
+    }
+    let count = random.random_range(1..=most);
+    let mut cuts = (1..pieces).sample(random, count);
+    cuts.sort_unstable();
+    cuts
 }
 
 fn setup(random: &mut Random) -> Setup {

@@ -2,7 +2,9 @@
 
 use kedge_proof::Proof;
 
-use super::{Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, witnesses};
+use super::{
+    Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, segments, witnesses,
+};
 
 /// The [`Expected`] for a pattern over rejections, with every variant in scope.
 macro_rules! rejected {
@@ -41,6 +43,8 @@ pub(super) struct Kind {
 pub(super) enum Attack {
     /// The encoding is damaged. Each value has one encoding, so it is no longer the same proof.
     Bytes(fn(&Proof, &mut Random) -> Option<Vec<u8>>),
+    /// The block is valid and signed, and its proof is one that no decoder may read.
+    Undecodable(Forge),
     /// The signatures, or the keys that they are checked with, are not the committee's.
     Signatures(Forge, Expected),
     /// The block does not follow from the prior root, whoever signs it.
@@ -67,6 +71,14 @@ pub(super) const ANY_REASON: Expected =
 
 /// Every kind.
 pub(super) fn all() -> Vec<Kind> {
-    [bytes::KINDS, orders::KINDS, receipts::KINDS, moves::KINDS, witnesses::KINDS, headers::KINDS]
-        .concat()
+    [
+        bytes::KINDS,
+        orders::KINDS,
+        receipts::KINDS,
+        moves::KINDS,
+        witnesses::KINDS,
+        headers::KINDS,
+        segments::KINDS,
+    ]
+    .concat()
 }

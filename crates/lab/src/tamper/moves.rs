@@ -26,12 +26,17 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("adoption/account repeated", |it| adopt_falsely(it, repeat), NOT_AS_SENT),
     Kind::invalid("adoption/account lost", |it| adopt_falsely(it, lose), NOT_AS_SENT),
     Kind { name: "adoption/valid but not committed", attack: Attack::Uncommitted(adopt) },
+    Kind::invalid("segments/hand-over in the first", |it| cut_after(it, departure), INDIVISIBLE),
+    Kind::invalid("segments/hand-over in a later one", |it| cut_before(it, departure), INDIVISIBLE),
+    Kind::invalid("segments/adoption in the first", |it| cut_after(it, adoption), INDIVISIBLE),
+    Kind::invalid("segments/adoption in a later one", |it| cut_before(it, adoption), INDIVISIBLE),
 ];
 
 /// The forger may own up to the true records, and hide the move in its state.
 const VOID: Expected = rejected!(Mismatch(Records | Map));
 /// The lie is in the witness as well, or only in the state after the block.
 const NOT_AS_SENT: Expected = rejected!(HandOver(_) | Mismatch(Buckets));
+const INDIVISIBLE: Expected = rejected!(Indivisible);
 
 type Accounts = BTreeMap<AccountId, Account>;
 /// Changes a bucket, starting from this account, and leaves its total as it was.
@@ -169,4 +174,37 @@ fn adopt_falsely(mut forger: Forger, lie: Lie) -> Option<Forgery> {
         *witness = prior.witness(witness.accounts.iter().map(|it| it.0));
     }
     Some(forgery)
+}
+
+/// Starts the block afresh, and gives an input that moves a bucket.
+type Mover = fn(&mut Forger) -> Option<Input>;
+
+fn departure(forger: &mut Forger) -> Option<Input> {
+    begin(forger).map(|(_, order)| order)
+}
+
+fn adoption(forger: &mut Forger) -> Option<Input> {
+    let (_, prior, bundle) = arrival(forger)?;
+    forger.restart(prior);
+    Some(bundle)
+}
+
+/// The block would be valid if it were proved whole.
+fn cut_after(mut forger: Forger, mover: Mover) -> Option<Forgery> {
+    let input = mover(&mut forger)?;
+    forger.execute(forger.ledger.piece([input]));
+    forger.cut();
+    forger.idle();
+    forger.seal()
+}
+
+/// The move comes first in its segment. It follows nothing at all, or else a payment, after which
+/// it would be too late for a hand-over in a whole block.
+fn cut_before(mut forger: Forger, mover: Mover) -> Option<Forgery> {
+    let input = mover(&mut forger)?;
+    let payment = forger.payment().filter(|_| forger.random.random());
+    forger.execute(forger.ledger.piece(payment.map(|it| forger.ledger.pay(it))));
+    forger.cut();
+    forger.execute(forger.ledger.piece([input]));
+    forger.seal()
 }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, fmt};
 
 use kedge_ledger::{Delivery, QuorumError, Receipt, Record};
-use kedge_proof::Rejection;
+use kedge_proof::{Proof, Rejection};
 use serde::Serialize;
 
-use super::{Outcome, Scene};
+use super::{Outcome, Scene, Trial, is_cut};
 use crate::Findings;
 
 /// The findings of a run.
@@ -14,7 +14,9 @@ use crate::Findings;
 pub struct Report {
     /// Tampered proofs that were judged.
     pub cases: u64,
-    /// Those that were accepted.
+    /// Those that had more than one segment.
+    pub cases_in_segments: u64,
+    /// Cases that were accepted.
     pub accepted: u64,
     /// Those that were rejected for a reason that their kind does not allow, and those that could
     /// not be built at all.
@@ -23,8 +25,12 @@ pub struct Report {
     pub panics: u64,
     /// Honest blocks that were judged.
     pub honest: u64,
+    /// Those that had more than one segment.
+    pub honest_in_segments: u64,
     /// Valid blocks that the forger built and the committee signed.
     pub controls: u64,
+    /// Those that had more than one segment.
+    pub controls_in_segments: u64,
     /// Honest blocks and controls that were not accepted.
     pub honest_rejected: u64,
     /// What happened in the honest blocks.
@@ -38,6 +44,8 @@ pub struct Report {
 /// What came of the cases of one kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Tally {
+    /// How many had more than one segment.
+    pub in_segments: u64,
     /// How many were accepted.
     pub accepted: u64,
     /// How many caused a panic.
@@ -54,27 +62,27 @@ pub struct Tally {
 impl Report {
     pub(super) fn count_honest(&mut self, scene: &Scene, outcome: Outcome) {
         self.honest += 1;
+        self.honest_in_segments += u64::from(is_cut(&scene.proof));
         self.count_valid(outcome);
         for record in &scene.records {
             *self.honest_records.entry(record_name(record)).or_default() += 1;
         }
     }
 
-    pub(super) fn count_control(&mut self, outcome: Outcome) {
+    pub(super) fn count_control(&mut self, proof: &Proof, outcome: Outcome) {
         self.controls += 1;
+        self.controls_in_segments += u64::from(is_cut(proof));
         self.count_valid(outcome);
     }
 
-    pub(super) fn count_case(
-        &mut self,
-        kind: &'static str,
-        case: u64,
-        outcome: Outcome,
-        is_expected: bool,
-    ) {
+    pub(super) fn count_case(&mut self, kind: &'static str, case: u64, trial: Trial) {
+        let Trial { outcome, expected, is_cut } = trial;
+        let is_expected = expected(outcome);
         self.cases += 1;
+        self.cases_in_segments += u64::from(is_cut);
         *self.kinds.entry(kind).or_default() += 1;
         let tally = self.outcomes.entry(kind).or_default();
+        tally.in_segments += u64::from(is_cut);
         if !is_expected {
             tally.first_failure.get_or_insert(case);
         }
@@ -107,16 +115,20 @@ impl Report {
 
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.cases += other.cases;
+        self.cases_in_segments += other.cases_in_segments;
         self.accepted += other.accepted;
         self.unexpected += other.unexpected;
         self.panics += other.panics;
         self.honest += other.honest;
+        self.honest_in_segments += other.honest_in_segments;
         self.controls += other.controls;
+        self.controls_in_segments += other.controls_in_segments;
         self.honest_rejected += other.honest_rejected;
         add_counts(&mut self.honest_records, other.honest_records);
         add_counts(&mut self.kinds, other.kinds);
         for (kind, other) in other.outcomes {
             let tally = self.outcomes.entry(kind).or_default();
+            tally.in_segments += other.in_segments;
             tally.accepted += other.accepted;
             tally.panics += other.panics;
             tally.redrawn += other.redrawn;
@@ -154,6 +166,8 @@ impl fmt::Display for Report {
             self;
         writeln!(out, "\n{cases} tampered: {accepted} accepted, {unexpected} not as expected")?;
         writeln!(out, "{honest} honest and {controls} controls: {honest_rejected} rejected")?;
+        let valid = self.honest_in_segments + self.controls_in_segments;
+        writeln!(out, "in segments: {} tampered, {valid} valid", self.cases_in_segments)?;
         writeln!(out, "{panics} panics")
     }
 }

@@ -16,6 +16,13 @@ fn no_tampered_block_is_accepted_and_no_honest_one_rejected() {
     assert_eq!((report.cases, report.kinds.len()), (3000, kind::all().len()));
     assert_eq!(report.honest_records.len(), 8, "every sort of record: {:?}", report.honest_records);
     assert!(report.controls > report.honest / 2);
+    for (in_segments, all) in [
+        (report.cases_in_segments, report.cases),
+        (report.honest_in_segments, report.honest),
+        (report.controls_in_segments, report.controls),
+    ] {
+        assert!((all / 4..all * 3 / 4).contains(&in_segments), "{in_segments} of {all} are cut");
+    }
 }
 
 #[test]

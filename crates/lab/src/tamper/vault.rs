@@ -82,6 +82,12 @@ impl Vault {
         Summary { height: summary.height.next(), ..summary }
     }
 
+    /// This state as a later segment starts from it, which is with its block's height.
+    pub(super) fn midway(&self) -> Self {
+        let books = Books { height: self.books.height.next(), ..self.books.clone() };
+        Self { books, ..self.clone() }
+    }
+
     pub(super) fn root(&self) -> Hash {
         self.books.summary(self.trees().1.root()).root()
     }

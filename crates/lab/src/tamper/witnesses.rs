@@ -2,6 +2,7 @@
 //!
 //! In most, the forger executes a block on a false state, in which an account is hidden or a
 //! phantom holds money. It then tries to dress the true state's hashes up as a witness of that.
+//! The false state is the one before the block, or the one at a cut between two segments.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use kedge_ledger::{
 use kedge_merkle::{MAX_DEPTH, Multiproof};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Forger, Forgery, Kind, kind::rejected, vault::Vault};
+use super::{Forger, Forgery, Kind, Random, history::starts, kind::rejected, vault::Vault};
 
 pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("absence/claimed", claim_absent, rejected!(PriorRoot)),
@@ -35,52 +36,65 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("merkle/impossible state", impossible_state, rejected!(ImpossibleState)),
 ];
 
-/// A block that was executed on a false state, and the one account in which that state is false.
-struct Lie<'a> {
+/// A segment that was executed on a false state, and the one account in which that state is false.
+struct Lie {
     forgery: Forgery,
-    truth: &'a Vault,
+    /// The index of the segment.
+    segment: usize,
+    truth: Vault,
     id: AccountId,
     claimed: Option<Account>,
 }
 
-impl<'a> Lie<'a> {
+impl Lie {
+    /// The segment names the true root, so that only its witness can give it away.
+    fn seal(forger: Forger, id: AccountId, claimed: Option<Account>) -> Option<Self> {
+        let (truth, earlier) = (forger.start.clone(), forger.earlier);
+        let mut forgery = forger.seal()?;
+        let segment = starts(&forgery.proof).binary_search(&earlier).ok()?;
+        if let Some(root) = &mut forgery.proof.segments[segment].intermediate_root {
+            *root = truth.midway().root();
+        }
+        Some(Self { forgery, segment, truth, id, claimed })
+    }
+
     /// The account is opened again, which wipes out its money and lets its orders be replayed.
-    fn hide(mut forger: Forger<'a>, id: AccountId) -> Option<Self> {
-        let (truth, mut prior) = (&forger.scene.prior, forger.scene.prior.clone());
+    fn hide(mut forger: Forger, id: AccountId) -> Option<Self> {
+        let mut prior = forger.start.clone();
         prior.accounts.remove(&id)?;
-        forger.restart(prior);
+        forger.resume(prior);
         forger.execute(forger.ledger.piece([forger.ledger.open([id])]));
-        Some(Self { forgery: forger.seal()?, truth, id, claimed: None })
+        Self::seal(forger, id, None)
     }
 
     /// The account at `id` is said to be `phantom`, and the owner of `signer` spends from it.
     fn conjure(
-        mut forger: Forger<'a>,
+        mut forger: Forger,
         id: AccountId,
         phantom: Account,
         signer: AccountId,
     ) -> Option<Self> {
-        let (truth, mut prior) = (&forger.scene.prior, forger.scene.prior.clone());
-        if truth.elsewhere(id).is_some() || truth.account(id) == Some(phantom) {
+        let mut prior = forger.start.clone();
+        if prior.elsewhere(id).is_some() || prior.account(id) == Some(phantom) {
             return None;
         }
         prior.accounts.insert(id, Account { balance: Amount::ZERO, ..phantom });
         prior.credit(id, phantom.balance);
-        forger.restart(prior);
+        forger.resume(prior);
         // A payee on another shard needs no witness.
-        let payee = forger.payee(id).filter(|&payee| truth.elsewhere(payee).is_some())?;
+        let payee = forger.payee(id).filter(|&payee| forger.start.elsewhere(payee).is_some())?;
         let reference = Reference::default();
         let spend =
             Transfer { payer: id, nonce: phantom.nonce, payee, amount: phantom.balance, reference };
         let orders = Orders(vec![Order::Pay(spend)]);
         let signed = forger.ledger.sign(orders, &forger.ledger.keys.owner(signer));
         forger.execute(forger.ledger.piece([Input::Orders(signed)]));
-        Some(Self { forgery: forger.seal()?, truth, id, claimed: Some(phantom) })
+        Self::seal(forger, id, Some(phantom))
     }
 
-    /// The accounts that the block looks at.
+    /// The accounts that the segment looks at.
     fn touched(&self) -> impl Iterator<Item = AccountId> {
-        self.forgery.proof.segments[0].witness.accounts.iter().map(|entry| entry.0)
+        self.forgery.proof.segments[self.segment].witness.accounts.iter().map(|entry| entry.0)
     }
 
     /// Offers the true witness of those accounts, once `dress` has worked the lie into it. It is
@@ -98,19 +112,26 @@ impl<'a> Lie<'a> {
         self.dressed(|witness, index| witness.accounts[index].1 = claimed)
     }
 
-    fn with(mut self, witness: Witness) -> Forgery {
-        self.forgery.proof.segments[0].witness = witness;
+    fn with(mut self, mut witness: Witness) -> Forgery {
+        let segment = &mut self.forgery.proof.segments[self.segment];
+        witness.books.height = segment.witness.books.height;
+        segment.witness = witness;
         self.forgery
     }
 }
 
-/// An account that existed before the block.
+/// An account that existed before the segment.
 fn veteran(forger: &mut Forger) -> Option<(AccountId, Account)> {
-    forger.scene.prior.accounts.iter().map(|(id, it)| (*id, *it)).choose(forger.random)
+    forger.start.accounts.iter().map(|(id, it)| (*id, *it)).choose(forger.random)
+}
+
+fn any_witness<'a>(forgery: &'a mut Forgery, random: &mut Random) -> &'a mut Witness {
+    let index = random.random_range(0..forgery.proof.segments.len());
+    &mut forgery.proof.segments[index].witness
 }
 
 /// Conjures money at `id`, for whoever would own that account.
-fn enrich<'a>(forger: Forger<'a>, id: AccountId) -> Option<Lie<'a>> {
+fn enrich(forger: Forger, id: AccountId) -> Option<Lie> {
     let balance = Amount(forger.random.random_range(1..1 << 40));
     let phantom = Account::new(forger.ledger.keys.owner(id).public(), balance);
     Lie::conjure(forger, id, phantom, id)
@@ -132,7 +153,7 @@ fn leave_out(mut forger: Forger) -> Option<Forgery> {
 fn shrink_tree(mut forger: Forger) -> Option<Forgery> {
     let (id, _) = veteran(&mut forger).filter(|(id, _)| id.slot() > 0)?;
     let beyond = id.bucket().account(1 << 27).ok()?;
-    let mut witness = forger.scene.prior.witness([beyond]);
+    let mut witness = forger.start.witness([beyond]);
     let proof = Some(&mut witness.buckets[0].proof).filter(|proof| proof.depth <= 27)?;
     proof.depth = id.slot().ilog2() as u8;
     witness.accounts[0] = (id, None);
@@ -150,7 +171,7 @@ fn false_state(mut forger: Forger) -> Option<Forgery> {
 /// Beyond the tree's depth a slot needs no hash, so a phantom there would cost nothing.
 fn unhashed_leaf(mut forger: Forger) -> Option<Forgery> {
     let (neighbour, _) = veteran(&mut forger)?;
-    let depth = forger.scene.prior.witness([neighbour]).buckets[0].proof.depth;
+    let depth = forger.start.witness([neighbour]).buckets[0].proof.depth;
     let id = neighbour.bucket().account((1 << depth) + neighbour.slot()).ok()?;
     enrich(forger, id)?.asserted()
 }
@@ -158,7 +179,7 @@ fn unhashed_leaf(mut forger: Forger) -> Option<Forgery> {
 /// What a witness holds besides accounts, and execution relies on.
 fn unhashed_books(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let Witness { books, buckets, .. } = &mut forgery.proof.segments[0].witness;
+    let Witness { books, buckets, .. } = any_witness(&mut forgery, forger.random);
     match forger.random.random_range(0..5) {
         0 => buckets.iter_mut().choose(forger.random)?.total.0 ^= 1,
         1 => books.balances.0 ^= 1,
@@ -171,7 +192,7 @@ fn unhashed_books(forger: Forger) -> Option<Forgery> {
 
 /// The phantom comes after the last bucket that has a proof, in the hope that nobody gets to it.
 fn unconsumed_leaf(forger: Forger) -> Option<Forgery> {
-    let prior = &forger.scene.prior;
+    let prior = &forger.start;
     let ids = (BUCKETS as u64 / 2..BUCKETS as u64).map(account);
     let phantom = ids.skip(forger.random.random_range(0..100)).take(8);
     let phantom = phantom.filter(|&id| prior.elsewhere(id).is_none()).last()?;
@@ -184,7 +205,7 @@ fn unconsumed_leaf(forger: Forger) -> Option<Forgery> {
 /// The honest proof, with one of its multiproofs changed.
 fn with_multiproof(forger: Forger, change: fn(&mut Multiproof) -> Option<()>) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let Witness { buckets, proof, .. } = &mut forgery.proof.segments[0].witness;
+    let Witness { buckets, proof, .. } = any_witness(&mut forgery, forger.random);
     change(buckets.iter_mut().map(|it| &mut it.proof).chain([proof]).choose(forger.random)?)?;
     Some(forgery)
 }
@@ -211,7 +232,7 @@ fn duplicate(mut forger: Forger) -> Option<Forgery> {
 /// A true account with its true hashes, said to be in another slot or another bucket.
 fn relocate(mut forger: Forger) -> Option<Forgery> {
     let (original, copy) = veteran(&mut forger)?;
-    let mut witness = forger.scene.prior.witness([original]);
+    let mut witness = forger.start.witness([original]);
     let id = if forger.random.random() {
         let level = (0..witness.buckets[0].proof.depth).choose(forger.random)?;
         original.bucket().account(original.slot() ^ (1 << level))
@@ -227,9 +248,9 @@ fn relocate(mut forger: Forger) -> Option<Forgery> {
 /// The tree is said to have a level more, with nothing in its new half.
 fn deepen(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let proof = &mut forgery.proof.segments[0].witness.proof;
+    let Witness { accounts, proof, .. } = any_witness(&mut forgery, forger.random);
     proof.depth += 1;
-    if !forger.scene.proof.segments[0].witness.accounts.is_empty() {
+    if !accounts.is_empty() {
         proof.siblings.push(Hash::EMPTY);
     }
     Some(forgery)
@@ -237,7 +258,7 @@ fn deepen(forger: Forger) -> Option<Forgery> {
 
 fn absurd_depth(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    forgery.proof.segments[0].witness.proof.depth =
+    any_witness(&mut forgery, forger.random).proof.depth =
         forger.random.random_range(MAX_DEPTH + 1..=u8::MAX);
     Some(forgery)
 }
@@ -245,7 +266,7 @@ fn absurd_depth(forger: Forger) -> Option<Forgery> {
 /// The parent of two leaves is said to be an account, whose bytes are as much of theirs as fit.
 fn node_as_leaf(mut forger: Forger) -> Option<Forgery> {
     let (child, _) = veteran(&mut forger)?;
-    let prior = &forger.scene.prior;
+    let prior = &forger.start;
     let hash_at = |slot: u32| {
         let witness = prior.witness([child.bucket().account(slot ^ 1).ok()?]);
         let proof = &witness.buckets[0].proof;
@@ -268,7 +289,7 @@ fn node_as_leaf(mut forger: Forger) -> Option<Forgery> {
 fn pad_leaves(mut forger: Forger) -> Option<Forgery> {
     let (original, copy) = veteran(&mut forger)?;
     let id = original.bucket().account(original.slot() ^ 1).ok()?;
-    let prior = &forger.scene.prior;
+    let prior = &forger.start;
     if prior.account(id).is_some() || prior.witness([id]).buckets[0].proof.depth == 0 {
         return None;
     }
@@ -286,9 +307,11 @@ fn pad_inputs(mut forger: Forger) -> Option<Forgery> {
 
 fn unused_account(forger: Forger) -> Option<Forgery> {
     let mut forgery = forger.scene.honest();
-    let witness = &mut forgery.proof.segments[0].witness;
+    let index = forger.random.random_range(0..forgery.proof.segments.len());
+    let witness = &mut forgery.proof.segments[index].witness;
     let extra = forger.history.any_account(forger.random);
-    *witness = forger.scene.prior.witness(witness.accounts.iter().map(|it| it.0).chain([extra]));
+    let state = forger.scene.state_before(&forger.ledger.genesis, index);
+    *witness = state.witness(witness.accounts.iter().map(|it| it.0).chain([extra]));
     Some(forgery)
 }
 
