@@ -8,7 +8,7 @@ use kedge_ledger::{
     Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
-use kedge_proof::{Proof, Segment};
+use kedge_proof::{Proof, Segment, Span};
 
 /// The story, which is the same every time.
 pub static STORY: LazyLock<Story> = LazyLock::new(Story::tell);
@@ -59,6 +59,7 @@ impl Story {
         let news = Input::Homes(page.anchored(story.ledger.anchor_one(adopted.header)).into());
         story.keep_input(&news);
 
+        story.prove_in_segments(near.clone());
         story.keep_the_rest(&near);
         story.amend();
         Self { state: near, ..story }
@@ -135,6 +136,17 @@ impl Story {
         self.headers.push(*header);
     }
 
+    /// A block of two segments, in which the second pays an account that the first has opened.
+    fn prove_in_segments(&mut self, mut state: State) {
+        let (ledger, genesis) = (&self.ledger, &self.ledger.genesis);
+        let opening = ledger.piece([ledger.open([account(8192)])]);
+        state.execute(genesis, opening).expect("the piece fits");
+        let sealed = ledger.block(&mut state, [ledger.pay(transfer(0, 7, 8192, 1))]);
+        let proof = proof_by_piece(ledger, &sealed);
+        self.headers.push(proof.header);
+        self.keep(&proof);
+    }
+
     fn keep_the_rest(&mut self, state: &State) {
         let charter = Charter::clone(&self.ledger.genesis);
         self.keep(&charter);
@@ -173,4 +185,16 @@ impl Story {
     fn keep<T: Format>(&mut self, value: &T) {
         self.samples.push((T::NAME, value.encode()));
     }
+}
+
+/// The proof that has a segment for each piece, or only one if the block cannot be cut.
+pub(crate) fn proof_by_piece(ledger: &Fixture, Sealed { block, witness, flaws }: &Sealed) -> Proof {
+    let (header, whole) = (block.header, Span::whole(block));
+    let mut spans = Vec::from_iter((0..whole.end).map(|start| Span { start, end: start + 1 }));
+    if !spans[0].fits(block) {
+        spans = vec![whole];
+    }
+    let cut = |span| Segment::cut(&ledger.genesis, block, witness, flaws, span);
+    let segments = spans.into_iter().map(cut).collect();
+    Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments }
 }

@@ -2,11 +2,11 @@
 
 use kedge_ledger::{
     Amendment, Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Roster,
-    RosterEvidence, Sealed, check_pieces,
+    RosterEvidence, check_pieces,
 };
 use kedge_proof::{Proof, Segment, verify};
 
-use crate::STORY;
+use crate::{STORY, story::proof_by_piece};
 
 pub(crate) fn proof(bytes: &[u8]) {
     let (ledger, proof) = (&STORY.ledger, decoded::<Proof>(bytes));
@@ -64,16 +64,24 @@ pub(crate) fn charter(bytes: &[u8]) {
     _ = Genesis::new(decoded::<Charter>(bytes));
 }
 
-/// Whatever executes must verify, or its shard would stop for good.
+/// Whatever executes must verify, whole and in segments, or its shard would stop for good. The piece
+/// comes twice, so that the second segment looks at what the first has changed.
 fn execute_and_verify(piece: Piece) {
     let (ledger, mut state) = (&STORY.ledger, STORY.state.clone());
-    let piece = check_pieces(&ledger.genesis, vec![piece]).remove(0);
-    _ = state.execute(&ledger.genesis, piece);
-    let Some(Sealed { block, witness, .. }) = state.seal(&ledger.genesis) else { return };
+    let mut blocks = Vec::new();
+    for piece in check_pieces(&ledger.genesis, vec![piece; 2]) {
+        blocks.extend(state.execute(&ledger.genesis, piece).ok().and_then(|it| it.sealed));
+    }
+    blocks.extend(state.seal(&ledger.genesis));
 
-    let (header, segments) = (block.header, vec![Segment::whole(block.pieces, witness)]);
-    let proof = Proof { header, endorsements: ledger.endorse(&header), enrolment: None, segments };
-    verify(&ledger.genesis, header.prior_root, proof).expect("a block that executed verifies");
+    for sealed in blocks {
+        let cut = proof_by_piece(ledger, &sealed);
+        let segments = vec![Segment::whole(sealed.block.pieces, sealed.witness)];
+        for proof in [Proof { segments, ..cut.clone() }, cut] {
+            let prior_root = proof.header.prior_root;
+            verify(&ledger.genesis, prior_root, proof).expect("a block that executed verifies");
+        }
+    }
 }
 
 fn decoded<T: Format>(bytes: &[u8]) -> T {
