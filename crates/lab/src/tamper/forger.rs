@@ -251,10 +251,16 @@ impl<'a> Forger<'a> {
         ids.find(|&id| id != other_than && can_be_paid(id))
     }
 
-    /// A genuine bundle that is the next in its channel.
+    /// A genuine bundle that is the next in its channel, and that the rules would take. One from later
+    /// in the history may name a payer who does not exist yet, or bring money that has not left yet.
     pub(super) fn due_bundle(&mut self) -> Option<Evidence<Bundle>> {
         let here = self.vault.books.shard;
-        self.bundle(|bundle, next| bundle.destination == here && bundle.first == next)
+        let evidence =
+            self.bundle(|bundle, next| bundle.destination == here && bundle.first == next)?;
+        let mut payers = evidence.claim.receipts.iter().map(|receipt| receipt.transfer().payer);
+        let is_known = |id| self.vault.elsewhere(id).is_some() || self.vault.account(id).is_some();
+        let balances = u128::from(self.vault.books.balances) + evidence.claim.total();
+        (payers.all(is_known) && balances <= self.ledger.genesis.supply.into()).then_some(evidence)
     }
 
     /// A genuine bundle that `suits`, which is also told the next number from that bundle's source.

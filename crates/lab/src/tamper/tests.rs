@@ -30,6 +30,28 @@ fn the_findings_do_not_depend_on_the_threads() {
     assert_eq!(report(BATCH_CASES + 100, 1), report(BATCH_CASES + 100, 3));
 }
 
+#[test]
+fn the_forger_takes_no_bundle_for_lawful_that_the_rules_would_refuse() {
+    let (mut random, mut offered) = (Random::seed_from_u64(1), 0);
+    let history = History::new(&mut random);
+    let genesis = &history.ledger.genesis;
+    for scene in &history.scenes {
+        for is_full in [false, true] {
+            let mut forger = Forger::new(&history, scene, &mut random);
+            if is_full {
+                forger.vault.books.balances = genesis.supply;
+            } else {
+                forger.vault.accounts.clear();
+            }
+            let Some(evidence) = forger.due_bundle() else { continue };
+            let executed = forger.vault.execute(genesis, history.ledger.piece([evidence.into()]));
+            assert_ne!(executed.unwrap().0, []);
+            offered += 1;
+        }
+    }
+    assert_ne!(offered, 0);
+}
+
 fn report_on(attack: Attack) -> Report {
     let mut report = Report::default();
     Batch::new(1, 0, &mut report).run_case(&[Kind { name: "trial", attack }], 0);
