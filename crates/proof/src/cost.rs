@@ -33,8 +33,8 @@ pub enum BadCost {
     /// A block would have no segment, or more than a verifier accepts.
     #[error("proof.segments must be from 1 to {MAX_SEGMENTS}")]
     Segments,
-    /// A segment would cost more than its block.
-    #[error("proof.segment_fixed_percent must be at most 100")]
+    /// Cutting a block would cost nothing, or a segment would cost more than its block.
+    #[error("proof.segment_fixed_percent must be from 1 to 100")]
     FixedPercent,
 }
 
@@ -44,7 +44,7 @@ impl Cost {
         if !(1..=MAX_SEGMENTS).contains(&self.segments.into()) {
             return Err(BadCost::Segments);
         }
-        if self.segment_fixed_percent > 100 {
+        if !(1..=100).contains(&self.segment_fixed_percent) {
             return Err(BadCost::FixedPercent);
         }
         Ok(())

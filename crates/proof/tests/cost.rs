@@ -69,7 +69,8 @@ fn settings_that_make_no_sense_are_refused() {
     assert_eq!([0, 1, most, most + 1].map(with_segments), [refused, Ok(()), Ok(()), refused]);
 
     let with_fixed = |it| Cost { segment_fixed_percent: it, ..Cost::default() }.validate();
-    assert_eq!([0, 100, 101].map(with_fixed), [Ok(()), Ok(()), Err(BadCost::FixedPercent)]);
+    assert_eq!([1, 100].map(with_fixed), [Ok(()); 2]);
+    assert_eq!([0, 101].map(with_fixed), [Err(BadCost::FixedPercent); 2]);
 }
 
 proptest! {
