@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Finding, Format, Genesis, Hash, Height, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
+    Finding, Format, Genesis, Hash, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
 };
-use kedge_proof::{CheckedSegment, Cpu, Proof, verify_on, verify_parts};
+use kedge_proof::{Cpu, Proof, verify_on};
 use kedge_wire::{ToShard, ToVerifier};
 
 /// All that it takes to judge any shard's proofs.
@@ -49,32 +49,9 @@ impl Verifier {
                 )
             }
         };
-        self.announce((shard, prover), request.height, header, result.map(drop))
-    }
-
-    /// Judges segments that have come one by one.
-    pub fn judge_parts(
-        &self,
-        cpu: &mut dyn Cpu,
-        prover: (ShardId, Seat),
-        preamble: Proof,
-        parts: Vec<CheckedSegment>,
-    ) -> Judged {
-        let header = preamble.header;
-        let result = verify_parts(cpu, &self.genesis, preamble, parts).map_err(|it| it.to_string());
-        self.announce(prover, header.height(), header.hash(), result.map(drop))
-    }
-
-    fn announce(
-        &self,
-        (shard, prover): (ShardId, Seat),
-        height: Height,
-        header: Hash,
-        result: Result<(), String>,
-    ) -> Judged {
         let finding = Finding { header, accepted: result.is_ok() };
         let verdict = Verdict::new(self.genesis.id(), finding, self.id, &self.key);
-        let sender = NodeId::Shard(shard, prover);
+        let (height, sender) = (request.height, NodeId::Shard(shard, prover));
 
         // A prover that cheats would not pass a rejection on, so its colleagues hear it too.
         let hearers = Seat::ALL.into_iter().filter(|&seat| seat == prover || result.is_err());

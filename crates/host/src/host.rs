@@ -303,15 +303,6 @@ impl Host {
             (Event::Done(Done(Outcome::Judged(thread, judged))), _, Some(verifying)) => {
                 verifying.handle_judged(outlet, thread, judged);
             }
-            (Event::Message { from, message: Message::ProofPart(part) }, _, Some(verifying)) => {
-                verifying.handle_part(outlet, from, part);
-            }
-            (Event::Done(Done(Outcome::PartChecked(shard, part, checked))), _, Some(verifying)) => {
-                verifying.handle_checked_part(outlet, shard, *part, checked);
-            }
-            (Event::Done(Done(Outcome::PartsJudged(judged))), ..) => {
-                judged.messages.into_iter().for_each(|(to, message)| outlet.send(to, message));
-            }
             (Event::Message { from, message }, Some(role), _) => {
                 role.handle_message(outlet, from, message);
             }

@@ -2,11 +2,9 @@
 
 use derive_more::Debug;
 use kedge_anchor::Judged;
-use kedge_ledger::ShardId;
-use kedge_proof::{CheckedSegment, Cpu};
+use kedge_proof::Cpu;
 use kedge_service::{Failure, RequestId};
 use kedge_shard::{CheckedEntries, Hashed, Proved};
-use kedge_wire::ProofPart;
 
 use crate::replica::{DiskOutcome, Stepped};
 
@@ -88,8 +86,6 @@ pub(crate) enum Outcome {
     Hashed(Box<Hashed>),
     Proved(Proved),
     Judged(u8, Judged),
-    PartChecked(ShardId, Box<ProofPart>, Option<CheckedSegment>),
-    PartsJudged(Judged),
     RosterKept(bool),
     Queried(RequestId, Stepped),
 }

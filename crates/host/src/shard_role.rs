@@ -213,10 +213,7 @@ impl Role for ShardRole {
             }
             Outcome::Proved(proved) => self.member.handle_proved(proved),
             Outcome::Queried(id, stepped) => self.queries.handle_stepped(outlet, id, stepped),
-            Outcome::Judged(..)
-            | Outcome::PartChecked(..)
-            | Outcome::PartsJudged(_)
-            | Outcome::RosterKept(_) => unreachable!("the host takes those"),
+            Outcome::Judged(..) | Outcome::RosterKept(_) => unreachable!("the host takes those"),
         }
     }
 

@@ -1,17 +1,13 @@
 //! The queue of proofs in front of a verifier's threads.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use kedge_anchor::{Judged, Verifier};
 use kedge_committee::Moment;
-use kedge_ledger::{Format, Height, NodeId, Seat, ShardId};
-use kedge_proof::{CheckedSegment, Proof, Span};
+use kedge_ledger::{Height, NodeId, Seat, ShardId};
 use kedge_service::{Counter, Gauges};
 use kedge_shard::Hearing;
-use kedge_wire::{ProofPart, ToVerifier};
+use kedge_wire::ToVerifier;
 
 use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome};
 
@@ -24,9 +20,6 @@ pub(crate) struct Verifying {
     max_queued_bytes: u64,
     /// What each thread is working on, and when that arrived.
     threads: Vec<Option<(Prover, Height, Moment)>>,
-    /// The segments that have come straight from their provers, and when each block's first did.
-    parts: BTreeMap<(Prover, Height), (Moment, BTreeMap<Span, CheckedSegment>)>,
-    next_lane: u8,
     pub(crate) last_rejection: Option<(Moment, String)>,
 }
 
@@ -38,8 +31,6 @@ impl Verifying {
             queued_bytes: 0,
             max_queued_bytes: settings.queue_bytes,
             threads: vec![None; settings.threads.max(1).into()],
-            parts: BTreeMap::new(),
-            next_lane: 0,
             last_rejection: None,
         }
     }
@@ -77,44 +68,6 @@ impl Verifying {
         }
         judged.messages.into_iter().for_each(|(to, message)| outlet.send(to, message));
         self.start(outlet);
-    }
-
-    /// Nothing bounds these jobs yet. That must be built if this is to stay.
-    pub(crate) fn handle_part(&mut self, outlet: &mut Outlet, from: NodeId, part: ProofPart) {
-        let NodeId::Shard(shard, _) = from else { return };
-        let verifier = self.verifier.clone();
-        outlet.run(self.lane(), move |cpu| {
-            let checked = CheckedSegment::decode(cpu, &verifier.genesis, &part.segment);
-            Outcome::PartChecked(shard, Box::new(part), checked)
-        });
-    }
-
-    pub(crate) fn handle_checked_part(
-        &mut self,
-        outlet: &mut Outlet,
-        shard: ShardId,
-        ProofPart { task, pieces, preamble, .. }: ProofPart,
-        checked: Option<CheckedSegment>,
-    ) {
-        let (now, prover) = (outlet.now.moment, (shard, task.gatherer));
-        let (Some(checked), Ok(preamble)) = (checked, Proof::decode(&preamble)) else { return };
-        self.parts.retain(|_, (came, _)| now.since(*came) < Hearing::SHELF_LIFE);
-        let (_, parts) = self.parts.entry((prover, task.height)).or_insert((now, BTreeMap::new()));
-        parts.insert(task.span, checked);
-        if parts.keys().try_fold(0, |at, span| (span.start == at).then_some(span.end))
-            == Some(pieces)
-        {
-            let (parts, verifier) =
-                (std::mem::take(parts).into_values().collect(), self.verifier.clone());
-            outlet.run(self.lane(), move |cpu| {
-                Outcome::PartsJudged(verifier.judge_parts(cpu, prover, preamble, parts))
-            });
-        }
-    }
-
-    fn lane(&mut self) -> Lane {
-        self.next_lane = ((usize::from(self.next_lane) + 1) % self.threads.len()) as u8;
-        Lane::Verify(self.next_lane)
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {

@@ -23,4 +23,4 @@ pub use cost::{BadCost, Cost};
 pub use prover::{Cpu, Proof, prove};
 pub use rejection::{HeaderField, Rejection};
 pub use segment::{MAX_SEGMENTS, Segment, Span, is_divisible};
-pub use verifier::{CheckedSegment, Verified, verify, verify_on, verify_parts};
+pub use verifier::{Verified, verify, verify_on};

@@ -35,45 +35,6 @@ pub fn verify_on(
     prior_root: Hash,
     proof: Proof,
 ) -> Result<Verified<Header>, Rejection> {
-    verify_with(cpu, genesis, prior_root, proof, None)
-}
-
-/// A segment whose signatures have been checked.
-#[derive(Debug)]
-pub struct CheckedSegment {
-    segment: Segment,
-    pieces: Vec<Piece<Checked>>,
-}
-
-impl CheckedSegment {
-    /// Does the part of verifying that needs no other segment, which is most of it.
-    pub fn decode(cpu: &mut dyn Cpu, genesis: &Genesis, bytes: &[u8]) -> Option<Self> {
-        let segment: Segment = borsh::from_slice(bytes).ok()?;
-        let pieces = cpu.check_pieces(genesis, segment.pieces.clone());
-        Some(Self { segment, pieces })
-    }
-}
-
-/// [`verify_on`], for a proof that has no segments yet, and segments that have come one by one.
-pub fn verify_parts(
-    cpu: &mut dyn Cpu,
-    genesis: &Genesis,
-    preamble: Proof,
-    parts: Vec<CheckedSegment>,
-) -> Result<Verified<Header>, Rejection> {
-    let (segments, pieces): (_, Vec<_>) =
-        parts.into_iter().map(|it| (it.segment, it.pieces)).unzip();
-    let (prior_root, pieces) = (preamble.header.prior_root, pieces.into_iter().flatten().collect());
-    verify_with(cpu, genesis, prior_root, Proof { segments, ..preamble }, Some(pieces))
-}
-
-fn verify_with(
-    cpu: &mut dyn Cpu,
-    genesis: &Genesis,
-    prior_root: Hash,
-    proof: Proof,
-    checked: Option<Vec<Piece<Checked>>>,
-) -> Result<Verified<Header>, Rejection> {
     let keys = committee(genesis, &proof)?;
     let Proof { header, endorsements, mut segments, .. } = proof;
     endorsements.check(genesis.id(), &keys, &header).map_err(Rejection::Endorsements)?;
@@ -85,7 +46,7 @@ fn verify_with(
         priors.push(Prior::open(cpu, genesis, intermediate_root.unwrap_or(prior_root), witness)?);
     }
 
-    let mut pieces = checked.unwrap_or_else(|| cpu.check_pieces(genesis, pieces)).into_iter();
+    let mut pieces = cpu.check_pieces(genesis, pieces).into_iter();
     let mut block = OpenBlock::after(&segments[0].witness.books);
     block.reserve(segments[0].witness.accounts.len(), size.operations as usize);
     for (index, (prior, length)) in priors.iter().zip(lengths).enumerate() {

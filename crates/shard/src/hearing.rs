@@ -222,20 +222,6 @@ impl Hearing {
         Some((verifier, ToVerifier { height: self.header.height(), proof: self.proof.clone() }))
     }
 
-    /// The verifiers that the provers of a cut block send their segments to, without conferring.
-    pub fn first_choices(header: &Header, gatherer: Seat, count: usize) -> Vec<VerifierId> {
-        let hearing = Self::new(*header, Quorum(Vec::new()), Bytes::new(), gatherer);
-        hearing.rota(count).take(ACCEPTANCES).collect()
-    }
-
-    /// Counts the first choices as asked, since they have had every segment from its prover.
-    pub fn presume_asked(&mut self, now: Moment, count: usize, experience: &Experience) {
-        for verifier in self.rota(count).take(ACCEPTANCES) {
-            self.asked.insert(verifier, now + self.patience(experience));
-            self.requests += 1;
-        }
-    }
-
     /// How long the next verifier gets before another is asked as well.
     fn patience(&self, experience: &Experience) -> Duration {
         let patience = PATIENCE + PATIENCE_PER_KILOBYTE * (self.proof.len() / 1000) as u32;

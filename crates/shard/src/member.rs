@@ -112,7 +112,7 @@ impl Member {
 
     /// Takes the result of an [`Action::Prove`].
     pub fn handle_proved(&mut self, proved: Proved) {
-        self.prover.handle_proved(&mut self.context, &self.chain, proved);
+        self.prover.handle_proved(&mut self.context, proved);
     }
 
     /// The archive has the blocks up to `height`.

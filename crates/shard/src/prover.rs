@@ -16,7 +16,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{Block, Candidate, Height, NodeId, Quorum, Seat, Verdict, VerifierId};
 use kedge_proof::{MAX_SEGMENTS, Proof, Span};
 use kedge_service::Counter;
-use kedge_wire::{ANCHORS_KEPT, MAX_ITEMS, ProofPart, ProofTask, Pulse, ToMain, ToShard};
+use kedge_wire::{ANCHORS_KEPT, MAX_ITEMS, ProofTask, Pulse, ToMain, ToShard};
 
 use self::job::JobHandle;
 pub use self::job::{ProveJob, Proved};
@@ -51,8 +51,6 @@ struct Work {
     /// What colleagues have proved, for this member to gather. The verifiers will judge it.
     received: BTreeMap<Span, Bytes>,
     hearing: Option<Hearing>,
-    /// Verdicts that came before this member had all the segments itself.
-    early: Vec<Verdict>,
     /// When the present step began: proving, or verifying.
     since: Moment,
 }
@@ -117,31 +115,13 @@ impl Prover {
         }
     }
 
-    pub(crate) fn handle_proved(&mut self, context: &mut Context, chain: &Chain, proved: Proved) {
+    pub(crate) fn handle_proved(&mut self, context: &mut Context, proved: Proved) {
         if proved.is_cancelled() {
             return;
         }
         let Proved { height, span, segment: Some(segment), .. } = proved else { return };
-        if let Some(work) = self.blocks.get_mut(&height)
-            && let Some(task) = work.tasks.get_mut(&span)
+        if let Some(task) = self.blocks.get_mut(&height).and_then(|work| work.tasks.get_mut(&span))
         {
-            if let (Some(provable), Some(endorsements)) =
-                (chain.provable(height), &work.endorsements)
-                && span != Span::whole(&provable.block)
-            {
-                let (header, gatherer) = (&provable.block.header, task.gatherer);
-                let part = ProofPart {
-                    task: ProofTask { height, span, gatherer },
-                    pieces: Span::whole(&provable.block).end,
-                    preamble: Proof::assemble(header, endorsements, &context.enrolment, &[]).into(),
-                    segment: segment.clone(),
-                };
-                for verifier in
-                    Hearing::first_choices(header, gatherer, context.roster.verifiers.len())
-                {
-                    context.send(NodeId::of_verifier(verifier), part.clone());
-                }
-            }
             context.counters.count(Counter::SegmentsProved);
             task.stage = Stage::Proved(segment);
             task.deliver(context, height, span);
@@ -174,10 +154,6 @@ impl Prover {
         verdict: Verdict,
     ) {
         self.experience.handle_verdict(context.now, verdict.verifier);
-        if let Some(work) = self.blocks.get_mut(&height).filter(|work| work.hearing.is_none()) {
-            work.early.truncate(MAX_SPANS);
-            work.early.push(verdict);
-        }
         let Some(Work { hearing: Some(hearing), since, .. }) = self.blocks.get_mut(&height) else {
             return;
         };
@@ -235,21 +211,16 @@ impl Prover {
         let anchored = chain.finality().height;
         self.blocks.retain(|&height, _| height > anchored);
         self.candidates.retain(|&height, _| height > anchored);
-        let mut early = Vec::new();
         for (&height, work) in &mut self.blocks {
             work.start_tasks(context, chain, height, heard);
             if work.hearing.is_none()
                 && let Some(provable) = chain.provable(height)
             {
-                work.gather(context, &provable.block, &self.experience);
+                work.gather(context, &provable.block);
             }
             if let Some(hearing) = &mut work.hearing {
                 ask_verifiers(context, hearing, &mut self.experience);
-                early.extend(work.early.drain(..).map(|verdict| (height, verdict)));
             }
-        }
-        for (height, verdict) in early {
-            self.handle_verdict(context, height, verdict);
         }
     }
 
@@ -304,23 +275,18 @@ impl Work {
     }
 
     /// Begins the hearing, if this member is the gatherer and has segments for all of `block`.
-    fn gather(&mut self, context: &mut Context, block: &Block, experience: &Experience) {
+    fn gather(&mut self, context: &mut Context, block: &Block) {
         let Some(endorsements) = self.endorsements.as_ref().filter(|_| self.is_gatherer(context))
         else {
             return;
         };
         let Some(segments) = self.chain_of_segments(Span::whole(block)) else { return };
         let proof = Proof::assemble(&block.header, endorsements, &context.enrolment, &segments);
-        let is_cut = segments.len() > 1;
         context.counters.count(Counter::ProofsMade);
         note_time(context, block.header.height(), Counter::ProvingUs, self.since);
         self.since = context.now;
-        let mut hearing =
-            Hearing::new(block.header, endorsements.clone(), proof.into(), context.seat);
-        if is_cut {
-            hearing.presume_asked(context.now, context.roster.verifiers.len(), experience);
-        }
-        self.hearing = Some(hearing);
+        self.hearing =
+            Some(Hearing::new(block.header, endorsements.clone(), proof.into(), context.seat));
     }
 
     /// Segments that cover `whole`, in order. A member that is told to prove a block whole uses no

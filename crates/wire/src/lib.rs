@@ -47,22 +47,6 @@ pub enum Message {
     Reach(Reach),
     /// For a shard's member from a main member, or the other way round.
     NewestAnchor(NewestAnchor),
-    /// For a verifier, straight from the member that has proved a segment.
-    ProofPart(ProofPart),
-}
-
-/// One segment, which a verifier can begin on before the others have come.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ProofPart {
-    /// Which segment it is, and who is to get the verdict.
-    pub task: ProofTask,
-    /// How many pieces the block has.
-    pub pieces: u32,
-    /// The encoding of the proof with no segments.
-    pub preamble: Bytes,
-    /// The encoding of the segment.
-    #[debug("{} bytes", segment.len())]
-    pub segment: Bytes,
 }
 
 /// Each kind of traffic has its own connection, so that a large message delays only its like.
@@ -98,7 +82,7 @@ impl Message {
             | Self::Gossip(_)
             | Self::Reach(_)
             | Self::NewestAnchor(_) => Traffic::Control,
-            Self::CatchUp(_) | Self::Verifier(_) | Self::ProofPart(_) => Traffic::Bulk,
+            Self::CatchUp(_) | Self::Verifier(_) => Traffic::Bulk,
         }
     }
 }
