@@ -279,6 +279,9 @@ impl Member {
         }
         pulls.advance(context, chain.outbox(), committee.leader());
         endorsements.advance(context, chain);
+        if let Some(seat) = committee.leader() {
+            prover.set_leader(chain, seat);
+        }
         prover.advance(context, chain, endorsements);
         if let Some(leader) = leader {
             leader.advance(context, chain, prover, &mut Log { committee, backlog, wall });
@@ -359,7 +362,7 @@ impl Member {
             ToShard::WantEndorsement(height) => {
                 Endorsements::handle_want(context, chain, seat, height);
             }
-            ToShard::Prove(task) => prover.handle_task(context, chain, task),
+            ToShard::Prove(task) => prover.handle_task(context, chain, seat, task),
             ToShard::Segment { height, span, bytes } => {
                 prover.handle_segment(chain, height, span, bytes);
             }

@@ -27,7 +27,8 @@ use crate::{
 
 /// How long to wait for endorsements before asking for them.
 const ENDORSEMENT_PATIENCE: Duration = millis(50);
-/// The most tasks, and the most segments from colleagues, for one block. More are ignored.
+/// The most tasks, and the most segments from colleagues, for one block. One task more replaces all
+/// the others, so the leader's latest word always counts. More segments are ignored.
 const MAX_SPANS: usize = 2 * MAX_SEGMENTS;
 /// The most bytes of colleagues' segments that are kept. More are dropped, and the leader then has
 /// their block proved whole.
@@ -39,6 +40,8 @@ pub(crate) struct Prover {
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
     experience: Experience,
+    /// The only member whose tasks are taken. One that is ignored wrongly is announced again.
+    leader: Option<Seat>,
 }
 
 /// What this member has in hand for one block.
@@ -61,7 +64,7 @@ struct Task {
 }
 
 enum Stage {
-    /// The block is not endorsed yet, and may not even be sealed here.
+    /// The block is not endorsed yet, or not even sealed here, or another of its tasks is burning.
     Waiting,
     Burning {
         cost: Duration,
@@ -95,8 +98,27 @@ impl Prover {
         self.blocks.values().all(|work| work.tasks.is_empty())
     }
 
+    /// Of a former leader's tasks, those stand that have begun or wait only for endorsements.
+    pub(crate) fn set_leader(&mut self, chain: &Chain, leader: Seat) {
+        if self.leader.replace(leader) != Some(leader) {
+            self.blocks.retain(|&height, _| height <= chain.closed());
+            for work in self.blocks.values_mut().filter(|work| work.endorsements.is_some()) {
+                work.tasks.retain(|_, task| !task.is_waiting());
+            }
+        }
+    }
+
     /// Takes a task, or a new gatherer for a task that it has.
-    pub(crate) fn handle_task(&mut self, context: &mut Context, chain: &Chain, task: ProofTask) {
+    pub(crate) fn handle_task(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        from: Seat,
+        task: ProofTask,
+    ) {
+        if self.leader != Some(from) {
+            return;
+        }
         let ProofTask { height, span, gatherer } = task;
         if let Some(candidate) = self.candidates.get(&height) {
             return context.tell_all(&ToShard::Proved(Box::new(candidate.clone())));
@@ -110,7 +132,10 @@ impl Prover {
                 known.gatherer = gatherer;
                 known.deliver(context, height, span);
             }
-        } else if work.tasks.len() < MAX_SPANS {
+        } else {
+            if work.tasks.len() == MAX_SPANS {
+                work.tasks.clear();
+            }
             work.tasks.insert(span, Task { gatherer, stage: Stage::Waiting });
         }
     }
@@ -232,7 +257,8 @@ impl Prover {
 }
 
 impl Work {
-    /// Nothing is burned until the block is committed, sealed and endorsed.
+    /// Nothing is burned until the block is committed, sealed and endorsed. Its tasks begin one at a
+    /// time, so that those which a later leader does not want can still be dropped.
     fn start_tasks(
         &mut self,
         context: &mut Context,
@@ -240,8 +266,8 @@ impl Work {
         height: Height,
         heard: &mut Endorsements,
     ) {
-        let is_waiting = |task: &Task| matches!(task.stage, Stage::Waiting);
-        let Some(provable) = chain.provable(height).filter(|_| self.tasks.values().any(is_waiting))
+        let Some(provable) =
+            chain.provable(height).filter(|_| self.tasks.values().any(Task::is_waiting))
         else {
             return;
         };
@@ -260,8 +286,11 @@ impl Work {
             }
             return;
         }
-        self.tasks.retain(|span, task| !is_waiting(task) || span.fits(&provable.block));
-        for (&span, task) in self.tasks.iter_mut().filter(|(_, task)| is_waiting(task)) {
+        self.tasks.retain(|span, task| !task.is_waiting() || span.fits(&provable.block));
+        if self.tasks.values().any(|task| matches!(task.stage, Stage::Burning { .. })) {
+            return;
+        }
+        if let Some((&span, task)) = self.tasks.iter_mut().find(|(_, task)| task.is_waiting()) {
             let cost = context.settings.proof.of_segment(&provable.block, span);
             let (job, _handle) =
                 ProveJob::new(context.genesis.clone(), provable.clone(), span, cost);
@@ -307,6 +336,10 @@ impl Work {
 }
 
 impl Task {
+    fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting)
+    }
+
     fn segment(&self) -> Option<&Bytes> {
         match &self.stage {
             Stage::Proved(segment) => Some(segment),
