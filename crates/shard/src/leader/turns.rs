@@ -13,7 +13,7 @@ mod turn;
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Block, Height, MAJORITY, Piece, SEATS, Seat};
+use kedge_ledger::{Block, Height, MAJORITY, Piece, SEATS, Seat, Size};
 use kedge_proof::{Span, is_divisible};
 use kedge_service::Counter;
 use kedge_wire::{ANCHORS_KEPT, ProofTask, Pulse, ToShard};
@@ -42,6 +42,7 @@ const SLOW_PERCENT: u32 = 140;
 /// What a task takes besides its cost, for messages and endorsements, without counting as late.
 const GRACE: Duration = millis(25);
 /// A block is cut only if its segments should be proved within this many hundredths of an interval.
+/// Later blocks then come less often and are larger, so one that is half full gets just an interval.
 const MAX_CUT_PERCENT: u32 = 150;
 /// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
 /// long before it has replayed it, and would sit on its turn until then.
@@ -316,7 +317,10 @@ impl Turns {
             Task::new(now, span, cost, seat, self.estimate(now, seat).finish(cost))
         };
         let tasks = Vec::from_iter(cut::spans(&shares, &operations).into_iter().map(task));
-        let latest = now + millis(context.settings.block.interval_ms) * MAX_CUT_PERCENT / 100;
+        let size: Size = block.pieces.iter().map(Piece::size).sum();
+        let may_grow = (size + size).fits(context.genesis.limits.block());
+        let percent = if may_grow { MAX_CUT_PERCENT } else { 100 };
+        let latest = now + millis(context.settings.block.interval_ms) * percent / 100;
         if tasks.len() < 2
             || tasks.iter().any(|it| it.due_at > latest)
             || !is_divisible(&block.pieces)
