@@ -2,6 +2,7 @@
 
 use derive_more::Debug;
 use kedge_anchor::Judged;
+use kedge_ledger::Height;
 use kedge_proof::Cpu;
 use kedge_service::{Failure, RequestId};
 use kedge_shard::{CheckedEntries, Hashed, Proved};
@@ -77,6 +78,12 @@ impl Done {
     /// then lets its time pass, learns from this when a real one would have stopped.
     pub fn is_cancelled(&self) -> bool {
         matches!(&self.0, Outcome::Proved(proved) if proved.is_cancelled())
+    }
+
+    /// The block and the encoded segment, if it is a proof. A simulator accounts for CPU time by this.
+    pub fn segment(&self) -> Option<(Height, &[u8])> {
+        let Outcome::Proved(proved) = &self.0 else { return None };
+        proved.segment()
     }
 }
 

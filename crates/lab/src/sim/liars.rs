@@ -3,19 +3,27 @@
 //! The nodes themselves run honest code. A liar's messages are changed on their way out, with the
 //! help of its own key and that of the one verifier who may be in league with it. Nobody lies about
 //! replication, which Raft has to trust.
+//!
+//! The lies in this file are crude. Those in `forgeries` have every hash redone.
+
+mod forgeries;
+mod proofs;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
-    Amount, Anchor, Candidate, Epoch, Finding, Format, Hash, Header, Home, LedgerId, NodeId,
-    Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId, testing::Keys,
+    Amount, Anchor, Candidate, Epoch, Finding, Format, Genesis, Hash, Header, Home, LedgerId,
+    NodeId, Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId, testing::Keys,
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
 use kedge_wire::{CatchUp, Gossip, Message, Moving, Receipts, ToMain, ToShard, ToVerifier};
+use xxhash_rust::xxh3::xxh3_64;
 
+use self::forgeries::Forger;
+pub(super) use self::forgeries::Forgery;
 use super::{clients::MARK, coverage::Injected, dice::Dice};
 
 /// What is written over part of a corrupted entry. It voids some signature there.
@@ -37,6 +45,7 @@ pub(super) enum Lie {
     Archive,
     Verdict,
     Roster,
+    Forged(Forgery),
 }
 
 pub(super) struct Liars {
@@ -47,13 +56,16 @@ pub(super) struct Liars {
     pub(super) verifier: VerifierId,
     ledger: LedgerId,
     keys: Keys,
+    forger: Forger,
     dice: Dice,
 }
 
 impl Liars {
-    pub(super) fn new(ledger: LedgerId, keys: Keys, mut dice: Dice) -> Self {
+    pub(super) fn new(genesis: Arc<Genesis>, keys: Keys, mut dice: Dice) -> Self {
         let verifier = dice.pick(&VerifierId::first(Seat::ALL.len()).collect::<Vec<_>>());
-        Self { lies: BTreeSet::new(), mislead: None, verifier, ledger, keys, dice }
+        let ledger = genesis.id();
+        let forger = Forger::new(genesis, keys, Dice::new(xxh3_64(&ledger.0.0)));
+        Self { lies: BTreeSet::new(), mislead: None, verifier, ledger, keys, forger, dice }
     }
 
     /// What goes out in place of `message`.
@@ -69,6 +81,13 @@ impl Liars {
             faults.count(Injected::EntryCorrupted);
         }
         let lies = |lie| self.lies.contains(&(from, lie));
+        let mut before = Vec::new();
+        if Forgery::of(&message).is_some_and(|it| lies(Lie::Forged(it)))
+            && let Some(told) = self.forger.forge(from, &mut message, &mut before)
+        {
+            faults.count(told);
+            return before.into_iter().chain([message]).map(|it| (to, it)).collect();
+        }
         let mut more = Vec::new();
         let told = match &mut message {
             Message::Verifier(request) if lies(Lie::Proof) => self.proof(request),
@@ -137,7 +156,7 @@ impl Liars {
     }
 
     fn proof(&mut self, request: &mut ToVerifier) -> Injected {
-        let mut proof = Proof::decode(&request.proof).expect("honest code made it");
+        let mut proof = Proof::decode(&request.proof).expect("even forged segments decode");
         match self.dice.within(0..5) {
             0 => drop(proof.segments[0].pieces.pop()),
             1 => proof.segments[0].pieces[0].time.0 ^= 1,
@@ -154,7 +173,7 @@ impl Liars {
     /// A block that really is committed, offered to the main shard before anybody has verified it.
     fn unproved(&mut self, request: &ToVerifier) -> Candidate {
         let Proof { header, endorsements, .. } =
-            Proof::decode(&request.proof).expect("honest code made it");
+            Proof::decode(&request.proof).expect("even forged segments decode");
         let own = self.verdict(header.hash(), true);
         let other = VerifierId::new((self.verifier.get() + 1) % 5).expect("it is a main member");
         let mut verdicts = match self.dice.within(0..4) {

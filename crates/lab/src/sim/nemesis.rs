@@ -19,7 +19,7 @@ use super::{
     agenda::{Agenda, Time, millis},
     coverage::{Injected, Path},
     dice::Dice,
-    liars::Lie,
+    liars::{Forgery, Lie},
     oracle::Check,
     plan::{Plan, RESERVE_BYTES},
     world::{Committee, Cue, Soundness, Stop, Weather, World},
@@ -129,8 +129,8 @@ impl Nemesis {
         if self.faults.contains(&Fault::OldDisk) {
             world.nodes().into_iter().for_each(|node| self.back_up(world, node));
         }
-        if self.dice.percent(50) {
-            let cue = fault.worst_cue().unwrap_or(self.dice.pick(&Cue::ALL));
+        if self.dice.percent(50) || fault == Fault::ProverLoss {
+            let cue = self.dice.pick(fault.worst_cues());
             self.ambushes.push((cue, fault));
             self.ambushes.drain(..self.ambushes.len().saturating_sub(MAX_AMBUSHES));
             return Ok(());
@@ -152,6 +152,10 @@ impl Nemesis {
         let struck = match fault {
             Fault::Crash => self.stop(world, &[node], Stop::Crash, length)?,
             Fault::PowerLoss => self.stop(world, &[node], Stop::PowerLoss, length)?,
+            Fault::ProverLoss => {
+                let how = self.dice.pick(&[Stop::Crash, Stop::PowerLoss]);
+                self.stop(world, &[node], how, length)?
+            }
             Fault::PowerLossOfMajority => {
                 members.truncate(3);
                 self.stop(world, &members, Stop::PowerLoss, length)?
@@ -169,8 +173,10 @@ impl Nemesis {
             Fault::BitFlip => self.flip_bits(world, node, length),
             Fault::Vouch => vouch(world),
             // The lie must outlast a proof.
-            Fault::TamperingProver => self.lie(world, fault, &members, length + millis(600)),
-            Fault::TamperingMember | Fault::LyingVerifier => {
+            Fault::TamperingProver | Fault::ForgingProver => {
+                self.lie(world, fault, &members, length + millis(600))
+            }
+            Fault::TamperingMember | Fault::ForgingMember | Fault::LyingVerifier => {
                 self.lie(world, fault, &members, length)
             }
             _ => {
@@ -305,10 +311,12 @@ impl Nemesis {
         (machine.disk, machine.index) = (disk.fork(), index.fork());
         machine.soundness = Soundness::Recovering;
         // Checkpoints and archives are asked for too seldom for a liar to come upon one by chance.
-        if self.faults.contains(&Fault::TamperingMember) {
+        let mut lying = vec![Fault::TamperingMember, Fault::ForgingMember];
+        lying.retain(|it| self.faults.contains(it));
+        if let Some(lying) = self.dice.pick_any(&lying) {
             let members =
                 self.dice.shuffled(Committee::of(node).into_iter().flat_map(Committee::members));
-            self.lie(world, Fault::TamperingMember, &members, length + millis(500));
+            self.lie(world, lying, &members, length + millis(500));
         }
         Ok(true)
     }
@@ -338,6 +346,13 @@ impl Nemesis {
             Fault::LyingVerifier => (&verifier[..], vec![Lie::Verdict]),
             Fault::TamperingProver => {
                 (members, vec![self.dice.pick(&[Lie::Proof, Lie::Candidate])])
+            }
+            Fault::ForgingProver => {
+                (members, vec![Lie::Forged(self.dice.pick(&[Forgery::Proof, Forgery::Segment]))])
+            }
+            Fault::ForgingMember => {
+                let all = [Forgery::Checkpoint, Forgery::Archive, Forgery::Bundle, Forgery::Parcel];
+                (members, all.map(Lie::Forged).to_vec())
             }
             _ => (
                 members,

@@ -63,6 +63,11 @@ impl ProveJob {
 }
 
 impl Proved {
+    /// The block, and the encoding of the segment, unless the job gave up.
+    pub fn segment(&self) -> Option<(Height, &[u8])> {
+        Some((self.height, self.segment.as_ref()?))
+    }
+
     /// Whether the member has stopped waiting for it.
     pub fn is_cancelled(&self) -> bool {
         !self.wanted.load(Ordering::Relaxed)

@@ -70,17 +70,23 @@ pub(crate) enum Fault {
     TamperingProver,
     TamperingMember,
     LyingVerifier,
+    /// These two are like the tampering ones, and redo the hashes over what they have changed.
+    ForgingProver,
+    ForgingMember,
+    /// A prover or a gatherer is killed, or loses power, in the middle of a proof.
+    ProverLoss,
 }
 
 impl Fault {
-    /// The moment at which it does most harm, if it has one.
-    pub(super) fn worst_cue(self) -> Option<Cue> {
+    /// The moments at which it does most harm.
+    pub(super) fn worst_cues(self) -> &'static [Cue] {
         match self {
             // Only the leader knows yet that the entry is committed.
-            Self::Usurpation => Some(Cue::Acknowledgement),
-            Self::FutileHandOver => Some(Cue::Delivery),
-            Self::TamperingProver => Some(Cue::Seal),
-            _ => None,
+            Self::Usurpation => &[Cue::Acknowledgement],
+            Self::FutileHandOver => &[Cue::Delivery],
+            Self::TamperingProver | Self::ForgingProver => &[Cue::Seal],
+            Self::ProverLoss => &[Cue::Burn, Cue::Segment, Cue::Gathering, Cue::Proof],
+            _ => &Cue::ALL,
         }
     }
 }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    ACCEPTANCES, Anchor, Format, Genesis, Hash, Header, Height, MAJORITY, MainBlock, MainHeight,
-    NodeId, ShardId,
+    ACCEPTANCES, Anchor, Format, Genesis, Hash, Header, Height, Input, MAJORITY, MainBlock,
+    MainHeight, NodeId, OrderId, ShardId, Signature,
 };
 use kedge_merkle::Tree;
+use kedge_proof::Proof;
 use kedge_service::{Finality, Request};
 use kedge_wire::{Message, ToShard};
 
@@ -27,6 +28,8 @@ pub(super) struct Anchors {
     headers: BTreeMap<(ShardId, Height), (Header, MainHeight)>,
     main_blocks: BTreeMap<MainHeight, MainBlock>,
     cuts: BTreeMap<MainHeight, Vec<Height>>,
+    /// The signature and the order of each salted batch in each block. No feed shows them.
+    salted: BTreeMap<(ShardId, Height), Vec<(Signature, OrderId)>>,
 }
 
 impl Anchors {
@@ -42,6 +45,7 @@ impl Anchors {
             headers: genesis.headers().map(origin).collect(),
             main_blocks: BTreeMap::new(),
             cuts: BTreeMap::new(),
+            salted: BTreeMap::new(),
             genesis,
         }
     }
@@ -64,6 +68,23 @@ impl Anchors {
 
     pub(super) fn is_valid(&self, anchor: &Anchor) -> bool {
         self.valid.contains(&anchor.hash()) || anchor.check(&self.genesis).is_ok()
+    }
+
+    /// The order of the salted batch with `signature`, if that block holds one.
+    pub(super) fn salted(&self, block: (ShardId, Height), signature: Signature) -> Option<OrderId> {
+        self.salted.get(&block)?.iter().find(|it| it.0 == signature).map(|it| it.1)
+    }
+
+    /// Takes a proof that is made of genuine segments.
+    pub(super) fn proved(&mut self, Proof { header, segments, .. }: &Proof) {
+        let salted = self.salted.entry((header.shard(), header.height())).or_default();
+        for input in segments.iter().flat_map(|it| &it.pieces).flat_map(|it| &it.inputs) {
+            if let Input::Orders(signed) = input
+                && signed.body.is_salted()
+            {
+                salted.push((signed.signature, signed.body.0[0].id()));
+            }
+        }
     }
 
     pub(super) fn sent(&mut self, from: NodeId, message: &Message, logs: &Logs) -> Check {

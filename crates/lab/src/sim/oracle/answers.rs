@@ -132,12 +132,16 @@ impl Judge<'_> {
                 | Query::SnapshotAt(height)
                 | Query::Map(Some(height))
                 | Query::InFlightAt { height, .. }
+                | Query::Included { height, .. }
                 | Query::RecordEvidence(Place { height, .. })
                 | Query::BalanceInclusion { height, .. } => height > self.question.final_height,
                 _ => false,
             },
             (Refusal::NoSuchRecord, &Request::Query(Query::RecordEvidence(place))) => {
                 self.shard.block(place.height).len() <= place.index as usize
+            }
+            (Refusal::NoSuchRecord, &Request::Query(Query::Included { height, .. })) => {
+                height == Height(0)
             }
             _ => true,
         })
@@ -248,6 +252,12 @@ impl Judge<'_> {
             }
             (Query::InFlightAt { height, received }, Reply::Bundles(bundles)) => {
                 self.in_flight(*height, &received.iter().copied().collect(), bundles)
+            }
+            (&Query::Included { height, signature }, &Reply::Included(is_included)) => {
+                let order = self.anchors.salted((shard.id, height), signature);
+                let taken = order.and_then(|id| shard.orders.get(&id).copied());
+                // A block that is still open may be yet to get the batch.
+                if is_included { taken } else { holds(taken.is_none_or(|at| at > self.floor)) }
             }
             (&Query::RecordEvidence(place), Reply::RecordEvidence(evidence)) => {
                 let truth = shard.block(place.height).get(place.index as usize)?;

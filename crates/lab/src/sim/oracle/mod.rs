@@ -7,6 +7,8 @@
 //! - `anchors`: a header is anchored only once three members have endorsed it, two verifiers have
 //!   accepted it and three main members have synced it (P9). Nothing is called final before that
 //!   (P2), and no height ever gets a second header or main block (P3).
+//! - `burns`: nothing is proved before three members have endorsed it, or sent before its CPU time
+//!   is spent. No block costs less than is set, and no verifier accepts a forged proof (P9).
 //! - `rosters`: every node goes by one history of amendments, all of them the operator's.
 //!
 //! The rest are made at the end, when every shard's whole feed is known:
@@ -17,6 +19,7 @@
 
 mod anchors;
 mod answers;
+mod burns;
 mod logs;
 mod model;
 mod moves;
@@ -33,12 +36,15 @@ use kedge_ledger::{
     Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Order,
     Roster, ShardId, testing::Fixture,
 };
+use kedge_proof::Cost;
 use kedge_service::{
     Answer, Counters, Failure, Finality, Recorded, Refusal, Reply, Request, RequestId,
 };
 use kedge_wire::Message;
 
-use self::{anchors::Anchors, logs::Logs, model::Model, rosters::Rosters};
+#[cfg(test)]
+pub(super) use self::burns::Burn;
+use self::{anchors::Anchors, burns::Burns, logs::Logs, model::Model, rosters::Rosters};
 use super::{
     agenda::{Time, seconds},
     coverage::Path,
@@ -91,6 +97,7 @@ struct Question {
 
 pub(super) struct Oracle {
     origins: Vec<BTreeMap<AccountId, Account>>,
+    pub(super) burns: Burns,
     logs: Logs,
     anchors: Anchors,
     rosters: Rosters,
@@ -103,10 +110,11 @@ pub(super) struct Oracle {
 }
 
 impl Oracle {
-    pub(super) fn new(fixture: &Fixture) -> Self {
+    pub(super) fn new(fixture: &Fixture, cost: Cost) -> Self {
         let origin = |shard| fixture.origin(shard).sealed().accounts().collect();
         Self {
             origins: fixture.genesis.registry.shards().map(origin).collect(),
+            burns: Burns::new(cost),
             logs: Logs::default(),
             anchors: Anchors::new(fixture.genesis.clone()),
             rosters: Rosters::default(),
@@ -143,6 +151,9 @@ impl Oracle {
     }
 
     pub(super) fn asked(&mut self, at: Time, node: NodeId, request: &Request) -> RequestId {
+        if let Request::SetProofCost { cpu_ms, .. } = *request {
+            self.burns.note_cost(cpu_ms);
+        }
         self.asked += 1;
         let id = RequestId(self.asked);
         let question = Question {
@@ -228,12 +239,16 @@ impl Oracle {
     }
 
     /// Takes a message as its sender's honest code made it.
-    pub(super) fn sent(&mut self, from: NodeId, message: &Message) -> Check {
+    pub(super) fn sent(&mut self, from: NodeId, to: NodeId, message: &Message) -> Check {
+        if let Some(proof) = self.burns.sent(from, to, message)? {
+            self.anchors.proved(&proof);
+        }
         self.anchors.sent(from, message, &self.logs)
     }
 
     /// Takes a message as it goes out, which may be as a lie.
-    pub(super) fn sent_in_fact(&mut self, from: NodeId, message: &Message) {
+    pub(super) fn sent_in_fact(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.burns.sent_in_fact(from, to, message);
         self.anchors.sent_in_fact(from, message);
     }
 

@@ -11,6 +11,12 @@ pub(crate) enum Cue {
     Vote,
     Acknowledgement,
     Seal,
+    /// It is in the middle of proving a segment, or a whole block.
+    Burn,
+    /// It has sent a proved segment to the gatherer.
+    Segment,
+    /// A colleague's segment is on its way to this node.
+    Gathering,
     Proof,
     Verdict,
     Candidate,
@@ -25,11 +31,14 @@ pub(crate) enum Cue {
 }
 
 impl Cue {
-    pub(crate) const ALL: [Self; 14] = [
+    pub(crate) const ALL: [Self; 17] = [
         Self::Ready,
         Self::Vote,
         Self::Acknowledgement,
         Self::Seal,
+        Self::Burn,
+        Self::Segment,
+        Self::Gathering,
         Self::Proof,
         Self::Verdict,
         Self::Candidate,
@@ -47,6 +56,7 @@ impl Cue {
         Some(match message {
             Message::Committee(it) if matches!(it.kind(), AskVote | Vote) => Self::Vote,
             Message::Shard(ToShard::Endorsement { .. }) => Self::Seal,
+            Message::Shard(ToShard::Segment { .. }) => Self::Segment,
             Message::Verifier(_) => Self::Proof,
             Message::Shard(ToShard::Verdict { .. }) => Self::Verdict,
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,
@@ -56,5 +66,14 @@ impl Cue {
             Message::CatchUp(CatchUp::Chunk { .. }) => Self::Chunk,
             _ => return None,
         })
+    }
+
+    /// The cue that the same message gives for the node that it is sent to.
+    pub(super) fn for_receiver(self) -> Option<Self> {
+        match self {
+            Self::Receipts => Some(Self::Delivery),
+            Self::Segment => Some(Self::Gathering),
+            _ => None,
+        }
     }
 }

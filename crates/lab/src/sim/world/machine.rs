@@ -121,12 +121,12 @@ impl Machine {
         was_idle
     }
 
-    /// Runs the lane's first job, and tells how much time that burnt.
+    /// Runs the lane's first job, and tells how much CPU time that burnt.
     pub(super) fn run_job(&mut self, lane: Lane) -> (Done, Duration) {
         let job = self.running().lanes.get_mut(&lane).and_then(VecDeque::pop_front);
         let mut cpu = Burnt(Duration::ZERO);
         let done = job.expect("work is due only where a job waits").run(&mut cpu);
-        (done, cpu.0 * self.processor_slowness)
+        (done, cpu.0)
     }
 
     /// Tells whether the lane has more to do.

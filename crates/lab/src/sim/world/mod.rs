@@ -72,6 +72,8 @@ enum Due {
     /// The first job of the lane takes effect. Its host hears of that a little later.
     Work(NodeId, Lane),
     Finish(NodeId, Lane, Done),
+    /// Some moment within a burn.
+    MidProof(NodeId),
     Restart(NodeId),
 }
 
@@ -116,8 +118,8 @@ impl World {
             roster_evidence: None,
             machines,
             network: Network::new(plan, dice.split()),
-            liars: Liars::new(genesis.id(), fixture.keys, dice.split()),
-            oracle: Oracle::new(&fixture),
+            liars: Liars::new(genesis.clone(), fixture.keys, dice.split()),
+            oracle: Oracle::new(&fixture, plan.settings.proof),
             notices: VecDeque::new(),
             faults: Counters::default(),
             paths: Counters::default(),
@@ -147,11 +149,15 @@ impl World {
             Some(Due::Hint { to, about }) => self.tell(to, Event::LinkDown(about)),
             Some(Due::Work(node, lane)) => self.work(node, lane)?,
             Some(Due::Finish(node, lane, done)) => {
+                if let Some((height, _)) = done.segment() {
+                    self.oracle.burns.ended(self.now, node, height);
+                }
                 self.tell(node, Event::Done(done));
                 if self.machine(node).finish_job(lane) {
                     self.begin_job(node, lane);
                 }
             }
+            Some(Due::MidProof(node)) => self.notices.push_back(Notice::Cue(Cue::Burn, node)),
             Some(Due::Restart(node)) => self.start(node)?,
         }
         Ok(())
@@ -314,13 +320,11 @@ impl World {
         let votes_blind = cue == Some(Cue::Vote) && process.readiness <= Readiness::Waiting;
         require!(!votes_blind, "P11", "{from} votes before it knows what it may have forgotten");
         self.notices.extend(cue.map(|cue| Notice::Cue(cue, from)));
-        if cue == Some(Cue::Receipts) {
-            self.notices.push_back(Notice::Cue(Cue::Delivery, to));
-        }
+        self.notices.extend(cue.and_then(Cue::for_receiver).map(|cue| Notice::Cue(cue, to)));
 
-        self.oracle.sent(from, &message)?;
+        self.oracle.sent(from, to, &message)?;
         for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
-            self.oracle.sent_in_fact(from, &message);
+            self.oracle.sent_in_fact(from, to, &message);
             if !self.has_address(from, to) {
                 self.paths.count(Path::MessagesMisaddressed);
                 continue;
@@ -393,13 +397,20 @@ impl World {
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
         let machine = self.machine(node);
         let (done, burnt) = machine.run_job(lane);
+        let took = burnt * machine.processor_slowness;
         let longest = machine.job_time(lane) / 4;
         if lane == Lane::Checkpoint {
             let installs = std::mem::take(&mut machine.running().is_installing);
             let cue = if installs { Cue::Install } else { Cue::Checkpoint };
             self.notices.push_back(Notice::Cue(cue, node));
         }
-        let at = self.now + burnt + self.dice.up_to(longest);
+        if let Some(segment) = done.segment() {
+            self.oracle.burns.began(self.now, node, segment, burnt)?;
+            // The digest is as good as chance, and takes no draw from the dice.
+            self.agenda
+                .add(self.now + took * (self.digest % 100) as u32 / 100, Due::MidProof(node));
+        }
+        let at = self.now + took + self.dice.up_to(longest);
         let end = self.agenda.add(at, Due::Finish(node, lane, done));
         if lane == Lane::Prove {
             self.machine(node).running().proof_end = Some(end);

@@ -96,7 +96,8 @@ impl World {
             machine.index.power_loss(self.dice.any());
         }
         self.agenda.retain(|due| match *due {
-            Due::Wake(at) | Due::Work(at, _) | Due::Finish(at, ..) | Due::Restart(at) => at != node,
+            Due::Wake(at) | Due::Restart(at) => at != node,
+            Due::Work(at, _) | Due::MidProof(at) | Due::Finish(at, ..) => at != node,
             Due::Deliver { from, .. } => from != node || how == Stop::Crash,
             Due::Hint { .. } => true,
         });

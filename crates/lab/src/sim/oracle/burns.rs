@@ -1,0 +1,183 @@
+//! What proofs have cost, and whether the verifiers accept only those that were paid for.
+//!
+//! A burn is the simulated CPU time of one segment. It is seen from the machine, so this takes no
+//! node's word for it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kedge_ledger::{Format, Hash, Height, MAJORITY, NodeId, ShardId};
+use kedge_proof::{Cost, Proof};
+use kedge_wire::{Message, ToShard, ToVerifier};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Check, broken, require, shard_of};
+use crate::sim::agenda::Time;
+
+type BlockId = (ShardId, Height);
+
+pub(crate) struct Burns {
+    /// The lowest cost that any node has been set to.
+    cheapest: Cost,
+    endorsers: BTreeMap<BlockId, BTreeMap<Hash, BTreeSet<NodeId>>>,
+    burns: BTreeMap<BlockId, Vec<Burn>>,
+    /// The blocks for which a liar has sent a segment that nobody burned.
+    tainted: BTreeSet<BlockId>,
+    /// The hashes of the proofs that were gathered from burned segments.
+    proofs: BTreeSet<u64>,
+    /// Each prover, block and verifier for which such a proof went out unchanged.
+    submitted: BTreeSet<(NodeId, Height, NodeId)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Burn {
+    pub(crate) prover: NodeId,
+    pub(crate) began: Time,
+    pub(crate) cpu: Duration,
+    /// Whether it ran its full length, neither cancelled nor killed.
+    pub(crate) is_complete: bool,
+    /// The hash of the segment that it gives.
+    pub(crate) segment: u64,
+}
+
+impl Burns {
+    pub(super) fn new(cheapest: Cost) -> Self {
+        let (endorsers, burns, tainted, proofs, submitted) = Default::default();
+        Self { cheapest, endorsers, burns, tainted, proofs, submitted }
+    }
+
+    /// Every burn that was begun for a block, in order.
+    #[cfg(test)]
+    pub(crate) fn of(&self, shard: ShardId, height: Height) -> &[Burn] {
+        self.burns.get(&(shard, height)).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn note_cost(&mut self, cpu_ms: u32) {
+        self.cheapest.cpu_ms = self.cheapest.cpu_ms.min(cpu_ms);
+    }
+
+    pub(crate) fn began(
+        &mut self,
+        now: Time,
+        prover: NodeId,
+        (height, segment): (Height, &[u8]),
+        cpu: Duration,
+    ) -> Check {
+        let Some(shard) = shard_of(prover) else { broken!("contract", "{prover} proves") };
+        let headers = self.endorsers.get(&(shard, height)).into_iter().flat_map(BTreeMap::values);
+        let endorsers = headers.map(BTreeSet::len).max().unwrap_or(0);
+        require!(
+            endorsers >= MAJORITY,
+            "cost",
+            "{prover} begins on block {height}, which {endorsers} members have endorsed"
+        );
+        let burn = Burn { prover, began: now, cpu, is_complete: false, segment: xxh3_64(segment) };
+        self.burns.entry((shard, height)).or_default().push(burn);
+        Ok(())
+    }
+
+    /// The latest burn of `prover`, which is for the block at `height`, has stopped.
+    pub(crate) fn ended(&mut self, now: Time, prover: NodeId, height: Height) {
+        let burns = shard_of(prover).and_then(|shard| self.burns.get_mut(&(shard, height)));
+        if let Some(burn) = burns.into_iter().flatten().rfind(|burn| burn.prover == prover) {
+            burn.is_complete = now >= burn.began + burn.cpu;
+        }
+    }
+
+    /// Takes a message as its sender's honest code made it. It gives a genuine proof that is new.
+    pub(super) fn sent(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: &Message,
+    ) -> Check<Option<Proof>> {
+        match (shard_of(from), message) {
+            (Some(shard), Message::Shard(ToShard::Endorsement { height, header, .. })) => {
+                let headers = self.endorsers.entry((shard, *height)).or_default();
+                headers.entry(*header).or_default().insert(from);
+            }
+            (Some(shard), Message::Shard(ToShard::Segment { height, bytes, .. })) => require!(
+                self.complete((shard, *height), bytes).any(|burn| burn.prover == from),
+                "cost",
+                "{from} sends a segment of block {height} before its burn has ended"
+            ),
+            (Some(shard), Message::Verifier(request)) => {
+                return self.gathered(from, shard, request);
+            }
+            (_, &Message::Shard(ToShard::Verdict { height, prover, verdict })) => require!(
+                !verdict.finding.accepted
+                    || (to.seat() == Some(prover) && self.submitted.contains(&(to, height, from))),
+                "P9",
+                "{from} accepts a forged proof of block {height} from {to}"
+            ),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Takes a message as it goes out, which may be as a lie.
+    pub(super) fn sent_in_fact(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        match (shard_of(from), message) {
+            (Some(shard), Message::Shard(ToShard::Segment { height, bytes, .. }))
+                if self.complete((shard, *height), bytes).next().is_none() =>
+            {
+                self.tainted.insert((shard, *height));
+            }
+            (_, Message::Verifier(request)) if self.is_paid_for(request) => {
+                self.submitted.insert((from, request.height, to));
+            }
+            _ => {}
+        }
+    }
+
+    /// All of a proof has been burned, and for no less than the block's cost and each further
+    /// segment's fixed cost.
+    fn gathered(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        request: &ToVerifier,
+    ) -> Check<Option<Proof>> {
+        let (block, height) = ((shard, request.height), request.height);
+        if self.is_paid_for(request) {
+            return Ok(None);
+        }
+        let cpu_of = |segment| {
+            let bytes = borsh::to_vec(segment).expect("writing to memory cannot fail");
+            self.complete(block, &bytes).map(|burn| burn.cpu).max()
+        };
+        let proof = Proof::decode(&request.proof).ok();
+        let costs: Option<Vec<_>> =
+            proof.as_ref().and_then(|proof| proof.segments.iter().map(cpu_of).collect());
+        let Some(costs) = costs else {
+            require!(
+                self.tainted.contains(&block),
+                "cost",
+                "{from} sends a proof of block {height} before its burns have ended"
+            );
+            return Ok(None);
+        };
+        let whole = Duration::from_millis(self.cheapest.cpu_ms.into());
+        let fixed = whole * self.cheapest.segment_fixed_percent.into() / 100;
+        let least = whole + fixed * (costs.len() as u32 - 1);
+        require!(
+            costs.iter().sum::<Duration>() >= least || self.tainted.contains(&block),
+            "cost",
+            "block {height} of shard {shard} is proved for {costs:?}, and must cost {least:?}"
+        );
+        self.proofs.insert(xxh3_64(&request.proof));
+        Ok(proof)
+    }
+
+    fn is_paid_for(&self, request: &ToVerifier) -> bool {
+        self.proofs.contains(&xxh3_64(&request.proof))
+    }
+
+    fn complete(&self, block: BlockId, segment: &[u8]) -> impl Iterator<Item = &Burn> {
+        let segment = xxh3_64(segment);
+        let burns = self.burns.get(&block).into_iter().flatten();
+        burns.filter(move |burn| burn.is_complete && burn.segment == segment)
+    }
+}
