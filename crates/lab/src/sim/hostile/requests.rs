@@ -10,7 +10,7 @@ use kedge_ledger::{
     AccountId, Amendment, Amount, BUCKETS, BucketId, BucketMap, Clause, Edition, Epoch, Height,
     Home, Input, MAX_BATCH, MAX_SHARDS, MainHeight, Move, MoveOrder, NodeId, Nonce, Opening,
     Openings, Order, OrderId, Orders, Place, PublicKey, Record, Reference, Seat, SecretKey,
-    Sequence, ShardId, Ticket, Transfer, VerifierId,
+    Sequence, ShardId, Signature, Ticket, Transfer, VerifierId,
     testing::{Keys, Setup, account, location, shard},
 };
 use kedge_service::{Cursor, Failure, MAX_ACCOUNTS, Query, Recorded, Refusal, Request};
@@ -41,6 +41,9 @@ pub(super) struct Attacker<'a> {
     nonces: BTreeMap<AccountId, Nonce>,
     map: BucketMap,
     newest: Option<Recorded>,
+    /// The block that took each nonce.
+    heights: BTreeMap<OrderId, Height>,
+    salted: Vec<(OrderId, Signature)>,
     submitted: Vec<(ShardId, Input)>,
 }
 
@@ -54,6 +57,8 @@ impl<'a> Attacker<'a> {
             nonces: BTreeMap::new(),
             map: BucketMap::dealt(setup.shards),
             newest: None,
+            heights: BTreeMap::new(),
+            salted: Vec::new(),
             submitted: Vec::new(),
         }
     }
@@ -61,7 +66,8 @@ impl<'a> Attacker<'a> {
     /// The next request, and whom it is for.
     pub(super) fn call(&mut self, world: &mut World) -> (NodeId, Call) {
         let (shard, input) = match self.choices.below(32) {
-            0..12 => self.orders(world),
+            0..10 => self.orders(world),
+            10..12 => self.salted(world),
             12..14 => self.openings(world),
             14 => self.move_order(world),
             15..17 if !self.submitted.is_empty() => self.choices.pick(&self.submitted),
@@ -85,6 +91,7 @@ impl<'a> Attacker<'a> {
     fn note(&mut self, recorded: Recorded) {
         self.newest = Some(recorded);
         if let Some(id) = recorded.record.order().map(|it| it.id()) {
+            self.heights.insert(id, recorded.place.height);
             let next = self.nonces.entry(id.payer).or_default();
             *next = id.nonce.next().max(*next);
         }
@@ -120,6 +127,31 @@ impl<'a> Attacker<'a> {
         }
         let key = if self.choices.one_in(32) { self.keys.operator() } else { key };
         (home, Input::Orders(world.fixture.sign(Orders(orders), &key)))
+    }
+
+    /// One transfer with a salt. At times it is a rival for the nonce that was used last.
+    fn salted(&mut self, world: &World) -> (ShardId, Input) {
+        let payer = self.account();
+        let next = self.next_nonce(payer);
+        let nonce = if self.choices.one_in(4) { Nonce(next.0.saturating_sub(1)) } else { next };
+        self.nonces.insert(payer, next.max(nonce.next()));
+        let (payee, reference) = (self.account(), Reference::default());
+        let transfer = Transfer { payer, nonce, payee, amount: Amount(1), reference };
+        let orders = Orders::salted(transfer, [self.choices.byte(); 16]);
+        let signed = world.fixture.sign(orders, &self.owner(payer));
+        self.salted.push((transfer.id(), signed.signature));
+        (self.map.shard_of(payer), Input::Orders(signed))
+    }
+
+    /// Asks about a salted batch, usually in the block that took its nonce.
+    fn included(&mut self, world: &World) -> (ShardId, Query) {
+        let unknown = (OrderId { payer: account(0), nonce: Nonce(0) }, Signature([0; 64]));
+        let is_unknown = self.salted.is_empty() || self.choices.one_in(8);
+        let (id, signature) = if is_unknown { unknown } else { self.choices.pick(&self.salted) };
+        let home = self.map.shard_of(id.payer);
+        let home = if world.shards().contains(&home) { home } else { shard(0) };
+        let likely = self.heights.get(&id).copied().unwrap_or(world.oracle.final_height(home));
+        (home, Query::Included { height: Height(self.choices.around(likely.0)), signature })
     }
 
     /// A reasonable order of any kind.
@@ -196,7 +228,12 @@ impl<'a> Attacker<'a> {
         let id = self.account();
         let home = if self.choices.one_in(8) { self.shard(world) } else { self.map.shard_of(id) };
         let home = if world.shards().contains(&home) { home } else { shard(0) };
-        let request = self.request(world, id, home);
+        let (home, request) = if self.choices.one_in(12) {
+            let (home, query) = self.included(world);
+            (home, Request::Query(query))
+        } else {
+            (home, self.request(world, id, home))
+        };
         let committee = match request {
             Request::Cut(_) | Request::Roster | Request::Amend(_) => Committee::Main,
             Request::HandOver if self.choices.one_in(3) => Committee::Main,
