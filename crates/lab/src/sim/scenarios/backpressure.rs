@@ -7,7 +7,7 @@ use kedge_ledger::{
 use kedge_service::{Counter, Overload, Refusal, Request};
 use kedge_wire::ANCHORS_KEPT;
 
-use super::{Check, Committee, Plan, Run, committee, refusal, ticket};
+use super::{Check, Committee, Mode, Run, committee, in_both_modes, refusal, ticket};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     coverage::Path,
@@ -27,8 +27,8 @@ fn pay_until_refused(run: &mut Run) -> Check<(Overload, u32)> {
 
 /// Fills a block while proofs take 6 s, and tells how many were sealed before it. Orders get three
 /// quarters of it, or all if there is no other shard.
-fn sealed_until_full(shards: usize, leader_expects_ms: u32) -> Check<Option<Height>> {
-    let mut plan = Plan::quiet(shards);
+fn sealed_until_full(mode: Mode, shards: usize, leader_expects_ms: u32) -> Check<Option<Height>> {
+    let mut plan = mode.quiet(shards);
     plan.settings.proof.cpu_ms = leader_expects_ms;
     let operations = if shards > 1 { 16 } else { 12 };
     (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (operations, 4);
@@ -46,10 +46,9 @@ fn sealed_until_full(shards: usize, leader_expects_ms: u32) -> Check<Option<Heig
     run.finish().map(|()| sealed)
 }
 
-#[test]
-fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Check {
+fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused(mode: Mode) -> Check {
     for shards in [1, 2] {
-        let sealed = |leader_expects_ms| sealed_until_full(shards, leader_expects_ms);
+        let sealed = |leader_expects_ms| sealed_until_full(mode, shards, leader_expects_ms);
         assert_eq!(sealed(200)?, Some(Height(4)), "sealing waits for a free prover");
         assert_eq!(sealed(6000)?, Some(Height(1)), "dear blocks are spaced out");
     }
@@ -58,8 +57,13 @@ fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused() -> Ch
 
 /// How many blocks are sealed in twenty intervals, if proofs should take two and do take `proof_ms`.
 /// About two payments come in each interval.
-fn sealed_with(proof_ms: u32, starved_orders: u64, block_operations: u64) -> Check<u64> {
-    let mut plan = Plan::quiet(1);
+fn sealed_with(
+    mode: Mode,
+    proof_ms: u32,
+    starved_orders: u64,
+    block_operations: u64,
+) -> Check<u64> {
+    let mut plan = mode.quiet(1);
     (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (400, starved_orders);
     (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (block_operations, 1);
     let mut run = Run::started(plan)?;
@@ -76,13 +80,14 @@ fn sealed_with(proof_ms: u32, starved_orders: u64, block_operations: u64) -> Che
     run.finish().map(|()| sealed[59] - sealed[19])
 }
 
-#[test]
-fn only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow() -> Check {
+fn only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow(
+    mode: Mode,
+) -> Check {
     let near = |blocks: u64, expected| assert!(blocks.abs_diff(expected) <= 2, "{blocks} blocks");
-    near(sealed_with(600, 1, 64)?, 10);
-    near(sealed_with(500, 1, 64)?, 20);
-    near(sealed_with(600, 8, 64)?, 20);
-    near(sealed_with(600, 1, 4)?, 20);
+    near(sealed_with(mode, 600, 1, 64)?, 10);
+    near(sealed_with(mode, 500, 1, 64)?, 20);
+    near(sealed_with(mode, 600, 8, 64)?, 20);
+    near(sealed_with(mode, 600, 1, 4)?, 20);
     Ok(())
 }
 
@@ -90,8 +95,8 @@ fn only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow(
 const STARVE: Request = Request::SetProofCost { cpu_ms: 3000, cpu_us_per_transfer: 0 };
 
 /// Starves the first `bad` followers one by one, which must cost no payment, and then `more` at once.
-fn refused_once_starved(bad: usize, more: usize) -> Check {
-    let mut plan = Plan::quiet(1);
+fn refused_once_starved(mode: Mode, bad: usize, more: usize) -> Check {
+    let mut plan = mode.quiet(1);
     (plan.settings.proof.cpu_ms, plan.settings.limits.starved_orders) = (200, 1);
     let mut run = Run::started(plan)?;
     let (_, followers) = run.leader_and_followers(committee(0))?;
@@ -109,19 +114,18 @@ fn refused_once_starved(bad: usize, more: usize) -> Check {
     run.finish()
 }
 
-#[test]
-fn payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two() -> Check {
-    refused_once_starved(2, 2)
+fn payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two(
+    mode: Mode,
+) -> Check {
+    refused_once_starved(mode, 2, 2)
 }
 
-#[test]
-fn payments_are_refused_when_just_two_provers_are_starved_at_once() -> Check {
-    refused_once_starved(0, 2)
+fn payments_are_refused_when_just_two_provers_are_starved_at_once(mode: Mode) -> Check {
+    refused_once_starved(mode, 0, 2)
 }
 
-#[test]
-fn payments_to_a_flooded_merchant_are_declined_and_hold_up_no_others() -> Check {
-    let mut plan = Plan::quiet(3);
+fn payments_to_a_flooded_merchant_are_declined_and_hold_up_no_others(mode: Mode) -> Check {
+    let mut plan = mode.quiet(3);
     plan.settings.limits.channel_receipts = 5;
     let mut run = Run::started(plan)?;
     run.run_for(seconds(2))?;
@@ -142,9 +146,8 @@ fn payments_to_a_flooded_merchant_are_declined_and_hold_up_no_others() -> Check 
     run.finish()
 }
 
-#[test]
-fn a_stopped_main_shard_delays_finality_and_then_stops_writes() -> Check {
-    let mut plan = Plan::quiet(2);
+fn a_stopped_main_shard_delays_finality_and_then_stops_writes(mode: Mode) -> Check {
+    let mut plan = mode.quiet(2);
     plan.settings.limits.unanchored_ms = 2000;
     let mut run = Run::started(plan)?;
     run.cut_power(&Committee::Main.members()[..3])?;
@@ -157,18 +160,18 @@ fn a_stopped_main_shard_delays_finality_and_then_stops_writes() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_follower_that_is_swamped_by_pieces_which_nobody_waits_for_applies_them() -> Check {
-    let mut plan = Plan::quiet(1);
+fn a_follower_that_is_swamped_by_pieces_which_nobody_waits_for_applies_them(mode: Mode) -> Check {
+    let mut plan = mode.quiet(1);
     plan.settings.limits.backlog_bytes = 200;
     let mut run = Run::started(plan)?;
     (0..10).try_for_each(|_| run.pay(0, 1).map(drop))?;
     run.finish()
 }
 
-#[test]
-fn more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final() -> Check {
-    let mut plan = Plan::quiet(1);
+fn more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final(
+    mode: Mode,
+) -> Check {
+    let mut plan = mode.quiet(1);
     (plan.settings.block.interval_ms, plan.settings.proof.cpu_ms) = (50, 10);
     plan.settings.limits.unanchored_blocks = 3 * ANCHORS_KEPT;
     let mut run = Run::started(plan)?;
@@ -190,9 +193,8 @@ fn more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final
 }
 
 /// The leader counts inputs and not the pieces around them, so many small pieces overflow a block.
-#[test]
-fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows() -> Check {
-    let mut plan = Plan::quiet(2);
+fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows(mode: Mode) -> Check {
+    let mut plan = mode.quiet(2);
     plan.setup.limits = Limits { block_operations: 1000, block_bytes: 8290, bundle_receipts: 1 };
     plan.settings.limits.unanchored_blocks = 1;
     plan.settings.block.interval_ms = 5000;
@@ -208,11 +210,10 @@ fn a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows() -> 
     run.finish()
 }
 
-#[test]
-fn orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece() -> Check {
+fn orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece(mode: Mode) -> Check {
     let order = |run: &mut Run| run.clients.wallets.pay(account(0), account(1), 1);
-    let mut plan = Plan::quiet(1);
-    let order_bytes = order(&mut Run::started(Plan::quiet(1))?).1.as_ref().size().bytes;
+    let mut plan = mode.quiet(1);
+    let order_bytes = order(&mut Run::started(mode.quiet(1))?).1.as_ref().size().bytes;
     (plan.setup.limits.block_bytes, plan.setup.limits.bundle_receipts) = (100 * order_bytes, 1);
     let mut run = Run::started(plan)?;
     let leader = run.leader(committee(0))?;
@@ -225,3 +226,16 @@ fn orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece() -> Ch
     assert_eq!((run.count(Counter::PiecesTooLarge), run.seen(Path::AnswersUnknown)), (0, 0));
     run.finish()
 }
+
+in_both_modes!(
+    while_proving_lags_the_open_block_grows_and_then_payments_are_refused,
+    only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow,
+    payments_are_refused_when_the_provers_are_starved_but_not_for_a_bad_machine_or_two,
+    payments_are_refused_when_just_two_provers_are_starved_at_once,
+    payments_to_a_flooded_merchant_are_declined_and_hold_up_no_others,
+    a_stopped_main_shard_delays_finality_and_then_stops_writes,
+    a_follower_that_is_swamped_by_pieces_which_nobody_waits_for_applies_them,
+    more_unanchored_blocks_than_the_main_shard_keeps_anchors_for_all_become_final,
+    a_block_that_is_sealed_by_overflowing_is_proved_though_no_entry_follows,
+    orders_that_would_fill_a_block_to_the_byte_leave_room_for_their_piece,
+);

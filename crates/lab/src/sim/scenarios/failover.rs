@@ -7,21 +7,25 @@ use kedge_ledger::{
 };
 use kedge_service::{Counter, Readiness, Refusal, Reply, Request};
 
-use super::{Check, Committee, Cue, Plan, Run, Stop, committee, refusal, ticket};
+use super::{
+    Check, Committee, Cue, Mode, Plan, Run, Stop, committee, in_both_modes, refusal, ticket,
+};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     coverage::Path,
 };
 
-#[test]
-fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_block_is_proved_again_when_its_prover_dies_at_the_last_moment(mode: Mode) -> Check {
+    let mut run = mode.primed(2)?;
     let sent = ticket(run.pay(0, 1)?);
     let prover = run.await_cue(Cue::Candidate, &committee(0).members())?;
     run.cut_power(&[prover])?;
 
     assert!(run.await_arrival(sent)? < seconds(1));
-    assert_eq!((run.count(Counter::ProversSilent), run.count(Counter::ProofsMade)), (1, 2));
+    let gathered = run.count(Counter::ProofsMade) - mode.primers().0;
+    assert_eq!((run.count(Counter::ProversSilent), gathered), (1, 2));
+    let proved = run.count(Counter::SegmentsProved) - mode.primers().0;
+    assert_eq!(proved, mode.pick(1, 4) + 1, "only the dead member's work is done again");
     run.finish()
 }
 
@@ -39,9 +43,8 @@ fn a_credit_on_a_quiet_channel_does_not_wait_for_the_pull_that_a_dead_leader_hol
     run.finish()
 }
 
-#[test]
-fn a_proof_goes_to_other_verifiers_when_its_own_die() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_proof_goes_to_other_verifiers_when_its_own_die(mode: Mode) -> Check {
+    let mut run = mode.primed(2)?;
     let sent = ticket(run.pay(0, 1)?);
     let verifier = run.await_cue(Cue::Verdict, &Committee::Main.members())?;
     run.cut_power(&[verifier])?;
@@ -51,14 +54,15 @@ fn a_proof_goes_to_other_verifiers_when_its_own_die() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_credit_arrives_once_though_the_source_leader_dies_between_the_anchor_and_its_log() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_credit_arrives_once_though_the_source_leader_dies_between_the_anchor_and_its_log(
+    mode: Mode,
+) -> Check {
+    let mut run = mode.primed(2)?;
     let leader = run.leader(committee(0))?;
     let sent = ticket(run.pay(0, 1)?);
     run.await_cue(Cue::Anchor, &Committee::Main.members())?;
     run.cut_power(&[leader])?;
-    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+    assert_eq!(run.world.oracle.final_height(shard(0)), mode.primers());
 
     assert!(run.await_arrival(sent)? < seconds(2));
     run.finish()
@@ -173,10 +177,11 @@ fn a_bundle_that_gets_into_the_log_twice_is_credited_once() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer() -> Check {
+fn a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer(
+    mode: Mode,
+) -> Check {
     for seed in 0..5 {
-        let mut plan = Plan::quiet(2);
+        let mut plan = mode.quiet(2);
         plan.setup.seed = seed;
         let mut run = Run::started(plan)?;
         let campaigns = run.count(Counter::Campaigns);
@@ -236,9 +241,8 @@ fn five_that_are_asked_to_stop_together_do_not_pass_the_lead_round() -> Check {
     Ok(())
 }
 
-#[test]
-fn a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let (_, [laggard, ..]) = run.leader_and_followers(Committee::Main)?;
     let share_percent = |run: &mut Run, length| {
         let judged = |run: &Run| {
@@ -276,3 +280,11 @@ fn a_source_that_hears_of_one_final_credit_keeps_the_receipt_after_it() -> Check
     run.await_arrival(second)?;
     run.finish()
 }
+
+in_both_modes!(
+    a_block_is_proved_again_when_its_prover_dies_at_the_last_moment,
+    a_proof_goes_to_other_verifiers_when_its_own_die,
+    a_credit_arrives_once_though_the_source_leader_dies_between_the_anchor_and_its_log,
+    a_rolling_restart_under_load_costs_no_election_no_proof_and_no_unknown_answer,
+    a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended,
+);

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use kedge_host::Event;
 use kedge_ledger::{
-    Account, Amount, BucketSummary, Epoch, Finding, HandOver, Hash, Height, NodeId, Parcel,
-    PublicKey, SEATS, Seat, Verdict, VerifierId,
+    Account, Amount, BucketSummary, Epoch, Finding, HandOver, Hash, NodeId, Parcel, PublicKey,
+    SEATS, Seat, Verdict, VerifierId,
     testing::{Fixture, account, shard},
 };
 use kedge_service::Counter;
 use kedge_wire::{Moving, ToShard};
 
-use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
+use super::{Check, Committee, Cue, Mode, Plan, Run, committee, in_both_modes, ticket};
 use crate::sim::{
     agenda::{millis, seconds},
     coverage::Injected,
@@ -22,9 +22,8 @@ fn all_lie(run: &mut Run, committee: Committee, lie: Lie) {
     run.world.liars.lies.extend(committee.members().map(|member| (member, lie)));
 }
 
-#[test]
-fn a_bad_proof_is_rejected_reported_and_redone_by_another_member() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_bad_proof_is_rejected_reported_and_redone_by_another_member(mode: Mode) -> Check {
+    let mut run = mode.primed(2)?;
     all_lie(&mut run, committee(0), Lie::Proof);
     let sent = ticket(run.pay(0, 1)?);
     let cheat = run.await_cue(Cue::Proof, &committee(0).members())?;
@@ -38,25 +37,23 @@ fn a_bad_proof_is_rejected_reported_and_redone_by_another_member() -> Check {
     run.finish()
 }
 
-#[test]
-fn nothing_is_anchored_for_cheating_provers_with_one_verifier_on_their_side() -> Check {
+fn nothing_is_anchored_for_cheating_provers_with_one_verifier_on_their_side(mode: Mode) -> Check {
     for lie in [Lie::Proof, Lie::Candidate] {
-        let mut run = Run::started(Plan::quiet(1))?;
+        let mut run = mode.primed(1)?;
         all_lie(&mut run, committee(0), lie);
         let accomplice = NodeId::of_verifier(run.world.liars.verifier);
         run.world.liars.lies.insert((accomplice, Lie::Verdict));
         run.pay(0, 1)?;
         run.run_for(seconds(10))?;
 
-        assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+        assert_eq!(run.world.oracle.final_height(shard(0)), mode.primers());
         run.finish()?;
     }
     Ok(())
 }
 
-#[test]
-fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn one_verifier_that_rejects_good_proofs_stops_nothing(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(2))?;
     let liar = NodeId::of_verifier(run.world.liars.verifier);
     run.world.liars.lies.insert((liar, Lie::Verdict));
     run.run_loaded(seconds(4))?;
@@ -66,9 +63,8 @@ fn one_verifier_that_rejects_good_proofs_stops_nothing() -> Check {
 }
 
 /// A liar need not wait to be asked, and any member can get rejections by sending a bad proof.
-#[test]
-fn rejections_that_are_unasked_or_second_hand_stop_nothing() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn rejections_that_are_unasked_or_second_hand_stop_nothing(mode: Mode) -> Check {
+    let mut run = mode.primed(2)?;
     let (liar, Fixture { genesis, keys, .. }) = (run.world.liars.verifier, &run.world.fixture);
     let finding = Finding { header: Hash::EMPTY, accepted: false };
     let rejections = Vec::from_iter(VerifierId::first(SEATS).map(|id| {
@@ -158,25 +154,32 @@ fn parcels_that_come_to_nothing_do_not_pile_up_in_the_log_of_an_idle_shard() -> 
     run.finish()
 }
 
-#[test]
-fn a_false_anchor_makes_nothing_final() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_false_anchor_makes_nothing_final(mode: Mode) -> Check {
+    let mut run = mode.primed(2)?;
     all_lie(&mut run, Committee::Main, Lie::Anchor);
     let sent = ticket(run.pay(0, 1)?);
     run.run_for(seconds(3))?;
 
     assert!(run.world.faults.get(Injected::ForgedAnchor) > 0);
-    assert_eq!(run.world.oracle.final_height(shard(0)), Height(0));
+    assert_eq!(run.world.oracle.final_height(shard(0)), mode.primers());
     assert!(!run.has_arrived(sent)?);
     run.finish()
 }
 
-#[test]
-fn forged_and_repeated_bundles_credit_nothing_but_what_was_sent() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn forged_and_repeated_bundles_credit_nothing_but_what_was_sent(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(2))?;
     all_lie(&mut run, committee(0), Lie::Bundle);
     run.world.network.weather.duplicate_percent = 50;
     run.run_loaded(seconds(5))?;
     assert!(run.count(Counter::BundlesRefused) > 0);
     run.finish()
 }
+
+in_both_modes!(
+    a_bad_proof_is_rejected_reported_and_redone_by_another_member,
+    nothing_is_anchored_for_cheating_provers_with_one_verifier_on_their_side,
+    one_verifier_that_rejects_good_proofs_stops_nothing,
+    rejections_that_are_unasked_or_second_hand_stop_nothing,
+    a_false_anchor_makes_nothing_final,
+    forged_and_repeated_bundles_credit_nothing_but_what_was_sent,
+);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_ledger::NodeId;
 use kedge_service::Counter;
 
-use super::{Check, Committee, Plan, Run, committee, ticket};
+use super::{Check, Committee, Mode, Plan, Run, committee, in_both_modes, ticket};
 use crate::sim::agenda::{Time, millis, seconds};
 
 const PASSED: Counter = Counter::LeadsPassedForLinks;
@@ -24,10 +24,11 @@ impl Run {
     }
 }
 
-#[test]
-fn a_leader_that_only_its_colleagues_hear_passes_the_lead_on_and_no_other_does() -> Check {
+fn a_leader_that_only_its_colleagues_hear_passes_the_lead_on_and_no_other_does(
+    mode: Mode,
+) -> Check {
     for stricken in [committee(0), committee(1), Committee::Main] {
-        let mut run = Run::started(Plan::quiet(3))?;
+        let mut run = mode.primed(3)?;
         let (leader, elections) = (run.leader(stricken)?, run.count(Counter::Elections));
         run.world.network.separate(&[leader], &run.outsiders(stricken), Time::MAX);
 
@@ -85,12 +86,16 @@ fn nobody_is_elected_because_another_committee_is_down_for_everybody() -> Check 
     Ok(())
 }
 
-#[test]
-fn a_sound_ledger_sends_no_pings() -> Check {
-    let mut run = Run::started(Plan::quiet(3))?;
+fn a_sound_ledger_sends_no_pings(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(3))?;
     run.run_for(seconds(3))?;
     let surveys = run.count(Counter::Surveys);
     run.run_loaded(seconds(20))?;
     assert_eq!(run.count(Counter::Surveys), surveys);
     run.finish()
 }
+
+in_both_modes!(
+    a_leader_that_only_its_colleagues_hear_passes_the_lead_on_and_no_other_does,
+    a_sound_ledger_sends_no_pings,
+);

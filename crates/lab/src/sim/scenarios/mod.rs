@@ -7,6 +7,7 @@ mod backpressure;
 mod disks;
 mod extremes;
 mod failover;
+mod forgeries;
 mod growth;
 mod lies;
 mod links;
@@ -16,12 +17,13 @@ mod reserve;
 mod retention;
 mod rollback;
 mod seeds;
+mod segments;
 mod strangers;
 
 use std::time::Duration;
 
 use kedge_ledger::{
-    NodeId, Record, Ticket,
+    Height, NodeId, Record, Ticket,
     testing::{account, shard},
 };
 use kedge_service::{Answer, Counter, Failure, Recorded, Refusal, Reply, Request};
@@ -34,6 +36,72 @@ use super::{
     run::{PATIENCE, Run},
     world::{Committee, Cue, Notice, Response, Soundness, Stop},
 };
+
+/// How a scenario's blocks are proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    Whole,
+    /// In up to four segments.
+    Segmented,
+}
+
+/// Makes two tests of each scenario that takes a [`Mode`].
+macro_rules! in_both_modes {
+    ($($scenario:ident),+ $(,)?) => {
+        $(mod $scenario {
+            use crate::sim::{oracle::Check, scenarios::Mode};
+
+            #[test]
+            fn whole() -> Check {
+                super::$scenario(Mode::Whole)
+            }
+
+            #[test]
+            fn segmented() -> Check {
+                super::$scenario(Mode::Segmented)
+            }
+        })+
+    };
+}
+use in_both_modes;
+
+impl Mode {
+    fn pick<T>(self, whole: T, segmented: T) -> T {
+        match self {
+            Self::Whole => whole,
+            Self::Segmented => segmented,
+        }
+    }
+
+    fn quiet(self, shards: usize) -> Plan {
+        let mut plan = Plan::quiet(shards);
+        plan.settings.proof.segments = self.pick(1, 4);
+        plan
+    }
+
+    /// A ledger on which the next payment from account 0 is proved in this mode. A lone payment is
+    /// always proved whole, so for segments the first block is final, and three wait in the second.
+    fn primed(self, shards: usize) -> Check<Run> {
+        let mut plan = self.quiet(shards);
+        if self == Self::Whole {
+            return Run::started(plan);
+        }
+        plan.settings.block.interval_ms *= 2;
+        let (mut run, neighbour) = (Run::started(plan)?, shards as u64);
+        run.pay(0, neighbour)?;
+        run.await_cue(Cue::Anchor, &Committee::Main.members())?;
+        run.run_for(millis(100))?;
+        for _ in 0..3 {
+            assert_eq!(run.pay(0, neighbour)?.place.height, self.primers().next());
+        }
+        Ok(run)
+    }
+
+    /// How many blocks are final on a [primed](Self::primed) ledger.
+    fn primers(self) -> Height {
+        Height(self.pick(0, 1))
+    }
+}
 
 fn committee(number: u64) -> Committee {
     Committee::Shard(shard(number))

@@ -7,6 +7,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Counter, Failure, Refusal, Reply, Request};
 
+use super::{Mode, in_both_modes};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     oracle::{Check, broken, records_in},
@@ -21,6 +22,7 @@ const GAP: Duration = millis(50);
 /// A ledger with the usual pace and limits, and one client whose payer lives on the first shard.
 struct Story {
     run: Run,
+    mode: Mode,
     shard: ShardId,
     /// The payment that was refused last, and goes first.
     refused: Option<Checked>,
@@ -37,17 +39,17 @@ struct Tally {
 }
 
 impl Story {
-    fn new(shards: usize, change: impl FnOnce(&mut Plan)) -> Check<Self> {
+    fn new(mode: Mode, shards: usize, change: impl FnOnce(&mut Plan)) -> Check<Self> {
         let mut plan = Plan::quiet(shards);
         (plan.settings.block, plan.settings.proof) = Default::default();
-        plan.settings.proof.segments = 1;
+        plan.settings.proof.segments = mode.pick(1, 4);
         plan.setup = kedge_ledger::testing::Setup::new(shards, vec![1 << 30; 4 * shards]);
         change(&mut plan);
         let mut run = Run::new(plan, false);
         run.calm()?;
         run.run_for(seconds(2))?;
         let shard = run.world.shards()[0];
-        Ok(Self { run, shard, refused: None, unfinal: VecDeque::new() })
+        Ok(Self { run, mode, shard, refused: None, unfinal: VecDeque::new() })
     }
 
     fn leader(&self) -> NodeId {
@@ -108,6 +110,10 @@ impl Story {
         self.load(seconds(10))?;
         let tally = self.load(seconds(3))?;
         assert!(tally.refused == 0 && tally.longest_wait < millis(1650), "{tally:?}");
+        if self.mode == Mode::Segmented {
+            let tally = self.load(seconds(3))?;
+            assert!(tally.longest_wait < millis(1150), "blocks are still whole: {tally:?}");
+        }
         self.end()
     }
 
@@ -119,9 +125,8 @@ impl Story {
     }
 }
 
-#[test]
-fn dearer_proofs_make_larger_blocks_at_an_even_pace() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn dearer_proofs_make_larger_blocks_at_an_even_pace(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let members = Committee::Shard(story.shard).members();
     story.set_cost(&members, 4000, 0)?;
     let tally = story.load(seconds(20))?;
@@ -131,9 +136,8 @@ fn dearer_proofs_make_larger_blocks_at_an_even_pace() -> Check {
     story.recovers()
 }
 
-#[test]
-fn provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let members = Committee::Shard(story.shard).members();
     story.set_cost(&members, 1000, 400_000)?;
     story.load(seconds(14))?;
@@ -144,11 +148,30 @@ fn provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused() 
     story.recovers()
 }
 
-/// The window and the target of `dear-proofs` and `dear-transfers`, at their full length.
+/// Segments that outlast the interval make blocks come less often, and full blocks cannot grow.
 #[test]
-fn most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on() -> Check {
+fn segments_cost_no_capacity_when_blocks_are_full() -> Check {
+    for cpu_ms in [1000, 1400, 1600, 1900] {
+        let admitted = |mode| {
+            let mut story = Story::new(mode, 1, |plan| {
+                (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (8, 1);
+            })?;
+            story.load(seconds(5))?;
+            story.set_cost(&Committee::Shard(story.shard).members(), cpu_ms, 0)?;
+            let tally = story.load(seconds(30))?;
+            assert!(tally.refused > 0, "{tally:?}");
+            story.end().map(|()| tally.admitted)
+        };
+        let (whole, segmented) = (admitted(Mode::Whole)?, admitted(Mode::Segmented)?);
+        assert!(segmented >= whole, "at {cpu_ms} ms, {segmented} against {whole}");
+    }
+    Ok(())
+}
+
+/// The window and the target of `dear-proofs` and `dear-transfers`, at their full length.
+fn most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on(mode: Mode) -> Check {
     for (cpu_ms, cpu_us_per_transfer, provable_per_s) in [(4000, 0, 20.0), (1000, 400_000, 10.0)] {
-        let mut story = Story::new(1, |_| ())?;
+        let mut story = Story::new(mode, 1, |_| ())?;
         story.load(seconds(8))?;
         story.set_cost(&Committee::Shard(story.shard).members(), cpu_ms, cpu_us_per_transfer)?;
         let [early, later] = [story.load(seconds(15))?.finals, story.load(seconds(105))?.finals];
@@ -161,9 +184,10 @@ fn most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on() -> Che
     Ok(())
 }
 
-#[test]
-fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others_blocks() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others_blocks(
+    mode: Mode,
+) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let followers = story.followers();
     story.set_cost(&followers, 8000, 0)?;
     let tally = story.load(seconds(40))?;
@@ -173,18 +197,16 @@ fn provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others
     story.recovers()
 }
 
-#[test]
-fn one_prover_that_dawdles_is_replaced() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn one_prover_that_dawdles_is_replaced(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     story.set_cost(&story.followers()[..1], 30_000, 0)?;
     let tally = story.load(seconds(20))?;
     assert!(tally.refused == 0 && tally.longest_wait < seconds(9), "{tally:?}");
     story.end()
 }
 
-#[test]
-fn verifiers_that_are_all_slow_are_not_sent_more_copies() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn verifiers_that_are_all_slow_are_not_sent_more_copies(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let verifiers = Committee::Main.members();
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 8);
     story.load(seconds(10))?;
@@ -197,9 +219,8 @@ fn verifiers_that_are_all_slow_are_not_sent_more_copies() -> Check {
     story.recovers()
 }
 
-#[test]
-fn verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain() -> Check {
-    let mut story = Story::new(1, |plan| plan.settings.verifier.threads = 1)?;
+fn verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |plan| plan.settings.verifier.threads = 1)?;
     let verifiers = Committee::Main.members();
     verifiers.iter().for_each(|&node| story.run.world.machine(node).processor_slowness = 17);
     let progress = |story: &Story| {
@@ -216,9 +237,8 @@ fn verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain() -> Check {
     story.recovers()
 }
 
-#[test]
-fn a_stopped_main_shard_stops_admission_and_loses_nothing() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn a_stopped_main_shard_stops_admission_and_loses_nothing(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let until = story.run.world.now + seconds(30);
     Committee::Main.members().into_iter().for_each(|node| story.run.world.pause(node, until));
     let [first, second] = [story.load(seconds(15))?, story.load(seconds(15))?];
@@ -226,9 +246,8 @@ fn a_stopped_main_shard_stops_admission_and_loses_nothing() -> Check {
     story.recovers()
 }
 
-#[test]
-fn a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     story.pay(1)?;
     story.run.run_for(millis(950))?;
     let NodeId::Shard(shard, seat) = story.leader() else { unreachable!() };
@@ -240,9 +259,8 @@ fn a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence() -> Chec
     story.end()
 }
 
-#[test]
-fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let laggard = story.followers()[3];
     story.run.world.machine(laggard).processor_slowness = 100;
     story.load(seconds(12))?;
@@ -251,11 +269,13 @@ fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn() -> Check
     story.end()
 }
 
-#[test]
-fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader() -> Check {
+fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader(
+    mode: Mode,
+) -> Check {
     for how in [Stop::Crash, Stop::PowerLoss] {
         for laggard in 0..4 {
-            let mut story = Story::new(1, |plan| plan.settings.limits.backlog_bytes = 1 << 20)?;
+            let mut story =
+                Story::new(mode, 1, |plan| plan.settings.limits.backlog_bytes = 1 << 20)?;
             let laggard = story.followers()[laggard];
             story.run.world.machine(laggard).processor_slowness = 100;
             story.load(seconds(5))?;
@@ -268,9 +288,8 @@ fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_le
     Ok(())
 }
 
-#[test]
-fn slow_provers_sit_out_until_they_have_mended() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn slow_provers_sit_out_until_they_have_mended(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let slow = [story.followers()[0], story.followers()[2]];
     slow.into_iter().for_each(|node| story.run.world.machine(node).processor_slowness = 2);
     story.load(seconds(8))?;
@@ -280,16 +299,18 @@ fn slow_provers_sit_out_until_they_have_mended() -> Check {
     slow.into_iter().for_each(|node| story.run.world.machine(node).processor_slowness = 1);
     story.load(seconds(25))?;
     let leader = story.leader();
-    let before = story.count(&[leader], Counter::ProofsMade);
+    let work = mode.pick(Counter::ProofsMade, Counter::SegmentsProved);
+    let before = story.count(&[leader], work);
     story.load(seconds(5))?;
-    assert_eq!(story.count(&[leader], Counter::ProofsMade), before, "the leader is spared again");
+    assert_eq!(story.count(&[leader], work), before, "the leader is spared again");
     story.end()
 }
 
-#[test]
-fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can() -> Check {
+fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can(
+    mode: Mode,
+) -> Check {
     for lost in [5, 3] {
-        let mut story = Story::new(1, |_| ())?;
+        let mut story = Story::new(mode, 1, |_| ())?;
         let stricken = [story.followers()[0]];
         story.run.world.network.separate(&stricken, &Committee::Main.members()[..lost], Time::MAX);
         let [first, second] = [story.load(seconds(10))?, story.load(seconds(30))?];
@@ -298,17 +319,18 @@ fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_i
 
         story.run.world.network.heal();
         story.load(seconds(60))?;
-        let before = story.count(&stricken, Counter::ProofsMade);
+        // Its share is a fifth of the blocks, or a segment of each. Any colleague can gather them.
+        let (work, share) = mode.pick((Counter::ProofsMade, 4), (Counter::SegmentsProved, 19));
+        let before = story.count(&stricken, work);
         story.load(seconds(10))?;
-        assert!(story.count(&stricken, Counter::ProofsMade) >= before + 4);
+        assert!(story.count(&stricken, work) >= before + share);
         story.end()?;
     }
     Ok(())
 }
 
-#[test]
-fn many_questions_about_one_archived_block_read_it_once() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn many_questions_about_one_archived_block_read_it_once(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     story.load(seconds(2))?;
     story.run.run_for(seconds(5))?;
     let leader = story.leader();
@@ -321,9 +343,8 @@ fn many_questions_about_one_archived_block_read_it_once() -> Check {
     story.end()
 }
 
-#[test]
-fn a_leader_whose_majority_is_killed_refuses_at_once() -> Check {
-    let mut story = Story::new(1, |_| ())?;
+fn a_leader_whose_majority_is_killed_refuses_at_once(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 1, |_| ())?;
     let leader = story.leader();
     story.followers()[..3].iter().try_for_each(|&node| story.run.world.stop(node, Stop::Crash))?;
     story.run.run_for(millis(50))?;
@@ -333,9 +354,8 @@ fn a_leader_whose_majority_is_killed_refuses_at_once() -> Check {
     story.end()
 }
 
-#[test]
-fn a_full_channel_declines_only_payments_to_its_destination() -> Check {
-    let mut story = Story::new(3, |plan| plan.settings.limits.channel_receipts = 20)?;
+fn a_full_channel_declines_only_payments_to_its_destination(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 3, |plan| plan.settings.limits.channel_receipts = 20)?;
     let until = story.run.world.now + seconds(8);
     let stuck = Committee::Shard(story.run.world.shards()[1]);
     stuck.members().into_iter().for_each(|node| story.run.world.pause(node, until));
@@ -348,9 +368,8 @@ fn a_full_channel_declines_only_payments_to_its_destination() -> Check {
     story.end()
 }
 
-#[test]
-fn a_flooded_shard_serves_its_own_payers_and_every_source() -> Check {
-    let mut story = Story::new(3, |plan| {
+fn a_flooded_shard_serves_its_own_payers_and_every_source(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 3, |plan| {
         (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) = (24, 2);
     })?;
     let (now, shards) = (story.run.world.now, story.run.world.shards());
@@ -372,9 +391,8 @@ fn a_flooded_shard_serves_its_own_payers_and_every_source() -> Check {
     story.end()
 }
 
-#[test]
-fn one_payers_orders_keep_their_order_through_a_failover() -> Check {
-    let mut story = Story::new(2, |_| ())?;
+fn one_payers_orders_keep_their_order_through_a_failover(mode: Mode) -> Check {
+    let mut story = Story::new(mode, 2, |_| ())?;
     for (nth, payee) in (0..200).zip([1, 2].into_iter().cycle()) {
         let payment = story.run.clients.wallets.pay(account(0), account(payee), 1);
         story.run.clients.submit(story.run.world.now + millis(nth), payment);
@@ -385,8 +403,8 @@ fn one_payers_orders_keep_their_order_through_a_failover() -> Check {
 }
 
 /// How long a lone payment takes to be credited, if a shard's leader is lost shortly before.
-fn credit_wait(loss: Option<(usize, Stop, Duration)>) -> Check<Duration> {
-    let mut story = Story::new(2, |_| ())?;
+fn credit_wait(mode: Mode, loss: Option<(usize, Stop, Duration)>) -> Check<Duration> {
+    let mut story = Story::new(mode, 2, |_| ())?;
     let start = story.run.world.now;
     let Some(Record::Sent(_, ticket)) = story.pay(1)? else { panic!("it crosses shards") };
     if let Some((shard, how, after)) = loss {
@@ -405,19 +423,17 @@ fn credit_wait(loss: Option<(usize, Stop, Duration)>) -> Check<Duration> {
     }
 }
 
-#[test]
-fn a_lone_payment_waits_for_its_proof_and_little_else() -> Check {
-    let wait = credit_wait(None)?;
+fn a_lone_payment_waits_for_its_proof_and_little_else(mode: Mode) -> Check {
+    let wait = credit_wait(mode, None)?;
     println!("no loss: {}", wait.as_millis());
     assert!(wait <= millis(1150));
     Ok(())
 }
 
-#[test]
-fn receipts_flow_again_soon_after_the_leader_at_either_end_is_lost() -> Check {
+fn receipts_flow_again_soon_after_the_leader_at_either_end_is_lost(mode: Mode) -> Check {
     for (shard, end) in ["source", "destination"].into_iter().enumerate() {
         for (how, bound) in [(Stop::Crash, millis(1200)), (Stop::PowerLoss, millis(2300))] {
-            let wait = |after| credit_wait(Some((shard, how, millis(after))));
+            let wait = |after| credit_wait(mode, Some((shard, how, millis(after))));
             let waits = [500, 700, 900, 990].map(wait).into_iter().collect::<Check<Vec<_>>>()?;
             println!("{end}, {how:?}: {:?}", Vec::from_iter(waits.iter().map(Duration::as_millis)));
             assert!(waits.iter().all(|&wait| wait <= bound));
@@ -425,3 +441,26 @@ fn receipts_flow_again_soon_after_the_leader_at_either_end_is_lost() -> Check {
     }
     Ok(())
 }
+
+in_both_modes!(
+    dearer_proofs_make_larger_blocks_at_an_even_pace,
+    provers_that_can_do_half_of_the_load_are_kept_busy_and_the_rest_is_refused,
+    most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on,
+    provers_that_are_all_slower_than_the_leader_expects_are_not_given_each_others_blocks,
+    one_prover_that_dawdles_is_replaced,
+    verifiers_that_are_all_slow_are_not_sent_more_copies,
+    verifiers_that_are_too_few_drop_old_proofs_and_judge_few_in_vain,
+    a_stopped_main_shard_stops_admission_and_loses_nothing,
+    a_prover_that_is_killed_is_replaced_without_waiting_for_its_silence,
+    a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn,
+    a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader,
+    slow_provers_sit_out_until_they_have_mended,
+    a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can,
+    many_questions_about_one_archived_block_read_it_once,
+    a_leader_whose_majority_is_killed_refuses_at_once,
+    a_full_channel_declines_only_payments_to_its_destination,
+    a_flooded_shard_serves_its_own_payers_and_every_source,
+    one_payers_orders_keep_their_order_through_a_failover,
+    a_lone_payment_waits_for_its_proof_and_little_else,
+    receipts_flow_again_soon_after_the_leader_at_either_end_is_lost,
+);

@@ -1,0 +1,139 @@
+//! Members that fail, or are cut off from each other, in the middle of a block's segments.
+
+use std::time::Duration;
+
+use kedge_ledger::NodeId;
+use kedge_service::Counter;
+
+use super::{Check, Steady, Stop, Time, WHOLE_WAIT, committee, millis, seconds};
+use crate::sim::world::Cue;
+
+/// A block's segments are proved in about 362 ms, and are anchored some 20 ms later.
+const MOMENTS_MS: [u64; 12] = [2, 60, 150, 250, 340, 360, 364, 368, 372, 378, 385, 450];
+
+#[derive(Clone, Copy, Debug)]
+enum Failure {
+    Stop(Stop),
+    Pause(Duration),
+}
+
+const FAILURES: [Failure; 4] = [
+    Failure::Stop(Stop::Crash),
+    Failure::Stop(Stop::PowerLoss),
+    Failure::Pause(millis(320)),
+    Failure::Pause(seconds(2)),
+];
+
+impl Steady {
+    /// Gives the block that was being proved, and the longest credit from then on.
+    fn fail(&mut self, node: NodeId, how: Failure, after: Duration) -> Check<(u64, Duration)> {
+        let height = self.await_burn()?;
+        self.load(after)?;
+        match how {
+            Failure::Stop(how) => self.run.world.stop(node, how)?,
+            Failure::Pause(length) => self.run.world.pause(node, self.run.world.now + length),
+        }
+        Ok((height, self.load(seconds(5))?.longest))
+    }
+}
+
+/// Each follower is the victim in turn, so at each moment one of them is the gatherer.
+fn fail_each_follower(how: Failure, bound: Duration) -> Check {
+    let mut worst = Duration::ZERO;
+    for (after_ms, index) in MOMENTS_MS.into_iter().flat_map(|ms| (0..4).map(move |it| (ms, it))) {
+        let mut steady = Steady::new()?;
+        let victim = steady.followers[index];
+        let (height, longest) = steady.fail(victim, how, millis(after_ms))?;
+        let case = format!("{how:?} of {victim} after {after_ms} ms");
+        assert!(longest <= bound, "{case} costs {longest:?}");
+        worst = worst.max(longest);
+
+        for burns in [height, height + 1].map(|it| steady.burns(it)) {
+            let lost = burns.iter().find(|burn| burn.prover == victim).map(|burn| burn.segment);
+            let others = || burns.iter().filter(|burn| Some(burn.segment) != lost);
+            let is_once = |segment| others().filter(|it| it.segment == segment).count() == 1;
+            let is_thrifty = others().all(|it| is_once(it.segment) && it.cpu < seconds(1));
+            assert!(is_thrifty, "{case} has others' segments proved again: {burns:#?}");
+        }
+        steady.finish()?;
+    }
+    println!("{how:?}: the longest credit is {worst:?}");
+    Ok(())
+}
+
+#[test]
+fn a_prover_or_gatherer_that_is_killed_loses_only_its_own_segment() -> Check {
+    fail_each_follower(FAILURES[0], millis(2000))
+}
+
+#[test]
+fn a_prover_or_gatherer_that_loses_power_loses_only_its_own_segment() -> Check {
+    fail_each_follower(FAILURES[1], millis(2400))
+}
+
+#[test]
+fn a_prover_or_gatherer_that_is_paused_briefly_loses_only_its_own_segment() -> Check {
+    fail_each_follower(FAILURES[2], millis(2400))
+}
+
+#[test]
+fn a_prover_or_gatherer_that_is_paused_for_long_loses_only_its_own_segment() -> Check {
+    fail_each_follower(FAILURES[3], millis(2400))
+}
+
+/// Followers need no leader to finish a block that has been cut.
+#[test]
+fn segments_outlive_the_leader_that_assigned_them() -> Check {
+    for how in FAILURES {
+        let mut worst = Duration::ZERO;
+        for after_ms in MOMENTS_MS {
+            let mut steady = Steady::new()?;
+            let (height, longest) = steady.fail(steady.leader, how, millis(after_ms))?;
+            assert!(longest <= millis(2400), "{how:?} after {after_ms} ms costs {longest:?}");
+            worst = worst.max(longest);
+            let burns = steady.burns(height);
+            let complete = burns.iter().filter(|burn| burn.is_complete).count();
+            assert_eq!(complete, 4, "{how:?} after {after_ms} ms: {burns:#?}");
+            steady.run.world.start(steady.leader)?;
+            steady.recovers_within(seconds(3))?;
+        }
+        println!("the leader, {how:?}: the longest credit is {worst:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_segment_that_is_lost_with_its_prover_is_proved_again() -> Check {
+    for cue in [Cue::Segment, Cue::Gathering] {
+        let mut steady = Steady::new()?;
+        steady.await_burn()?;
+        steady.load(millis(250))?;
+        let victim = steady.run.await_cue(cue, &committee(0).members())?;
+        steady.run.cut_power(&[victim])?;
+        let stretch = steady.load(seconds(5))?;
+        assert!(stretch.longest <= millis(2400), "{cue}: {stretch:?}");
+        assert_eq!(steady.count(steady.leader, Counter::GatherTimeouts), 0);
+        steady.finish()?;
+    }
+    Ok(())
+}
+
+/// The leader hears both, and learns of the trouble only from segments that never arrive.
+#[test]
+fn a_link_that_is_cut_between_two_followers_delays_few_blocks() -> Check {
+    let mut steady = Steady::new()?;
+    let [one, other, ..] = steady.followers;
+    steady.run.world.network.separate(&[one], &[other], Time::MAX);
+    let mut waits = Vec::new();
+    for _ in 0..120 {
+        waits.push(steady.load(seconds(1))?.longest);
+    }
+    let late = waits.iter().filter(|&&wait| wait > WHOLE_WAIT).count();
+    let worst = waits.iter().max().copied().unwrap_or_default();
+    let timeouts = steady.count(steady.leader, Counter::GatherTimeouts);
+    println!("{timeouts} timeouts, {late} late seconds of 120, and at worst {worst:?}");
+    assert!((1..=12).contains(&timeouts) && late <= 18 && worst < millis(3000));
+
+    steady.run.world.network.heal();
+    steady.recovers_within(seconds(66))
+}
