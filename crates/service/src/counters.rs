@@ -65,7 +65,7 @@ pub enum Counter {
     Elections,
     /// Requests for a moving bucket's accounts that brought none.
     FetchesInVain,
-    /// Blocks proved again whole, because their segments did not reach the gatherer.
+    /// Times that a block's segments were proved, and did not all reach the gatherer.
     GatherTimeouts,
     /// Shard headers anchored in main blocks.
     HeadersAnchored,

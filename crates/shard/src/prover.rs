@@ -30,8 +30,8 @@ const ENDORSEMENT_PATIENCE: Duration = millis(50);
 /// The most tasks, and the most segments from colleagues, for one block. One task more replaces all
 /// the others, so the leader's latest word always counts. More segments are ignored.
 const MAX_SPANS: usize = 2 * MAX_SEGMENTS;
-/// The most bytes of colleagues' segments that are kept. More are dropped, and the leader then has
-/// their block proved whole.
+/// The most bytes of colleagues' segments that are kept. More are dropped, and in the end the
+/// leader has their block proved whole.
 const MAX_GATHERED_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
@@ -90,8 +90,11 @@ impl Prover {
             }
             if work.hearing.is_some() {
                 pulse.submitted.push(height);
+            } else {
+                pulse.received.extend(work.received.keys().map(|&span| (height, span)));
             }
         }
+        pulse.received.truncate(MAX_ITEMS);
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -180,6 +180,9 @@ pub struct Pulse {
     /// The tasks that it has proved, of blocks that have no verdicts yet.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub proved: Vec<ProofTask>,
+    /// The colleagues' segments that have reached it, of proofs that it has not yet sent on.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub received: Vec<(Height, Span)>,
     /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,

@@ -4,7 +4,7 @@
 //! they prove whole blocks in turn, in a pipeline. A task is only a hint: any member can prove any
 //! part of any unanchored block, and two that prove the same part waste nothing but time.
 //!
-//! A prover that fails loses only its own segment. After any other trouble, the block is proved whole.
+//! A prover that fails loses only its own segment. After a rejection, the block is proved whole.
 
 mod cut;
 mod form;
@@ -99,6 +99,8 @@ impl Turns {
         for turn in self.unproved.values_mut().filter(|turn| turn.gatherer() == Some(seat)) {
             let is_submitted = pulse.submitted.contains(&turn.height);
             turn.submitted_at = is_submitted.then(|| turn.submitted_at.unwrap_or(now));
+            let received = pulse.received.iter().filter(|(height, _)| *height == turn.height);
+            turn.received = received.map(|&(_, span)| span).collect();
         }
     }
 
@@ -135,7 +137,7 @@ impl Turns {
 
     /// Nobody can tell which segment was bad, so each prover answers for whole blocks for a while.
     pub(crate) fn handle_rejection(&mut self, now: Moment, height: Height, gatherer: Seat) {
-        self.backoff.note_trouble(now);
+        self.backoff.note_rejection(now);
         if let Some(turn) = self.unproved.get_mut(&height) {
             turn.failed[gatherer.index()] = true;
             if turn.gatherer() == Some(gatherer) {
@@ -193,6 +195,7 @@ impl Turns {
     ) {
         self.follow_chain(context, chain, prover);
         self.replace_silent(context);
+        self.replace_undelivered(context);
         self.replace_slow(context, followers);
         let is_due = |turn: &&Turn| !turn.is_assigned() && context.now >= turn.claim_by;
         for height in Vec::from_iter(self.unproved.values().filter(is_due).map(|it| it.height)) {
@@ -255,12 +258,31 @@ impl Turns {
                 self.shunned_until[seat.index()] = now + SHUNNED;
                 turn.dismiss(now, seat);
             }
+        }
+    }
+
+    /// Either end of a link may be at fault, so the gatherer is passed over from now on, and so is
+    /// a prover whose segment alone is missing. A block that fails twice is proved whole.
+    fn replace_undelivered(&mut self, context: &mut Context) {
+        let now = context.now;
+        let is_gathering = |turn: &&mut Turn| turn.is_cut() && turn.submitted_at.is_none();
+        for turn in self.unproved.values_mut().filter(is_gathering) {
             let has_timed_out = turn.proved_at().is_some_and(|at| now.since(at) >= GATHER_TIMEOUT);
-            if turn.is_cut() && turn.submitted_at.is_none() && has_timed_out {
-                context.counters.count(Counter::GatherTimeouts);
-                self.backoff.note_trouble(now);
+            let Some(gatherer) = turn.gatherer().filter(|_| has_timed_out) else { continue };
+            context.counters.count(Counter::GatherTimeouts);
+            self.form.note_stranded(gatherer);
+            let suspect = match turn.undelivered()[..] {
+                [Task { prover: Some(seat), cost, assigned_at, .. }] => {
+                    self.form.note_straggler(seat, cost, now.since(assigned_at));
+                    seat
+                }
+                _ => gatherer,
+            };
+            if turn.failed.contains(&true) {
                 turn.start_over();
             }
+            turn.failed[suspect.index()] = true;
+            turn.dismiss(now, suspect);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::settings::millis;
 
 /// One more segment must make a proof this much quicker, to be worth its fixed cost.
 const MIN_GAIN: f64 = 0.05;
-/// For how long blocks are proved whole after trouble. It doubles if the trouble soon comes back.
+/// For how long blocks are proved whole after a rejection. It doubles if another soon follows.
 const MIN_BACKOFF: Duration = millis(4000);
 const MAX_BACKOFF: Duration = millis(64_000);
 
@@ -79,7 +79,7 @@ pub(super) fn spans(shares: &[(Seat, f64)], operations: &[u64]) -> Vec<(Seat, Sp
     spans
 }
 
-/// Keeps blocks whole for a while after trouble.
+/// Keeps blocks whole for a while after a rejection.
 #[derive(Default)]
 pub(super) struct Backoff {
     until: Moment,
@@ -91,8 +91,8 @@ impl Backoff {
         now >= self.until
     }
 
-    /// Trouble while blocks are whole only prolongs the wait, since cutting did not cause it.
-    pub(super) fn note_trouble(&mut self, now: Moment) {
+    /// One while blocks are whole only prolongs the wait, since cutting did not cause it.
+    pub(super) fn note_rejection(&mut self, now: Moment) {
         if self.is_over(now) {
             let has_recurred = now < self.until + self.length;
             self.length = if has_recurred { MAX_BACKOFF.min(2 * self.length) } else { MIN_BACKOFF };
@@ -143,11 +143,11 @@ mod tests {
     }
 
     #[test]
-    fn the_backoff_doubles_only_when_trouble_comes_back_with_the_segments() {
+    fn the_backoff_doubles_only_when_rejections_come_back_with_the_segments() {
         let (mut backoff, at) =
             (Backoff::default(), |seconds| Moment(Duration::from_secs(seconds)));
         let ends = [10, 12, 17, 26, 100].map(|second| {
-            backoff.note_trouble(at(second));
+            backoff.note_rejection(at(second));
             backoff.until
         });
         assert_eq!(ends, [14, 16, 25, 42, 104].map(at));

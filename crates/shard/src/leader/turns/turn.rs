@@ -27,6 +27,8 @@ pub(super) struct Turn {
     pub(super) claim_by: Moment,
     /// Only the first attempt at a block that this leader sealed is cut into segments.
     pub(super) may_cut: bool,
+    /// The segments that the gatherer says have reached it.
+    pub(super) received: Vec<Span>,
     /// When its proof went to the verifiers, and when it will count as stranded there.
     pub(super) submitted_at: Option<Moment>,
     pub(super) stranded_at: Option<Moment>,
@@ -60,6 +62,7 @@ impl Turn {
             assigned_at: now,
             claim_by: now,
             may_cut: true,
+            received: Vec::new(),
             submitted_at: None,
             stranded_at: None,
             failed: [false; SEATS],
@@ -85,9 +88,17 @@ impl Turn {
         self.tasks.iter().try_fold(self.assigned_at, |latest, it| Some(latest.max(it.proved_at?)))
     }
 
+    /// The colleagues' segments that have not reached the gatherer.
+    pub(super) fn undelivered(&self) -> Vec<Task> {
+        let is_missing =
+            |task: &&Task| task.prover != self.gatherer && !self.received.contains(&task.span);
+        self.tasks.iter().filter(is_missing).copied().collect()
+    }
+
     pub(super) fn assign(&mut self, now: Moment, gatherer: Seat, tasks: Vec<Task>) {
         (self.gatherer, self.tasks) = (Some(gatherer), tasks);
         (self.assigned_at, self.may_cut) = (now, false);
+        self.received.clear();
     }
 
     /// Takes the word of `seat` that it is proving the whole block, if nobody else has been asked to.

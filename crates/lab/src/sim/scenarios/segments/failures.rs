@@ -132,8 +132,23 @@ fn a_link_that_is_cut_between_two_followers_delays_few_blocks() -> Check {
     let worst = waits.iter().max().copied().unwrap_or_default();
     let timeouts = steady.count(steady.leader, Counter::GatherTimeouts);
     println!("{timeouts} timeouts, {late} late seconds of 120, and at worst {worst:?}");
-    assert!((1..=12).contains(&timeouts) && late <= 18 && worst < millis(3000));
+    assert!((1..=4).contains(&timeouts) && late <= 4 && worst < millis(2400));
 
     steady.run.world.network.heal();
     steady.recovers_within(seconds(66))
+}
+
+#[test]
+fn a_follower_whose_segments_never_arrive_sits_out_while_the_others_go_on_cutting() -> Check {
+    for index in 0..4 {
+        let mut steady = Steady::new()?;
+        let mut others = steady.followers.to_vec();
+        let victim = others.remove(index);
+        steady.run.world.network.cut(&[victim], &others, Time::MAX);
+        let onset = steady.load(seconds(4))?;
+        assert!(onset.longest < millis(2400), "{victim}: {onset:?}");
+        let later = steady.load(seconds(5))?;
+        assert!(later.longest < millis(1100), "{victim}: {later:?}");
+    }
+    Ok(())
 }
