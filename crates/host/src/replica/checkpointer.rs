@@ -1,8 +1,8 @@
 //! Deciding when a checkpoint is due, and writing it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{Entry, Moment, Position};
+use kedge_committee::{Entry, LogIndex, Moment, Position};
 use kedge_ledger::Seat;
 use kedge_store::{Checkpoints, Result};
 
@@ -21,6 +21,8 @@ pub(super) struct Checkpointer {
     interval_bytes: u64,
     /// How much more log there may be before the next is due.
     bytes_left: u64,
+    /// The entries that are committed and not yet applied, with what each will count for.
+    unapplied: VecDeque<(LogIndex, u64)>,
     ask_at: Moment,
     /// It waits for the archive to catch up with it.
     pending: Option<Checkpoint>,
@@ -32,13 +34,28 @@ impl Checkpointer {
         // Seats start out of step, so that a majority is never busy with checkpoints at once.
         let bytes_left =
             interval_bytes.saturating_sub((interval_bytes / 5).saturating_mul(seat.get()));
-        let ask_at = Moment::default();
-        Self { checkpoints, interval_bytes, bytes_left, ask_at, pending: None, is_writing: false }
+        Self {
+            checkpoints,
+            interval_bytes,
+            bytes_left,
+            unapplied: VecDeque::new(),
+            ask_at: Moment::default(),
+            pending: None,
+            is_writing: false,
+        }
     }
 
-    pub(super) fn count(&mut self, entry: &Entry) {
-        self.bytes_left =
-            self.bytes_left.saturating_sub((entry.payload.len() + ENTRY_BYTES) as u64);
+    pub(super) fn handle_committed(&mut self, entry: &Entry) {
+        let bytes = (entry.payload.len() + ENTRY_BYTES) as u64;
+        self.unapplied.push_back((entry.position.index, bytes));
+    }
+
+    /// A checkpoint covers only what is applied, so an entry counts towards one only then. After a
+    /// restart, the whole log is committed long before that.
+    pub(super) fn handle_applied(&mut self, through: LogIndex) {
+        while let Some((_, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= through) {
+            self.bytes_left = self.bytes_left.saturating_sub(bytes);
+        }
     }
 
     /// Has another made as soon as can be, because the last one is lost or too old for a colleague.

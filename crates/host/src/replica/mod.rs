@@ -302,6 +302,7 @@ impl Replica {
         self.run_committee(outlet);
         self.writer.start(outlet);
         self.archivist.advance(outlet, self.committee.is_short_of_disk());
+        self.checkpointer.handle_applied(applied.index());
         self.checkpointer.start(outlet, &self.history, self.archivist.top);
         self.fetch.advance(outlet);
         if self.checkpointer.wants_one(self.now) {
@@ -403,7 +404,7 @@ impl Replica {
                 Output::Send { to, message } => tell(outlet, to, message),
                 Output::Write(write) => self.writer.push(write),
                 Output::Committed(entry) => {
-                    self.checkpointer.count(&entry);
+                    self.checkpointer.handle_committed(&entry);
                     self.notices.push_back(Notice::Committed(entry));
                 }
                 Output::ReadReady { id: rollback::READ, index } => {
