@@ -125,6 +125,11 @@ impl Committee {
         self.is_behind = is_behind;
     }
 
+    /// Whether the application has much left to apply, as it last said.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     /// Says whether this member's disk is nearly full. Its colleagues learn that from every message.
     pub fn set_short_of_disk(&mut self, is_short: bool) {
         self.is_short_of_disk = is_short;

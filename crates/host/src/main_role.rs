@@ -146,7 +146,7 @@ impl Role for MainRole {
                 }
             }
         }
-        self.member.set_may_lead(self.replica.rollback.has_passed());
+        self.member.set_may_lead(self.replica.is_serving());
         self.member.advance(&mut self.replica.committee);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);

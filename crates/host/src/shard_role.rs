@@ -222,7 +222,7 @@ impl Role for ShardRole {
         while let Some(notice) = self.replica.poll(outlet) {
             self.handle_notice(outlet, notice);
         }
-        self.member.set_may_lead(self.replica.rollback.has_passed());
+        self.member.set_may_lead(self.replica.is_serving());
         self.member.advance(&mut self.replica.committee, outlet.now.wall);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);

@@ -18,6 +18,7 @@ mod queries;
 mod reads;
 mod rebuild;
 mod refill;
+mod replay;
 mod rollback;
 mod serve;
 mod transfer;
@@ -38,6 +39,7 @@ use self::{
     checkpointer::Checkpointer,
     fetch::{Fetch, Received},
     lookout::Lookout,
+    replay::Replay,
     rollback::RollbackCheck,
     serve::Served,
     transfer::{FullDiskTimer, Reason},
@@ -101,6 +103,7 @@ pub(crate) struct Replica {
     pub(crate) committee: Committee,
     pub(crate) lookout: Lookout,
     pub(crate) rollback: RollbackCheck,
+    replay: Replay,
     kind: Kind,
     seat: Seat,
     checkpoints: Arc<Checkpoints>,
@@ -142,9 +145,11 @@ impl Replica {
         let rollback_wait = Duration::from_millis(settings.disk.rollback_wait_ms.into());
         let rollback = RollbackCheck::open(&kind, disk.clone(), rollback_wait);
         let stores = (history.clone(), disk, log.spares());
+        let committee = Committee::start(seat, boot, settings.committee, durable, now.moment);
         let replica = Self {
             rollback,
-            committee: Committee::start(seat, boot, settings.committee, durable, now.moment),
+            replay: Replay::new(&committee),
+            committee,
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
             archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
             checkpointer: Checkpointer::new(
@@ -216,11 +221,15 @@ impl Replica {
         }
     }
 
+    /// Whether the member may answer clients, lead and prove.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.rollback.has_passed() && self.replay.is_over()
+    }
+
     /// Whether `request` may be answered now. The operator's requests always may.
     pub(crate) fn admits(&self, request: &Request) -> bool {
         use Request::{Bootstrap, HandOver, SetProofCost, Vouch};
-        self.rollback.has_passed()
-            || matches!(request, Vouch | Bootstrap | HandOver | SetProofCost { .. })
+        self.is_serving() || matches!(request, Vouch | Bootstrap | HandOver | SetProofCost { .. })
     }
 
     pub(crate) fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: &Request) {
@@ -290,6 +299,7 @@ impl Replica {
         self.now = outlet.now.moment;
         let roster = &self.lookout.roster;
         let has_changed = self.rollback.advance(outlet, &mut self.committee, roster, applied);
+        let has_replayed = self.replay.advance(&self.committee, applied.index());
         let keeps_lagging =
             self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
         if self.writer.has_stalled(self.now) || keeps_lagging {
@@ -308,7 +318,7 @@ impl Replica {
         if self.checkpointer.wants_one(self.now) {
             self.notices.push_back(Notice::WantCheckpoint);
         }
-        has_changed || !self.notices.is_empty()
+        has_changed || has_replayed || !self.notices.is_empty()
     }
 
     pub(crate) fn deadline(&self) -> Moment {
@@ -321,6 +331,7 @@ impl Replica {
         (status.leader, status.term) = (committee.leader, committee.term.0);
         (status.readiness, status.waiting_for) = self.readiness(&committee);
         self.rollback.report(status);
+        self.replay.report(committee.last.index, status);
         if committee.standing == Standing::Empty {
             status.alarms.push(self.alarm_for_empty_disks());
         }
