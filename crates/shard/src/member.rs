@@ -251,7 +251,8 @@ impl Member {
         }
     }
 
-    /// Says whether it may act as the leader when its committee has elected it.
+    /// Says whether it may act as the leader when its committee has elected it. One that may not
+    /// takes no turns at proving either.
     pub fn set_may_lead(&mut self, may_lead: bool) {
         self.may_lead = may_lead;
     }
@@ -456,7 +457,7 @@ impl Member {
     /// Tells the leader at once of any change, and now and then that there is still work in hand.
     fn pulse(&mut self, leader: Option<Seat>) {
         let Context { now, stopping, .. } = self.context;
-        let mut pulse = Pulse { stopping, ..Pulse::default() };
+        let mut pulse = Pulse { declines_turns: stopping || !self.may_lead, ..Pulse::default() };
         self.prover.report(&mut pulse);
         let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
         if let Some(leader) = leader

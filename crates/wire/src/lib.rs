@@ -186,8 +186,8 @@ pub struct Pulse {
     /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
-    /// Whether it is about to stop, and so wants no more turns.
-    pub stopping: bool,
+    /// Whether it wants no more turns, because it is about to stop or has yet to replay its log.
+    pub declines_turns: bool,
 }
 
 /// Asks for anchored receipts. If there are none, the answer is held back for a while.

@@ -88,7 +88,7 @@ impl Turns {
     pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
         let now = context.now;
         self.form.note_audition(now, seat, &pulse.proved);
-        if pulse.stopping {
+        if pulse.declines_turns {
             self.shunned_until[seat.index()] = now + SILENCE;
         }
         for (tasks, is_proved) in [(&pulse.proving, false), (&pulse.proved, true)] {
@@ -128,6 +128,8 @@ impl Turns {
 
     /// A prover whose connection has closed is not waited for. Should it live, its proof still counts.
     pub(crate) fn handle_link_down(&mut self, now: Moment, seat: Seat) {
+        // If it has restarted, it has all those blocks to execute again.
+        self.executed[seat.index()] = Height(0);
         for turn in self.unproved.values_mut() {
             if turn.gatherer() == Some(seat) || turn.submitted_at.is_none() {
                 turn.dismiss(now, seat);
