@@ -52,6 +52,7 @@ mod prover;
 mod pulls;
 mod sealing;
 mod settings;
+mod succession;
 mod view;
 
 pub use action::{Action, Recall};

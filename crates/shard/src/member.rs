@@ -21,6 +21,7 @@ use crate::{
     prover::Prover,
     pulls::Pulls,
     settings::millis,
+    succession::Succession,
 };
 
 /// How often a member with work in hand tells its leader so.
@@ -44,6 +45,7 @@ pub struct Member {
     prover: Prover,
     pulls: Pulls,
     leader: Option<Leader>,
+    succession: Succession,
     may_lead: bool,
     last_pulse: (Moment, Pulse),
     last_rejection: Option<(Moment, String)>,
@@ -79,6 +81,7 @@ impl Member {
             prover: Prover::default(),
             pulls: Pulls::default(),
             leader: None,
+            succession: Succession::default(),
             may_lead: true,
             last_pulse: Default::default(),
             last_rejection: None,
@@ -286,6 +289,8 @@ impl Member {
         prover.advance(context, chain, endorsements);
         if let Some(leader) = leader {
             leader.advance(context, chain, prover, &mut Log { committee, backlog, wall });
+        } else {
+            self.succession.advance(context.now, committee, chain.sealed());
         }
         self.pulse(committee.leader());
     }
@@ -351,6 +356,7 @@ impl Member {
         let Self { context, chain, endorsements, prover, leader, .. } = self;
         match message {
             ToShard::Endorsement { height, header, signature } => {
+                self.succession.handle_endorsement(seat, height);
                 if let Some(leader) = leader.as_mut().filter(|_| is_within_reach(chain, height)) {
                     leader.turns.handle_endorsement(seat, height);
                 }
