@@ -99,6 +99,9 @@ impl Committee {
         if !leadership.has_majority(now, self.seat, self.timing.election_max()) {
             self.counters.step_downs += 1;
             self.replica.step_down();
+            // Its request for pre-votes tells any follower that is left that it no longer leads.
+            self.counters.campaigns += 1;
+            self.replica.campaign();
             return self.settle();
         }
         if leadership.hand_over_until.take_if(|until| now >= *until).is_some() {

@@ -95,6 +95,10 @@ impl Committee {
         {
             return self.need_checkpoint(from, through.index);
         }
+        // A leader that asks for a later term has stepped down.
+        if matches!(body, RaftBody::AskPreVote { .. }) && term > self.replica.term() {
+            self.suspect(from);
+        }
         let is_from_leader = matches!(body, Append { .. } | Compacted { .. } | Heartbeat { .. });
         let is_from_follower = matches!(body, Appended { .. } | Mismatch { .. } | HeartbeatReply);
         let is_from_candidate = matches!(body, AskVote { .. });
