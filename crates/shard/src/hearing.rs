@@ -24,7 +24,7 @@ const MAX_DOUBLINGS: u32 = 2;
 const PROBE_INTERVAL: Duration = millis(5000);
 /// How many times longer than a first verdict the second may take. Queues are never even.
 const UNEVENNESS: u32 = 4;
-/// The most patience that queues earn, since an outage looks like a very long one.
+/// The most patience that queues earn.
 const MAX_QUEUEING: Duration = Hearing::SHELF_LIFE.saturating_mul(2);
 
 /// A verdict lags if it takes half as long again as another on the same proof, and this much more.
@@ -46,6 +46,8 @@ pub struct Experience {
     /// The longest that a proof's first verdict has taken, fading with each proof. If even that is
     /// long, all verifiers have queues, and asking more of them would only make those longer.
     first_verdict: Duration,
+    /// When the first request was sent that no verdict of any kind has followed.
+    unanswered_since: Option<Moment>,
 }
 
 #[derive(Debug)]
@@ -68,10 +70,23 @@ impl Experience {
     /// Takes note of any verdict, also of one that came too late to be needed.
     pub fn handle_verdict(&mut self, now: Moment, verifier: VerifierId) {
         self.answered.insert(verifier);
+        self.unanswered_since = None;
         // One that is late can be reached after all, so it needs no spare copies, but only a rest.
         if self.suspects.remove(&verifier).is_some_and(|it| it.answer_by < Some(now)) {
             self.laggards.entry(verifier).or_default().0 = now + PROBE_INTERVAL;
         }
+    }
+
+    /// Whether no verifier has answered for longer than any keeps a proof in its queue. That is an
+    /// outage, which more patience does not help, and whose length says nothing about queues.
+    pub fn is_cut_off(&self, now: Moment) -> bool {
+        let longest = Hearing::SHELF_LIFE.max(self.queueing());
+        self.unanswered_since.is_some_and(|since| now.since(since) > longest)
+    }
+
+    /// The patience that the verifiers' queues have lately earned.
+    fn queueing(&self) -> Duration {
+        (UNEVENNESS * self.first_verdict).min(MAX_QUEUEING)
     }
 
     fn is_due_for_probe(&self, now: Moment, verifier: VerifierId) -> bool {
@@ -184,8 +199,13 @@ impl Hearing {
         }
     }
 
-    /// Gives up on the verifiers whose time has run out, and tells how many they were.
+    /// Gives up on the verifiers whose time has run out, and tells how many they were. In an outage
+    /// it also forgets how long and how often it has asked, so that it begins afresh afterwards.
     pub fn expire(&mut self, now: Moment, experience: &mut Experience) -> usize {
+        if experience.is_cut_off(now) {
+            self.first_asked.clear();
+            self.requests = 0;
+        }
         let slow = self.asked.extract_if(.., |_, until| now >= *until);
         slow.map(|(verifier, _)| experience.suspect(now, verifier)).count()
     }
@@ -215,6 +235,7 @@ impl Hearing {
             self.has_probed = true;
         }
         self.first_asked.entry(verifier).or_insert(now);
+        experience.unanswered_since.get_or_insert(now);
         if experience.suspects.contains_key(&verifier) || experience.is_untried(verifier) {
             let on_trial = Suspect { tried_at: now, answer_by: Some(deadline) };
             experience.suspects.insert(verifier, on_trial);
@@ -226,8 +247,7 @@ impl Hearing {
     fn patience(&self, experience: &Experience) -> Duration {
         let patience = PATIENCE + PATIENCE_PER_KILOBYTE * (self.proof.len() / 1000) as u32;
         let doublings = ((self.requests / (2 * ACCEPTANCES)) as u32).min(MAX_DOUBLINGS);
-        let queueing = (UNEVENNESS * experience.first_verdict).min(MAX_QUEUEING);
-        (patience * (1 << doublings)).max(queueing)
+        (patience * (1 << doublings)).max(experience.queueing())
     }
 
     /// Machines differ, and every payment in a block waits for the slower of its two verifiers.

@@ -239,6 +239,7 @@ impl Prover {
         let anchored = chain.finality().height;
         self.blocks.retain(|&height, _| height > anchored);
         self.candidates.retain(|&height, _| height > anchored);
+        let mut is_oldest = true;
         for (&height, work) in &mut self.blocks {
             work.start_tasks(context, chain, height, heard);
             if work.hearing.is_none()
@@ -247,7 +248,12 @@ impl Prover {
                 work.gather(context, &provable.block);
             }
             if let Some(hearing) = &mut work.hearing {
-                ask_verifiers(context, hearing, &mut self.experience);
+                ask_verifiers(
+                    context,
+                    hearing,
+                    std::mem::take(&mut is_oldest),
+                    &mut self.experience,
+                );
             }
         }
     }
@@ -365,9 +371,18 @@ fn note_time(context: &mut Context, height: Height, counter: Counter, began: Mom
     context.counters.add(counter, took_us);
 }
 
-fn ask_verifiers(context: &mut Context, hearing: &mut Hearing, experience: &mut Experience) {
+/// In an outage only the oldest proof is sent, to find out when it ends. The rest follow at once then.
+fn ask_verifiers(
+    context: &mut Context,
+    hearing: &mut Hearing,
+    is_oldest: bool,
+    experience: &mut Experience,
+) {
     for _ in 0..hearing.expire(context.now, experience) {
         context.counters.count(Counter::VerifiersSlow);
+    }
+    if !is_oldest && experience.is_cut_off(context.now) {
+        return;
     }
     let verifiers = context.roster.verifiers.len();
     while let Some((verifier, request)) = hearing.next_request(context.now, verifiers, experience) {
