@@ -69,11 +69,13 @@ impl ShardRole {
         };
         let Settings { block, proof, limits, disk, .. } = *settings;
         let settings = kedge_shard::Settings { block, proof, limits };
+        let mut member = Member::new(genesis, (shard, seat), key, settings, chain);
+        member.set_checked_before(replica.checked.kept());
         Ok(Self {
             history: replica.history(),
             queries: Queries::new(replica.history()),
             replica,
-            member: Member::new(genesis, (shard, seat), key, settings, chain),
+            member,
             reads: Reads::default(),
             retention_blocks: disk.retention_blocks,
         })
@@ -89,6 +91,9 @@ impl ShardRole {
             Notice::Archived(height) => self.member.handle_archived(Height(height)),
             Notice::WantCheckpoint => self.member.want_checkpoint(),
             Notice::Upkeep => {
+                if !self.replica.committee.is_short_of_disk() {
+                    self.replica.checked.keep(outlet, self.member.flawless());
+                }
                 if self.retention_blocks > 0 {
                     self.replica.release(self.member.chain().prunable(self.retention_blocks).0);
                 }

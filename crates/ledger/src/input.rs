@@ -166,6 +166,16 @@ impl<I: AsRef<Input>> Piece<I> {
     }
 }
 
+impl Piece {
+    /// The piece as [`check_pieces`] gave it before, without the work. The caller must itself have
+    /// checked this very piece, and found no flaw.
+    pub fn checked_before(self) -> Piece<Checked> {
+        let Self { time, busy, inputs } = self;
+        let inputs = inputs.into_iter().map(|input| Checked { input, flaw: None }).collect();
+        Piece { time, busy, inputs }
+    }
+}
+
 /// What is wrong with an input, whatever the state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {

@@ -63,6 +63,8 @@ pub enum Counter {
     DeclinedBusy,
     /// Elections won.
     Elections,
+    /// Log entries replayed without checking signatures that this member had checked before.
+    EntriesCheckedBefore,
     /// Requests for a moving bucket's accounts that brought none.
     FetchesInVain,
     /// Times that a block's segments were proved, and did not all reach the gatherer.

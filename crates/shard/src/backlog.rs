@@ -8,8 +8,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{self as committee, Committee, LogIndex, Moment, NotLeader, Position};
 use kedge_ledger::{Checked, Genesis};
+use kedge_service::Counter;
 
-use crate::{Action, Entry, context::Context, settings::millis};
+use crate::{Action, Entry, Flawless, context::Context, settings::millis};
 
 /// Past this many bytes, a larger batch is no cheaper, and only holds up its first entries.
 const JOB_BYTES: usize = 512 << 10;
@@ -25,6 +26,7 @@ const PILES: [(usize, Duration); 3] =
 pub struct CheckJob {
     genesis: Arc<Genesis>,
     entries: Vec<committee::Entry>,
+    checked_before: Flawless,
 }
 
 /// The result of a [`CheckJob`].
@@ -34,7 +36,9 @@ pub struct CheckedEntries(Vec<(Position, Option<Entry<Checked>>)>);
 impl CheckJob {
     /// Does the work.
     pub fn run(self) -> CheckedEntries {
-        let payloads = self.entries.iter().map(|entry| &entry.payload[..]);
+        let is_flawless =
+            |entry: &committee::Entry| self.checked_before.contains(entry.position.index);
+        let payloads = self.entries.iter().map(|entry| (&entry.payload[..], is_flawless(entry)));
         let checked = Entry::check_all(&self.genesis, payloads);
         CheckedEntries(self.entries.iter().map(|entry| entry.position).zip(checked).collect())
     }
@@ -61,6 +65,9 @@ pub(crate) struct Backlog {
     piled_since: Moment,
     /// What this member proposed, and so need not check again. A position names one entry for ever.
     own: VecDeque<(Position, Entry<Checked>)>,
+    /// What this member checked before it restarted, and what it has taken from here since.
+    pub(crate) checked_before: Flawless,
+    pub(crate) flawless: Flawless,
 }
 
 impl Backlog {
@@ -135,7 +142,10 @@ impl Backlog {
         self.piled_bytes -= bytes;
         if !entries.is_empty() {
             self.job_running = true;
-            context.act(Action::Check(CheckJob { genesis: context.genesis.clone(), entries }));
+            let (genesis, checked_before) = (context.genesis.clone(), self.checked_before);
+            let skipped = entries.iter().filter(|it| checked_before.contains(it.position.index));
+            context.counters.add(Counter::EntriesCheckedBefore, skipped.count() as u64);
+            context.act(Action::Check(CheckJob { genesis, entries, checked_before }));
         }
     }
 
@@ -158,7 +168,9 @@ impl Backlog {
         let next =
             self.waiting.pop_front_if(|waiting| waiting.checked.as_ref().is_some_and(is_due))?;
         self.bytes -= next.committed.payload.len();
-        Some((next.committed.position, next.checked?))
+        let (position, entry) = (next.committed.position, next.checked?);
+        self.flawless.extend(position, entry.as_ref().is_some_and(Entry::has_flaw));
+        Some((position, entry))
     }
 
     /// Forgets all that is waiting, because a checkpoint has overtaken it.

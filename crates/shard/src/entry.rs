@@ -40,15 +40,23 @@ impl Entry<Checked> {
         bytes.expect("writing to memory cannot fail").into()
     }
 
+    /// Whether it is a piece in which checking found a flaw.
+    pub(crate) fn has_flaw(&self) -> bool {
+        matches!(self, Self::Piece(piece) if piece.inputs.iter().any(|it| it.sound().is_err()))
+    }
+
     /// Checks payloads, with all their pieces' signatures in one batch. Whatever does not decode,
     /// or has bad evidence, becomes nothing: the same nothing in every member.
+    ///
+    /// Each payload comes with whether this member has checked it before, and found no flaw.
     pub(crate) fn check_all<'a>(
         genesis: &Genesis,
-        payloads: impl Iterator<Item = &'a [u8]>,
+        payloads: impl Iterator<Item = (&'a [u8], bool)>,
     ) -> Vec<Option<Self>> {
         let (mut entries, mut pieces, mut places) = (Vec::new(), Vec::new(), Vec::new());
-        for payload in payloads {
+        for (payload, is_flawless) in payloads {
             let entry = match <Entry>::decode(payload) {
+                Ok(Entry::Piece(piece)) if is_flawless => Some(Self::Piece(piece.checked_before())),
                 Ok(Entry::Piece(piece)) => {
                     places.push(entries.len());
                     pieces.push(piece);

@@ -7,6 +7,7 @@
 //! | in every member | |
 //! |---|---|
 //! | `backlog` | committed entries, on their way through the signature check |
+//! | `flawless` | the entries that need no second check after a restart |
 //! | `chain` | the state, the blocks that are not yet archived, and the `outbox` |
 //! | `departed` | the accounts of buckets that are handed over, until their adoption is final |
 //! | `sealing` | hashing each block once it is closed |
@@ -14,6 +15,7 @@
 //! | `prover` | the blocks and segments that this member proves, gathers and has verified |
 //! | `hearing` | the choice of verifiers for one of those proofs |
 //! | `pulls` | other shards' requests for receipts |
+//! | `succession` | passing the lead on while it still replays |
 //!
 //! | in the leader only | |
 //! |---|---|
@@ -43,6 +45,7 @@ mod context;
 mod departed;
 mod endorsements;
 mod entry;
+mod flawless;
 #[allow(clippy::arithmetic_side_effects, reason = "its numbers are this member's own")]
 mod hearing;
 mod leader;
@@ -60,6 +63,7 @@ pub use backlog::{CheckJob, CheckedEntries};
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use entry::Entry;
+pub use flawless::Flawless;
 pub use hearing::{Experience, Hearing};
 pub use member::Member;
 pub use outbox::Outbox;

@@ -12,7 +12,7 @@ use kedge_service::{Counter, Counters, Gauges, Overload, Refusal, Reply, Request
 use kedge_wire::{Moving, Pulse, ToShard};
 
 use crate::{
-    Action, Chain, CheckedEntries, Hashed, Proved, Recall, Settings,
+    Action, Chain, CheckedEntries, Flawless, Hashed, Proved, Recall, Settings,
     backlog::Backlog,
     chain::{Diverged, Lookup},
     context::Context,
@@ -96,6 +96,16 @@ impl Member {
     /// Takes the next committed entry.
     pub fn handle_committed(&mut self, entry: committee::Entry) {
         self.backlog.push(entry);
+    }
+
+    /// Takes what it checked before it restarted. The log on its disk must hold the run's last entry.
+    pub fn set_checked_before(&mut self, run: Flawless) {
+        self.backlog.checked_before = run;
+    }
+
+    /// What it would not need to check again after a restart.
+    pub fn flawless(&self) -> Flawless {
+        self.backlog.flawless
     }
 
     /// A read is waiting for the entries up to `index`.

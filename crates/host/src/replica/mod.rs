@@ -10,6 +10,7 @@
 //! Whatever else a disk has lost makes it an old disk, which rejoining is for.
 
 mod archivist;
+mod checked;
 mod checkpointer;
 mod fetch;
 mod kind;
@@ -36,6 +37,7 @@ use kedge_wire::{CatchUp, Message};
 
 use self::{
     archivist::{Archivist, Upkeep},
+    checked::CheckedNote,
     checkpointer::Checkpointer,
     fetch::{Fetch, Received},
     lookout::Lookout,
@@ -103,6 +105,7 @@ pub(crate) struct Replica {
     pub(crate) committee: Committee,
     pub(crate) lookout: Lookout,
     pub(crate) rollback: RollbackCheck,
+    pub(crate) checked: CheckedNote,
     replay: Replay,
     kind: Kind,
     seat: Seat,
@@ -144,10 +147,12 @@ impl Replica {
         let top = loaded.as_ref().map_or(0, Loaded::slot);
         let rollback_wait = Duration::from_millis(settings.disk.rollback_wait_ms.into());
         let rollback = RollbackCheck::open(&kind, disk.clone(), rollback_wait);
+        let checked = CheckedNote::open(disk.clone(), &durable.entries);
         let stores = (history.clone(), disk, log.spares());
         let committee = Committee::start(seat, boot, settings.committee, durable, now.moment);
         let replica = Self {
             rollback,
+            checked,
             replay: Replay::new(&committee),
             committee,
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
