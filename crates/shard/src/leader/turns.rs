@@ -148,10 +148,17 @@ impl Turns {
         }
     }
 
-    /// Whether a block that was sealed now could be proved at once.
+    /// Whether a block that was sealed now could be proved at once, and no sooner by waiting.
     pub(crate) fn has_free_prover(&self, context: &Context, followers: &[Seat]) -> bool {
+        // A leader's proofs give way to its clients, so a follower that is busy may still be quicker.
+        let finish =
+            |seat| self.estimate(context.now, seat).finish(context.settings.proof.of_orders(0));
+        let is_outrun = |seat| {
+            seat == context.seat
+                && self.provers(context, followers).any(|it| finish(it) < finish(seat))
+        };
         self.unproved.values().all(Turn::is_assigned)
-            && self.provers(context, followers).any(|seat| self.is_free(seat))
+            && self.provers(context, followers).any(|seat| self.is_free(seat) && !is_outrun(seat))
     }
 
     /// The followers that could lead at once: they have executed the log, and are staying.
