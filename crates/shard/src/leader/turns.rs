@@ -339,7 +339,7 @@ impl Turns {
         if !may_cut || cost.segments == 1 || !self.backoff.is_over(now) || with_verifiers >= 2 {
             return false;
         }
-        let provers = self.provers(context, followers).map(|seat| self.estimate(now, seat));
+        let provers = self.segment_provers(context, followers).map(|seat| self.estimate(now, seat));
         let (fixed, most) = (cost.fixed(), cost.segments.into());
         let shares = cut::shares(provers.collect(), most, fixed, whole_cost - fixed);
         let operations = Vec::from_iter(block.pieces.iter().map(Piece::operations));
@@ -359,7 +359,7 @@ impl Turns {
             return false;
         }
 
-        let team = self.provers(context, followers);
+        let team = self.segment_provers(context, followers);
         let team = Vec::from_iter(team.filter(|&it| tasks.iter().any(|t| t.prover == Some(it))));
         team.iter().for_each(|&seat| self.form.note_turn(now, seat));
         let rank = |&seat: &Seat| self.form.rank(seat, context.seat, whole_cost);
@@ -378,7 +378,9 @@ impl Turns {
             let Task { span, cost, .. } = turn.tasks[index];
             let rank =
                 |&seat: &Seat| (turn.failed[seat.index()], self.estimate(now, seat).finish(cost));
-            let Some(seat) = self.provers(context, followers).min_by_key(rank) else { return };
+            let Some(seat) = self.segment_provers(context, followers).min_by_key(rank) else {
+                return;
+            };
             let task = Task::new(now, span, cost, seat, self.estimate(now, seat).finish(cost));
             self.unproved.get_mut(&height).expect("it was just read").tasks[index] = task;
         }
@@ -442,6 +444,15 @@ impl Turns {
         let spared = Seat::ALL.into_iter().filter(is_fit).count() >= MAJORITY;
         let rota = self.last_chosen.others().chain([self.last_chosen]);
         rota.filter(move |seat| if *seat == context.seat { !spared } else { is_fit(seat) })
+    }
+
+    /// Each missing prover makes every segment longer, so the leader stands in for the first already.
+    fn segment_provers(&self, context: &Context, followers: &[Seat]) -> impl Iterator<Item = Seat> {
+        let wanted = usize::from(context.settings.proof.segments).min(SEATS - 1);
+        let others = || self.provers(context, followers).filter(|&seat| seat != context.seat);
+        let count = others().count();
+        let stands_in = count < MAJORITY || (count < wanted && !context.stopping);
+        others().chain(stands_in.then_some(context.seat))
     }
 
     /// A task that is overdue is expected to take as long again as it is overdue.
