@@ -29,6 +29,8 @@ use crate::{Chain, context::Context, prover::Prover, settings::millis};
 const SILENCE: Duration = millis(300);
 /// How long it is then passed over.
 const SHUNNED: Duration = millis(1000);
+/// How long a new leader waits to hear who proves the blocks that it inherits: a pulse, and a half.
+const CLAIM_TIME: Duration = millis(150);
 /// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
 const DAWDLING: Duration = millis(3000);
 /// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
@@ -223,6 +225,9 @@ impl Turns {
         let Some(turn) = self.unproved.get_mut(&said.height) else { return };
         if said.span == turn.whole {
             turn.adopt(now, seat);
+        } else if said.height <= self.inherited && turn.gatherer().is_none() && !is_proved {
+            // An earlier leader cut it, and its segments will be done long before a whole proof.
+            turn.claim_by = now + CLAIM_TIME;
         }
         let Some(task) = turn.hear(now, seat, said) else { return };
         if is_proved && task.proved_at.is_none() {
@@ -246,7 +251,7 @@ impl Turns {
                 let cost = context.settings.proof.of(block);
                 let mut turn = Turn::new(context.now, height, Span::whole(block), cost);
                 if height <= self.inherited {
-                    (turn.claim_by, turn.may_cut) = (context.now + SILENCE, false);
+                    (turn.claim_by, turn.may_cut) = (context.now + CLAIM_TIME, false);
                 }
                 self.unproved.insert(height, turn);
             }
