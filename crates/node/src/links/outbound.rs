@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::select_all;
 use kedge_host::Event;
 use kedge_ledger::NodeId;
 use kedge_wire::{Message, Traffic};
@@ -40,6 +41,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// A link that only stands by is dialled at some time within this, so that hundreds of them never
 /// are at once.
 const STANDBY_PAUSE: Duration = Duration::from_secs(10);
+/// How many attempts to connect overlap in one dial.
+const ATTEMPTS: u32 = 4;
 /// What a message is counted as beyond its encoding, so that tiny ones are bounded too.
 const QUEUED_BYTES: u64 = size_of::<Queued>() as u64;
 
@@ -284,8 +287,24 @@ impl Link {
     }
 }
 
-/// Tries each of a name's addresses in turn.
+/// TCP repeats its first packet only after a second, which is how long a partition would outlast its
+/// end. So further attempts begin meanwhile, and the first to end decides.
 async fn connect(addresses: &[SocketAddr], patience: Duration) -> Result<TcpStream, LinkError> {
+    let attempt = |nth| async move {
+        if nth > 0 {
+            sleep(patience * nth / ATTEMPTS).await;
+        }
+        connect_once(addresses, patience).await
+    };
+    let attempts = Vec::from_iter((0..ATTEMPTS).map(|nth| Box::pin(attempt(nth))));
+    select_all(attempts).await.0
+}
+
+/// Tries each of a name's addresses in turn.
+async fn connect_once(
+    addresses: &[SocketAddr],
+    patience: Duration,
+) -> Result<TcpStream, LinkError> {
     let mut failure = LinkError::Address("its name resolves to nothing".into());
     for address in addresses {
         match timeout(patience, TcpStream::connect(address)).await {
@@ -307,4 +326,29 @@ async fn hang_up(mut stream: impl AsyncRead + Unpin) -> Result<Infallible, LinkE
 /// never hangs up, so this is the first sign that the connection leads nowhere.
 async fn restart(caller: &mut watch::Receiver<Option<Instance>>, reached: Instance) {
     while caller.changed().await.is_ok() && *caller.borrow_and_update() == Some(reached) {}
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    /// Linux drops first packets while a listener's queue is full, as a partition would.
+    #[tokio::test]
+    async fn a_dial_whose_first_packet_is_lost_does_not_wait_for_tcp_to_repeat_it() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = [listener.local_addr().unwrap()];
+        let _queued = TcpStream::connect(address[0]).await.unwrap();
+
+        let heal = async {
+            sleep(Duration::from_millis(50)).await;
+            listener.accept().await
+        };
+        let (dialled, _accepted) =
+            tokio::join!(connect(&address, Duration::from_millis(950)), heal);
+        assert!(dialled.is_ok());
+    }
 }
