@@ -13,12 +13,14 @@ mod lies;
 mod links;
 mod moves;
 mod overload;
+mod recovery;
 mod reserve;
 mod retention;
 mod rollback;
 mod seeds;
 mod segments;
 mod strangers;
+mod traffic;
 
 use std::time::Duration;
 

@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub(crate) disk_delay: Duration,
     /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
+    /// How long a proof takes even so, in hundredths of its cost.
+    pub(crate) proof_percent: u32,
     /// The edition that gave it its address. Nothing arrives from a node that knows none so late.
     pub(crate) relocated_in: Edition,
     /// The edition that its own file of addresses is as of.
@@ -99,6 +101,7 @@ impl Machine {
             is_disk_failing: false,
             disk_delay: Duration::ZERO,
             processor_slowness: 1,
+            proof_percent: 100,
             relocated_in: Edition(0),
             listed: Edition(0),
             bootstrap_at: Time::ZERO,

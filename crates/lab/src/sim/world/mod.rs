@@ -397,7 +397,7 @@ impl World {
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
         let machine = self.machine(node);
         let (done, burnt) = machine.run_job(lane);
-        let took = burnt * machine.processor_slowness;
+        let took = burnt * machine.processor_slowness * machine.proof_percent / 100;
         let longest = machine.job_time(lane) / 4;
         if lane == Lane::Checkpoint {
             let installs = std::mem::take(&mut machine.running().is_installing);
