@@ -175,7 +175,7 @@ impl Leader {
         self.has_majority = followers.len() + 1 >= MAJORITY;
         self.turns.advance(context, chain, prover, &followers);
         if context.stopping && self.has_majority {
-            return self.hand_over(context, &followers, log.committee);
+            return self.hand_over(context, chain, &followers, log.committee);
         }
         if let Some(until) = self.stagger.hold(context.now, self.open_operations()) {
             self.next_seal = self.next_seal.max(until);
@@ -235,11 +235,23 @@ impl Leader {
     }
 
     /// Proposes no more orders, and passes the lead on once the last are acknowledged. So nobody is
-    /// answered "unknown": those who came later are refused, and go to the heir.
-    fn hand_over(&self, context: &Context, followers: &[Seat], committee: &mut Committee) {
-        if !self.admission.has_proposed() && !committee.is_handing_over() {
+    /// answered "unknown": those who came later are refused, and go to the heir. The last
+    /// block is first given to its provers, since the heir would have it proved late, and whole.
+    fn hand_over(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        followers: &[Seat],
+        committee: &mut Committee,
+    ) {
+        if !self.admission.has_proposed() && !self.is_sealing(chain) && !committee.is_handing_over()
+        {
             committee.hand_over_among(context.now, &self.turns.heirs(context, followers));
         }
+    }
+
+    fn is_sealing(&self, chain: &Chain) -> bool {
+        chain.applied().index < self.last_seal || chain.is_hashing()
     }
 
     fn open_operations(&self) -> u64 {
@@ -254,8 +266,7 @@ impl Leader {
     fn may_seal(&self, context: &Context, chain: &Chain, followers: &[Seat]) -> bool {
         context.now >= self.next_seal
             && !self.is_block_empty()
-            && chain.applied().index >= self.last_seal
-            && !chain.is_hashing()
+            && !self.is_sealing(chain)
             && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)
             && self.turns.has_free_prover(context, followers)
     }
