@@ -17,8 +17,15 @@ from .ledger import committee_of
 
 HELLO_BYTES = 2 + 32 + 8 + 1
 #: A frame is its length, a version, and the index of one of these.
-KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip", "reach"]
+KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor"]
 REPLICATION = KINDS[:2]
+#: In a frame for a shard, the next byte is the index of one of these.
+SHARD_KINDS = [
+    "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
+    "receipts", "nudge", "moving", "segment",
+]  # fmt: skip
+#: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
+SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4
 
 
 def context(folder, node, protocol=ssl.PROTOCOL_TLS_CLIENT):
@@ -42,6 +49,14 @@ def flip(data, start=0):
     """One bit from `start` on."""
     index = random.randrange(min(start, len(data) - 1), len(data))
     return data[:index] + bytes([data[index] ^ 1 << random.randrange(8)]) + data[index + 1 :]
+
+
+def kind_of(frame):
+    def name(names, index):
+        return names[index] if index < len(names) else "other"
+
+    kind = name(KINDS, frame[5])
+    return name(SHARD_KINDS, frame[6]) if kind == "shard" else kind
 
 
 def peer_address(api, node):
@@ -84,7 +99,9 @@ class Tap:
             while True:
                 length = receive(caller, 4)
                 frame = length + receive(caller, *struct.unpack("<I", length))
-                kind = KINDS[frame[5]] if frame[5] < len(KINDS) else "other"
+                if (kind := kind_of(frame)) == "segment":
+                    head, rest = frame[:SEGMENT_HEAD_BYTES], frame[SEGMENT_HEAD_BYTES:]
+                    self.forge(forgers, hello, sender, flip(head, 7) + rest, "segment, misplaced")
                 if kind not in REPLICATION:
                     self.forge(forgers, hello, sender, flip(frame, 7), f"{kind}, altered")
                     self.forge(forgers, hello, anybody, frame, f"{kind}, in another's name")

@@ -16,7 +16,7 @@ from .api import PATIENCE_S, until
 
 #: Small limits, so that a light load reaches checkpoints, full channels and copying ahead.
 SETTINGS = {
-    "proof": {"cpu_ms": 30},
+    "proof": {"cpu_ms": 30, "segments": 4},
     "block": {"interval_ms": 250},
     "disk": {"checkpoint_log_bytes": 65536},
     "limits": {"channel_receipts": 400, "uncopied_accounts": 8192},

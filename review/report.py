@@ -19,7 +19,11 @@ FLOORS = {
     ],
     "over_grpc": ["account", "balances", "cancel", "events", "open", "pay", "payment"],
     "operator": ["audit", "revoked", "large bucket adopted"],
-    "forged": ["shard, altered", "main, altered", "verifier, altered", "committee, from outside"],
+    "forged": [
+        *(f"{it}, altered" for it in ("endorsement", "prove", "pulse", "segment", "receipts")),
+        *(f"{it}, altered" for it in ("main", "verifier", "newest anchor")),
+        "committee, from outside",
+    ],
 }
 PRUNED_FLOORS = {"records": ["adopted"], "reasons": ["not_kept", "pruned"]}
 
