@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Height, NodeId, Roster, Timestamp};
+use kedge_ledger::{Height, NodeId, Roster, SEATS, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::{Counters, Failure, Finality, Reply, Request, RequestId};
 use kedge_store::StoreError;
@@ -36,10 +36,30 @@ pub enum Event {
     Request(RequestId, Request),
     /// A job has finished.
     Done(Done),
+    /// A new reading, of which a few a second are enough. It is only a hint.
+    Vitals(Vitals),
     /// The operator wants it to stop. It passes its duties on, and halts within [`MAX_STOP`].
     ///
     /// [`MAX_STOP`]: crate::MAX_STOP
     Stop,
+}
+
+/// What the operating system knows about a node's health.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// The totals of its consensus connection to each seat.
+    pub links: [Segments; SEATS],
+    /// Whether its own work has used up its processors since the last reading.
+    pub is_saturated: bool,
+}
+
+/// How many TCP segments a connection has sent since it was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Segments {
+    /// All that carried data.
+    pub sent: u32,
+    /// Those that had to be sent again.
+    pub lost: u32,
 }
 
 /// Something that a node must do.

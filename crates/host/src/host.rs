@@ -12,8 +12,9 @@ use kedge_store::{Disk, Index, StoreError};
 use kedge_wire::Message;
 
 use crate::{
-    Done, Effect, Event, Halt, Now, Settings, effect::Outlet, job::Outcome, main_role::MainRole,
-    registrar::Registrar, shard_role::ShardRole, stopping::Stopping, verifying::Verifying,
+    Done, Effect, Event, Halt, Now, Settings, Vitals, effect::Outlet, job::Outcome,
+    main_role::MainRole, registrar::Registrar, shard_role::ShardRole, stopping::Stopping,
+    verifying::Verifying,
 };
 
 /// How long a rejected proof or candidate stays in a node's status.
@@ -68,6 +69,7 @@ pub(crate) trait Role: Send {
     fn handle_link_down(&mut self, outlet: &mut Outlet, node: NodeId);
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request);
     fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome);
+    fn handle_vitals(&mut self, _now: Moment, _vitals: Vitals) {}
     /// Does all that is due, and tells whether that may have made more due.
     fn advance(&mut self, outlet: &mut Outlet) -> bool;
     fn deadline(&self) -> Moment;
@@ -307,6 +309,7 @@ impl Host {
                 role.handle_message(outlet, from, message);
             }
             (Event::LinkDown(node), Some(role), _) => role.handle_link_down(outlet, node),
+            (Event::Vitals(vitals), Some(role), _) => role.handle_vitals(outlet.now.moment, vitals),
             (Event::Request(id, request), Some(role), _) => {
                 role.handle_request(outlet, id, request)
             }

@@ -29,8 +29,8 @@ mod shard_role;
 mod stopping;
 mod verifying;
 
-pub use effect::{Effect, Event, Halt, Now};
+pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
 pub use host::{Host, Identity, OpenError, Origin, Storage};
 pub use job::{Done, Job, Lane};
-pub use settings::{DiskSettings, Settings, VerifierSettings};
+pub use settings::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;

@@ -7,7 +7,7 @@ use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
 
 use crate::{
-    Identity, Now, OpenError, Settings, Storage,
+    Identity, Now, OpenError, Settings, Storage, Vitals,
     effect::Outlet,
     history::Search,
     host::Role,
@@ -74,6 +74,16 @@ impl MainRole {
         }
     }
 
+    /// No client waits for a main leader's entries, so it has nothing to finish first.
+    fn transfer_if_due(&mut self, now: Moment) {
+        let Replica { succession, committee, .. } = &mut self.replica;
+        if let Some(heirs) = succession.heirs(now, committee)
+            && !committee.is_handing_over()
+        {
+            committee.hand_over_among(now, &heirs);
+        }
+    }
+
     fn perform(&mut self, outlet: &mut Outlet, action: Action) {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
@@ -130,6 +140,10 @@ impl Role for MainRole {
         }
     }
 
+    fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
+        self.replica.succession.handle_vitals(now, vitals);
+    }
+
     fn advance(&mut self, outlet: &mut Outlet) -> bool {
         self.member.set_time(outlet.now.moment);
         while let Some(notice) = self.replica.poll(outlet) {
@@ -147,6 +161,7 @@ impl Role for MainRole {
             }
         }
         self.member.set_may_lead(self.replica.is_serving());
+        self.transfer_if_due(outlet.now.moment);
         self.member.advance(&mut self.replica.committee);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
@@ -177,12 +192,10 @@ impl Role for MainRole {
 
     /// Proofs that it is verifying need no care: their provers ask another verifier at once.
     fn wind_down(&mut self, now: Moment) -> bool {
-        let committee = &mut self.replica.committee;
-        committee.wind_down();
-        if !committee.is_handing_over() {
-            committee.hand_over(now);
-        }
-        committee.is_handing_over()
+        self.replica.committee.wind_down();
+        self.replica.succession.wind_down(now);
+        self.transfer_if_due(now);
+        self.replica.committee.is_handing_over()
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

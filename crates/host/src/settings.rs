@@ -1,5 +1,7 @@
 //! Everything about a node that an operator can tune.
 
+use std::num::NonZeroU8;
+
 use kedge_committee::Timing;
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
@@ -11,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// Heartbeats and elections.
     pub committee: Timing,
+    /// Which member should lead.
+    pub leadership: LeadershipSettings,
     /// The pace of the log and of blocks.
     pub block: BlockSettings,
     /// What a proof costs.
@@ -23,6 +27,34 @@ pub struct Settings {
     pub disk: DiskSettings,
     /// The sizes of files and caches.
     pub store: kedge_store::Settings,
+}
+
+/// Which member should lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LeadershipSettings {
+    /// The lead goes to a member whose priority is higher than the leader's, if that member is fast.
+    pub priority: u8,
+    /// How long such a member must have been fast.
+    pub return_after_ms: u32,
+    /// A leader is slow if it costs this many times as much as most followers would, plus the margin.
+    pub slow_factor: NonZeroU8,
+    /// The margin, which keeps small differences between fast machines from counting.
+    pub slow_margin_ms: u32,
+    /// How long a leader must have been slow, without a break, before it transfers its leadership.
+    pub slow_for_ms: u32,
+}
+
+impl Default for LeadershipSettings {
+    fn default() -> Self {
+        Self {
+            priority: 0,
+            return_after_ms: 5000,
+            slow_factor: NonZeroU8::MIN.saturating_add(1),
+            slow_margin_ms: 15,
+            slow_for_ms: 1400,
+        }
+    }
 }
 
 /// Checking proofs.

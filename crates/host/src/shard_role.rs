@@ -11,7 +11,7 @@ use kedge_shard::{Action, Chain, Member, Recall};
 use kedge_wire::{Message, ToShard};
 
 use crate::{
-    Effect, Identity, Lane, Now, OpenError, Origin, Settings, Storage,
+    Effect, Identity, Lane, Now, OpenError, Origin, Settings, Storage, Vitals,
     effect::Outlet,
     history::{History, Reading, Search},
     host::Role,
@@ -222,12 +222,19 @@ impl Role for ShardRole {
         }
     }
 
+    fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
+        self.replica.succession.handle_vitals(now, vitals);
+    }
+
     fn advance(&mut self, outlet: &mut Outlet) -> bool {
         self.member.set_time(outlet.now.moment);
         while let Some(notice) = self.replica.poll(outlet) {
             self.handle_notice(outlet, notice);
         }
         self.member.set_may_lead(self.replica.is_serving());
+        let Replica { succession, committee, .. } = &self.replica;
+        self.member.set_heirs(succession.heirs(outlet.now.moment, committee));
+        self.member.set_drained(succession.is_drained());
         self.member.advance(&mut self.replica.committee, outlet.now.wall);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
@@ -262,6 +269,7 @@ impl Role for ShardRole {
 
     fn wind_down(&mut self, now: Moment) -> bool {
         self.replica.committee.wind_down();
+        self.replica.succession.wind_down(now);
         // A leader without a majority has nobody to pass anything on to.
         let committee = &self.replica.committee;
         let is_alone =

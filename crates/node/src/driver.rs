@@ -26,6 +26,7 @@ use crate::{
     links::Links,
     process, read_origin,
     stopwatch::Stopwatch,
+    vitals::Monitor,
 };
 
 /// The core sleeps no longer than this, whatever the host's deadline.
@@ -185,6 +186,7 @@ impl Asked {
 impl Boot {
     /// Ends when the host halts, or with `None` when the inbox is closed.
     fn run(&mut self, driver: &mut Driver) -> Result<Option<Halt>, NodeError> {
+        let mut monitor = Monitor::new();
         while !driver.door.inbox.is_closed() {
             let mut taken = 0;
             for input in driver.arrivals.batch() {
@@ -197,6 +199,9 @@ impl Boot {
                 self.host.handle(now, event);
             }
             let now = driver.opener.now();
+            if let Some(vitals) = monitor.read(now.moment, &driver.links) {
+                self.host.handle(now, Event::Vitals(vitals));
+            }
             self.host.advance(now);
             if let Some(halt) = self.carry_out(driver, now.moment)? {
                 return Ok(Some(halt));

@@ -31,6 +31,7 @@ mod settings;
 mod stopwatch;
 mod switchboard;
 mod thrift;
+mod vitals;
 
 pub use addresses::{Addresses, Directory};
 pub use claims::keep_off_provers;

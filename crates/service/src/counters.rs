@@ -77,6 +77,10 @@ pub enum Counter {
     JudgingUs,
     /// Leadership transfers to a member that can reach more committees.
     LeadsPassedForLinks,
+    /// Leadership transfers for a priority, from a drained member, or to one that an operator named.
+    LeadsPassedForPlacement,
+    /// Leadership transfers from a member whose disk, network or processor is slow.
+    LeadsPassedForSpeed,
     /// Main blocks made.
     MainBlocks,
     /// Messages dropped for want of room.
@@ -165,8 +169,6 @@ pub enum Counter {
     SurveysOfAll,
     /// Consensus messages dropped because this member was too far behind.
     Swamped,
-    /// Syncs of the disk that took too long.
-    SyncsStalled,
     /// Terms in which this member led.
     TermsLed,
     /// Time from a block's seal to its anchor, in microseconds.

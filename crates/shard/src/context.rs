@@ -22,6 +22,10 @@ pub(crate) struct Context {
     pub(crate) settings: Settings,
     pub(crate) now: Moment,
     pub(crate) stopping: bool,
+    /// Whether the operator has relieved it of proving.
+    pub(crate) is_drained: bool,
+    /// The followers to choose from, while the lead is to be transferred.
+    pub(crate) heirs: Option<Vec<Seat>>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
 }

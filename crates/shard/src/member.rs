@@ -70,6 +70,8 @@ impl Member {
             settings,
             now: Moment::default(),
             stopping: false,
+            is_drained: false,
+            heirs: None,
             counters: Counters::default(),
             actions: VecDeque::from([Action::Final(chain.finality())]),
         };
@@ -268,6 +270,16 @@ impl Member {
     /// takes no turns at proving either.
     pub fn set_may_lead(&mut self, may_lead: bool) {
         self.may_lead = may_lead;
+    }
+
+    /// With some, it finishes what it has proposed and transfers its leadership to one of them.
+    pub fn set_heirs(&mut self, heirs: Option<Vec<Seat>>) {
+        self.context.heirs = heirs;
+    }
+
+    /// Says whether it should ask its leader for no more turns at proving.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.context.is_drained = is_drained;
     }
 
     /// Gives up the lead and takes no more turns from now on. Tells whether it still has either.
@@ -472,8 +484,9 @@ impl Member {
 
     /// Tells the leader at once of any change, and now and then that there is still work in hand.
     fn pulse(&mut self, leader: Option<Seat>) {
-        let Context { now, stopping, .. } = self.context;
-        let mut pulse = Pulse { declines_turns: stopping || !self.may_lead, ..Pulse::default() };
+        let Context { now, stopping, is_drained, .. } = self.context;
+        let declines_turns = stopping || is_drained || !self.may_lead;
+        let mut pulse = Pulse { declines_turns, ..Pulse::default() };
         self.prover.report(&mut pulse);
         let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
         if let Some(leader) = leader

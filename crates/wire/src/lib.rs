@@ -47,6 +47,8 @@ pub enum Message {
     Reach(Reach),
     /// For a shard's member from a main member, or the other way round.
     NewestAnchor(NewestAnchor),
+    /// Measuring who would lead best, within a committee.
+    Probe(Probe),
 }
 
 /// Each kind of traffic has its own connection, so that a large message delays only its like.
@@ -75,7 +77,7 @@ impl Message {
     /// The connection that it travels on.
     pub fn traffic(&self) -> Traffic {
         match self {
-            Self::Committee(_) => Traffic::Consensus,
+            Self::Committee(_) | Self::Probe(_) => Traffic::Consensus,
             Self::Shard(ToShard::Segment { .. }) => Traffic::Bulk,
             Self::Shard(_)
             | Self::Main(_)
@@ -186,7 +188,7 @@ pub struct Pulse {
     /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
-    /// Whether it wants no more turns, because it is about to stop or has yet to replay its log.
+    /// Whether it wants no more turns: it is about to stop, is drained, or has yet to replay its log.
     pub declines_turns: bool,
 }
 
@@ -263,6 +265,49 @@ pub enum Reach {
     Pong,
     /// To the leader: this one has answered the sender.
     Heard(NodeId),
+}
+
+/// How members measure their round trips, and tell each other how well they would lead.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Probe {
+    /// Asks for a reply at once.
+    Request {
+        /// The sender's monotonic clock.
+        sent_at_us: u64,
+        /// What the sender says of itself.
+        report: Report,
+    },
+    /// Answers a request.
+    Reply {
+        /// As in the request.
+        sent_at_us: u64,
+    },
+}
+
+/// How well a member would lead. A false one can move the lead, and do nothing else.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// What it would add to an acknowledgement. There is none if it could not serve at once.
+    pub cost_us: Option<u32>,
+    /// How much it is wanted as the leader.
+    pub rank: Rank,
+    /// Whether it leads and suspects that it is slow, so that all should probe more often.
+    pub is_slow_leader: bool,
+}
+
+/// How much a member is wanted as the leader, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Rank {
+    /// It is drained, or about to stop.
+    Unwilling,
+    /// It has lately had to give up the lead.
+    BackingOff,
+    /// It has this priority in its settings.
+    Priority(u8),
+    /// It leads because the operator named it.
+    Named,
+    /// The operator has just named it.
+    Claiming,
 }
 
 /// How a member that has just started finds out whether its committee's disks are all old.

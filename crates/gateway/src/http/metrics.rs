@@ -35,7 +35,7 @@ const FROM_ZERO: [Counter; 7] = [
     Counter::RefusedUnanchored,
     Counter::RefusedDisk,
     Counter::RefusedNoMajority,
-    Counter::SyncsStalled,
+    Counter::LeadsPassedForSpeed,
     Counter::ProofsDropped,
 ];
 

@@ -170,7 +170,7 @@ impl Lookout {
             return self.forbear(now);
         };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));
-        transfer::begin(outlet, committee, Reason::LostLinks(heir));
+        transfer::begin(outlet, committee, Reason::LostLinks, &[heir]);
     }
 
     fn forbear(&mut self, now: Moment) {

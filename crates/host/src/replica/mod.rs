@@ -15,6 +15,7 @@ mod checkpointer;
 mod fetch;
 mod kind;
 mod lookout;
+mod meter;
 mod queries;
 mod reads;
 mod rebuild;
@@ -22,6 +23,7 @@ mod refill;
 mod replay;
 mod rollback;
 mod serve;
+mod succession;
 mod transfer;
 mod writer;
 
@@ -44,6 +46,7 @@ use self::{
     replay::Replay,
     rollback::RollbackCheck,
     serve::Served,
+    succession::Succession,
     transfer::{FullDiskTimer, Reason},
     writer::Writer,
 };
@@ -104,6 +107,7 @@ impl From<DiskOutcome> for Outcome {
 pub(crate) struct Replica {
     pub(crate) committee: Committee,
     pub(crate) lookout: Lookout,
+    pub(crate) succession: Succession,
     pub(crate) rollback: RollbackCheck,
     pub(crate) checked: CheckedNote,
     replay: Replay,
@@ -156,6 +160,7 @@ impl Replica {
             replay: Replay::new(&committee),
             committee,
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
+            succession: Succession::new(seat, settings.leadership),
             archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
             checkpointer: Checkpointer::new(
                 checkpoints.clone(),
@@ -213,6 +218,7 @@ impl Replica {
                 self.archivist.handle_pruned(now, seat, through);
             }
             (Some(seat), Message::CatchUp(request)) => self.serve(outlet, seat, request),
+            (Some(seat), Message::Probe(it)) => self.succession.handle_probe(outlet, seat, it),
             (_, Message::Reach(it)) => {
                 self.lookout.handle_message(outlet, &self.committee, from, it)
             }
@@ -242,7 +248,7 @@ impl Replica {
             Request::Vouch => self.committee.vouch(outlet.now.moment),
             Request::Bootstrap if self.rollback.outstanding().is_some() => {}
             Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
-            Request::HandOver => transfer::begin(outlet, &mut self.committee, Reason::Operator),
+            Request::HandOver => self.transfer(outlet, Reason::Operator),
             _ => return outlet.refuse(id, Refusal::WrongRole),
         }
         outlet.reply(id, Reply::Done);
@@ -252,7 +258,7 @@ impl Replica {
         let now = outlet.now.moment;
         match outcome {
             DiskOutcome::Written(Ok(written)) => {
-                self.writer.finish();
+                self.succession.handle_synced(now, self.writer.finish(now));
                 written.into_iter().for_each(|id| self.committee.handle_written(id));
             }
             DiskOutcome::Written(Err(error)) => outlet.halt(error),
@@ -305,15 +311,7 @@ impl Replica {
         let roster = &self.lookout.roster;
         let has_changed = self.rollback.advance(outlet, &mut self.committee, roster, applied);
         let has_replayed = self.replay.advance(&self.committee, applied.index());
-        let keeps_lagging =
-            self.writer.keeps_lagging(self.now, self.committee.committed_as_leader());
-        if self.writer.has_stalled(self.now) || keeps_lagging {
-            transfer::begin(outlet, &mut self.committee, Reason::SlowDisk);
-        }
-        if self.full_disk_timer.is_due(self.now, &self.committee) {
-            transfer::begin(outlet, &mut self.committee, Reason::FullDisk);
-        }
-        self.lookout.advance(outlet, &mut self.committee);
+        let has_decided = self.advance_transfers(outlet);
         self.run_committee(outlet);
         self.writer.start(outlet);
         self.archivist.advance(outlet, self.committee.is_short_of_disk());
@@ -323,11 +321,11 @@ impl Replica {
         if self.checkpointer.wants_one(self.now) {
             self.notices.push_back(Notice::WantCheckpoint);
         }
-        has_changed || has_replayed || !self.notices.is_empty()
+        has_changed || has_replayed || has_decided || !self.notices.is_empty()
     }
 
     pub(crate) fn deadline(&self) -> Moment {
-        let tick = self.committee.deadline().min(self.now + TICK);
+        let tick = self.committee.deadline().min(self.now + TICK).min(self.succession.deadline());
         self.lookout.deadline().map_or(tick, |round| round.min(tick))
     }
 
@@ -409,6 +407,28 @@ impl Replica {
                  has run before, do not, and {advice}"
             ),
         }
+    }
+
+    /// Tells whether the role has just been given a transfer to make.
+    fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
+        if self.full_disk_timer.is_due(self.now, &self.committee) {
+            self.transfer(outlet, Reason::FullDisk);
+        }
+        let Self { committee, lookout, succession, rollback, writer, .. } = self;
+        let was_transferring = committee.is_handing_over();
+        lookout.advance(outlet, committee);
+        if committee.is_handing_over() && !was_transferring {
+            succession.back_off(self.now);
+        }
+        let could_lead = committee.is_ready() && !committee.is_behind() && rollback.has_passed();
+        let was_due = succession.has_transfer();
+        succession.advance(outlet, committee, writer, could_lead);
+        succession.has_transfer() && !was_due
+    }
+
+    fn transfer(&mut self, outlet: &mut Outlet, reason: Reason) {
+        let heirs = self.succession.favourites(outlet.now.moment, &self.committee);
+        transfer::begin(outlet, &mut self.committee, reason, &heirs);
     }
 
     fn run_committee(&mut self, outlet: &mut Outlet) {

@@ -1,7 +1,8 @@
-//! Why a leader transfers its leadership, and when.
+//! The leadership transfers that begin at once.
 //!
-//! The committee chooses the successor. A leader that is about to stop transfers too, but its role
-//! does that, because a shard's leader first has to finish answering its clients.
+//! A leader that is about to stop transfers too, as does one that is [slow or out of
+//! place](super::succession). Its role does that, because a shard's leader first has to finish
+//! answering its clients.
 
 use std::time::Duration;
 
@@ -22,32 +23,25 @@ const REPORT_TIME: Duration = Duration::from_millis(300);
 pub(super) enum Reason {
     /// An operator has asked for the transfer.
     Operator,
-    /// The leader's syncs hold its committee up.
-    SlowDisk,
     /// The leader is short of disk, and a follower is not.
     FullDisk,
-    /// The member in this seat reaches more of the ledger than the leader does.
-    LostLinks(Seat),
+    /// A follower reaches more of the ledger than the leader does.
+    LostLinks,
 }
 
-/// Begins a leadership transfer, if this member leads and has a successor.
-pub(super) fn begin(outlet: &mut Outlet, committee: &mut Committee, reason: Reason) {
-    let now = outlet.now.moment;
+/// Begins a leadership transfer, if this member leads and has a successor. It prefers `heirs`.
+pub(super) fn begin(
+    outlet: &mut Outlet,
+    committee: &mut Committee,
+    reason: Reason,
+    heirs: &[Seat],
+) {
     match reason {
-        Reason::Operator => committee.hand_over(now),
-        Reason::SlowDisk => {
-            outlet.counters.count(Counter::SyncsStalled);
-            committee.hand_over(now);
-        }
-        Reason::FullDisk => {
-            outlet.counters.count(Counter::LeadsPassedForDisk);
-            committee.hand_over(now);
-        }
-        Reason::LostLinks(heir) => {
-            outlet.counters.count(Counter::LeadsPassedForLinks);
-            committee.hand_over_among(now, &[heir]);
-        }
+        Reason::Operator => {}
+        Reason::FullDisk => outlet.counters.count(Counter::LeadsPassedForDisk),
+        Reason::LostLinks => outlet.counters.count(Counter::LeadsPassedForLinks),
     }
+    committee.hand_over_among(outlet.now.moment, heirs);
 }
 
 /// Decides when a leader that is short of disk transfers. The lead goes only from a member that is

@@ -9,12 +9,9 @@ use parking_lot::Mutex;
 use super::DiskOutcome;
 use crate::{Lane, effect::Outlet};
 
-/// A leader whose own sync takes this long holds its committee up, and should step aside.
-const STALL: Duration = Duration::from_secs(1);
-/// So should one whose syncs keep taking so many times as long as three followers do, and this much
-/// more. Each such sync is a strike, and each other one takes a strike away.
-const LAG: (u32, Duration) = (4, Duration::from_millis(100));
-const STRIKES: usize = 4;
+/// A disk that has had nothing to do for this long is probed. To keep out of the log's way, a slow
+/// one is left for so many times as long as its last sync took, unless the answer is urgent.
+const PROBE_AFTER: (Duration, u32) = (Duration::from_millis(200), 4);
 
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
 pub(super) struct Writer {
@@ -22,11 +19,9 @@ pub(super) struct Writer {
     writes: Vec<Write>,
     discard_through: Option<LogIndex>,
     busy_since: Option<Moment>,
-    /// The end of the sync under way, and how soon the followers had committed that without it.
-    last_entry: Option<LogIndex>,
-    followers_took: Option<Duration>,
-    is_struck: bool,
-    strikes: usize,
+    /// When the last sync ended, and how long it had taken.
+    last_sync: (Moment, Duration),
+    wants_probe: bool,
 }
 
 impl Writer {
@@ -36,10 +31,8 @@ impl Writer {
             writes: Vec::new(),
             discard_through: None,
             busy_since: None,
-            last_entry: None,
-            followers_took: None,
-            is_struck: false,
-            strikes: 0,
+            last_sync: Default::default(),
+            wants_probe: false,
         }
     }
 
@@ -51,46 +44,40 @@ impl Writer {
         self.discard_through = Some(index);
     }
 
-    pub(super) fn finish(&mut self) {
-        (self.busy_since, self.followers_took) = (None, None);
-        if !std::mem::take(&mut self.is_struck) {
-            self.strikes = self.strikes.saturating_sub(1);
-        }
+    /// Tells how long the sync took.
+    pub(super) fn finish(&mut self, now: Moment) -> Duration {
+        let took = now.since(self.busy_since.take().unwrap_or(now));
+        self.last_sync = (now, took);
+        took
     }
 
-    /// Whether the sync under way has just earned the last strike.
-    pub(super) fn keeps_lagging(&mut self, now: Moment, committed: Option<LogIndex>) -> bool {
-        let Some((since, last)) = self.busy_since.zip(self.last_entry) else { return false };
-        if self.is_struck || committed < Some(last) {
-            return false;
-        }
-        let followers_took = *self.followers_took.get_or_insert(now.since(since));
-        if now.since(since) < LAG.0 * followers_took + LAG.1 {
-            return false;
-        }
-        (self.is_struck, self.strikes) = (true, (self.strikes + 1) % STRIKES);
-        self.strikes == 0
+    /// How long the last sync took, or the one under way if that has already taken longer.
+    pub(super) fn sync_time(&self, now: Moment) -> Duration {
+        self.last_sync.1.max(now.since(self.busy_since.unwrap_or(now)))
     }
 
-    /// Whether the sync under way has stalled. It says so once for each such stretch of time.
-    pub(super) fn has_stalled(&mut self, now: Moment) -> bool {
-        let stalled = self.busy_since.as_mut().filter(|since| now.since(**since) >= STALL);
-        stalled.map(|since| *since = now).is_some()
+    /// Syncs for the sake of [`sync_time`](Self::sync_time), if that is out of date.
+    pub(super) fn probe(&mut self, now: Moment, is_urgent: bool) {
+        let (ended_at, took) = self.last_sync;
+        let rest = if is_urgent { PROBE_AFTER.0 } else { PROBE_AFTER.0.max(PROBE_AFTER.1 * took) };
+        self.wants_probe = self.busy_since.is_none() && now.since(ended_at) >= rest;
     }
 
     pub(super) fn start(&mut self, outlet: &mut Outlet) {
-        if self.busy_since.is_some() || (self.writes.is_empty() && self.discard_through.is_none()) {
+        let wants_probe = std::mem::take(&mut self.wants_probe);
+        let has_work = wants_probe || !self.writes.is_empty() || self.discard_through.is_some();
+        if self.busy_since.is_some() || !has_work {
             return;
         }
         self.busy_since = Some(outlet.now.moment);
         let (writes, discard) = (std::mem::take(&mut self.writes), self.discard_through.take());
-        let last = writes.iter().rev().find_map(|write| write.entries.last());
-        self.last_entry = last.map(|entry| entry.position.index);
         let log = self.log.clone();
         let write = move || {
             let mut log = log.lock();
             if !writes.is_empty() {
                 log.append(&writes)?;
+            } else if wants_probe {
+                log.probe()?;
             }
             discard.map_or(Ok(()), |index| log.discard_through(index))?;
             Ok(writes.last().map(|write| write.id))

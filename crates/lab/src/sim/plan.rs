@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kedge_committee::Timing;
-use kedge_host::{DiskSettings, Settings, VerifierSettings};
+use kedge_host::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};
 use kedge_ledger::{Limits, SEATS, testing::Setup};
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
@@ -169,6 +169,7 @@ fn settings(dice: &mut Dice) -> Settings {
         Timing { heartbeat_ms: 50, election_min_ms: 160, election_max_ms: 260, stagger_ms: 15 };
     Settings {
         committee: dice.pick(&[Timing::default(), hasty]),
+        leadership: LeadershipSettings::default(),
         block: BlockSettings {
             interval_ms: dice.pick(&[150, 300, 500, 500]),
             group_commit_us: dice.pick(&[0, 2000, 20_000]),

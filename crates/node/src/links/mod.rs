@@ -26,6 +26,7 @@ mod tests;
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     num::NonZeroU32,
     sync::{
         Arc,
@@ -34,7 +35,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_ledger::{Genesis, NodeId, Seat};
+use kedge_ledger::{Genesis, NodeId, SEATS, Seat};
 use kedge_service::{Counter, Counters, Gauges, Status};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
@@ -163,6 +164,13 @@ impl Links {
         let up =
             self.outbound.iter().filter(|(to, link)| to.1 == Traffic::Consensus && link.is_up());
         status.linked = up.filter_map(|(&(peer, _), _)| self.endpoint.node.seat_of(peer)).collect();
+    }
+
+    /// The local and remote address of the consensus connection to each seat, if it is up.
+    pub(crate) fn consensus_connections(&self) -> [Option<[SocketAddr; 2]>; SEATS] {
+        let link =
+            |seat| self.outbound.get(&(self.endpoint.node.colleague(seat)?, Traffic::Consensus));
+        Seat::ALL.map(|seat| link(seat)?.ends())
     }
 
     fn count_into(&self, counters: &mut Counters) {

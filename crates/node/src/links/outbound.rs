@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -14,6 +14,7 @@ use futures_util::future::select_all;
 use kedge_host::Event;
 use kedge_ledger::NodeId;
 use kedge_wire::{Message, Traffic};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -46,12 +47,15 @@ const ATTEMPTS: u32 = 4;
 /// What a message is counted as beyond its encoding, so that tiny ones are bounded too.
 const QUEUED_BYTES: u64 = size_of::<Queued>() as u64;
 
+/// A connection's local and remote addresses, while it is up.
+type Ends = Arc<Mutex<Option<[SocketAddr; 2]>>>;
+
 /// The core thread's end of a link. Dropping it ends the link.
 pub(super) struct Outbound {
     sender: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicU64>,
     limit_bytes: u64,
-    is_up: Arc<AtomicBool>,
+    ends: Ends,
 }
 
 struct Queued {
@@ -72,16 +76,20 @@ impl Outbound {
         let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
         let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
         let caller = endpoint.caller(peer).subscribe();
-        let is_up = Arc::<AtomicBool>::default();
+        let ends = Ends::default();
         let link =
-            Link { endpoint, peer, traffic, caller, queue, is_up: is_up.clone(), complaint: None };
+            Link { endpoint, peer, traffic, caller, queue, ends: ends.clone(), complaint: None };
         runtime.spawn(link.run());
-        Self { sender, queued_bytes, limit_bytes, is_up }
+        Self { sender, queued_bytes, limit_bytes, ends }
     }
 
     /// Whether the peer has shaken hands, and the connection has not been found broken since.
     pub(super) fn is_up(&self) -> bool {
-        self.is_up.load(Ordering::Relaxed)
+        self.ends().is_some()
+    }
+
+    pub(super) fn ends(&self) -> Option<[SocketAddr; 2]> {
+        *self.ends.lock()
     }
 
     pub(super) fn queued_bytes(&self) -> u64 {
@@ -171,7 +179,7 @@ struct Link {
     /// Changes whenever the peer dials us, which shows that it is worth dialling.
     caller: watch::Receiver<Option<Instance>>,
     queue: Queue,
-    is_up: Arc<AtomicBool>,
+    ends: Ends,
     /// The last failure that was logged. It is not logged again.
     complaint: Option<String>,
 }
@@ -182,7 +190,7 @@ impl Link {
         while self.is_wanted().await {
             let began = Instant::now();
             let Err(error) = self.connect_and_send().await else { return };
-            self.is_up.store(false, Ordering::Relaxed);
+            *self.ends.lock() = None;
             self.report(&error).await;
 
             pause = if began.elapsed() > LONGEST_PAUSE {
@@ -217,7 +225,8 @@ impl Link {
         let (stream, instance) =
             dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
         self.queue.drop_older_than(self.endpoint.settings.stall());
-        self.is_up.store(true, Ordering::Relaxed);
+        let socket = stream.get_ref().0;
+        *self.ends.lock() = Some([socket.local_addr()?, socket.peer_addr()?]);
         if self.complaint.take().is_some() {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }

@@ -174,7 +174,7 @@ impl Leader {
         let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
         self.has_majority = followers.len() + 1 >= MAJORITY;
         self.turns.advance(context, chain, prover, &followers);
-        if context.stopping && self.has_majority {
+        if (context.stopping || context.heirs.is_some()) && self.has_majority {
             return self.hand_over(context, chain, &followers, log.committee);
         }
         if let Some(until) = self.stagger.hold(context.now, self.open_operations()) {
@@ -244,10 +244,14 @@ impl Leader {
         followers: &[Seat],
         committee: &mut Committee,
     ) {
-        if !self.admission.has_proposed() && !self.is_sealing(chain) && !committee.is_handing_over()
-        {
-            committee.hand_over_among(context.now, &self.turns.heirs(context, followers));
+        if self.admission.has_proposed() || self.is_sealing(chain) || committee.is_handing_over() {
+            return;
         }
+        let (able, wanted) = (self.turns.heirs(context, followers), context.heirs.iter().flatten());
+        let both = wanted.clone().copied().filter(|seat| able.contains(seat)).collect();
+        let choices: [Vec<_>; 3] = [both, wanted.copied().collect(), able];
+        let heirs = choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+        committee.hand_over_among(context.now, &heirs);
     }
 
     fn is_sealing(&self, chain: &Chain) -> bool {

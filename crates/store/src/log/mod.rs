@@ -134,6 +134,19 @@ impl Log {
         Ok(())
     }
 
+    /// Writes the end mark again and syncs it, which changes nothing. It takes as long as a small
+    /// append, so it shows how fast the disk is while there is nothing to append.
+    pub fn probe(&mut self) -> Result<()> {
+        self.check()?;
+        self.poisoned = true;
+        let mut bytes = Vec::new();
+        format::write_end_mark(&mut bytes, self.tip.chain);
+        let synced = self.file.write_at(self.offset, &bytes).and_then(|()| self.file.sync());
+        synced.about(&self.newest().name)?;
+        self.poisoned = false;
+        Ok(())
+    }
+
     /// Discards the segments that no checkpoint at `index` or later needs. The ballot is kept.
     pub fn discard_through(&mut self, index: LogIndex) -> Result<()> {
         self.check()?;

@@ -9,6 +9,7 @@ mod extremes;
 mod failover;
 mod forgeries;
 mod growth;
+mod leaders;
 mod lies;
 mod links;
 mod moves;

@@ -36,6 +36,12 @@ pub(crate) struct Machine {
     pub(crate) processor_slowness: u32,
     /// How long a proof takes even so, in hundredths of its cost.
     pub(crate) proof_percent: u32,
+    /// How long its core thread may have to wait for a processor, after each time that it has run.
+    pub(crate) scheduling_delay: Duration,
+    /// Whether its own work is the reason for that.
+    pub(crate) is_saturated: bool,
+    /// Its priority as a leader, from its next start.
+    pub(crate) priority: u8,
     /// The edition that gave it its address. Nothing arrives from a node that knows none so late.
     pub(crate) relocated_in: Edition,
     /// The edition that its own file of addresses is as of.
@@ -68,6 +74,7 @@ pub(super) struct Process {
     /// When its latest proof ends.
     pub(super) proof_end: Option<Slot>,
     pub(super) paused_until: Time,
+    pub(super) next_vitals: Time,
     pub(super) spins: u32,
     /// As of its last step, until it first became ready.
     pub(super) readiness: Readiness,
@@ -102,6 +109,9 @@ impl Machine {
             disk_delay: Duration::ZERO,
             processor_slowness: 1,
             proof_percent: 100,
+            scheduling_delay: Duration::ZERO,
+            is_saturated: false,
+            priority: 0,
             relocated_in: Edition(0),
             listed: Edition(0),
             bootstrap_at: Time::ZERO,
@@ -163,6 +173,7 @@ impl Process {
             wake: None,
             proof_end: None,
             paused_until: Time::ZERO,
+            next_vitals: Time::ZERO,
             spins: 0,
             readiness: Readiness::Waiting,
             edition: Edition(0),

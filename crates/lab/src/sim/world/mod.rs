@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_host::{Done, Effect, Event, Lane, Settings};
+use kedge_host::{Done, Effect, Event, Lane, Settings, Vitals};
 use kedge_ledger::{Format, Genesis, NodeId, Roster, RosterEvidence, ShardId, testing::Fixture};
 use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Status};
 use kedge_wire::{CatchUp, Message};
@@ -42,6 +42,8 @@ use super::{
 
 /// The longest that a node takes to look at its inbox.
 const REACTION: Duration = Duration::from_micros(150);
+/// The least time between two readings of a node's vitals.
+const VITALS_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the operator tries to bootstrap a member.
 const BOOTSTRAP_INTERVAL: Duration = Duration::from_millis(20);
 /// A host that asks this often in a row to be woken at once is spinning.
@@ -238,7 +240,9 @@ impl World {
 
     fn wake(&mut self, node: NodeId) -> Check {
         let now = self.now;
-        let Machine { process: Some(process), clock, .. } = self.machine(node) else {
+        let Some(Machine { process: Some(process), clock, is_saturated, scheduling_delay, .. }) =
+            self.machines.get_mut(&node)
+        else {
             return Ok(());
         };
         process.wake = None;
@@ -247,6 +251,14 @@ impl World {
             return Ok(());
         }
         let local = clock.read(now);
+        if now >= process.next_vitals {
+            process.next_vitals = now + VITALS_INTERVAL;
+            let vitals = Vitals { links: self.network.segments(node), is_saturated: *is_saturated };
+            process.inbox.push(Event::Vitals(vitals));
+        }
+        if !scheduling_delay.is_zero() {
+            process.paused_until = now + self.dice.up_to(*scheduling_delay);
+        }
         process.inbox.drain(..).for_each(|event| process.host.handle(local, event));
         process.host.advance(local);
         let effects: Vec<_> = std::iter::from_fn(|| process.host.poll()).collect();

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_ledger::NodeId;
+use kedge_host::Segments;
+use kedge_ledger::{NodeId, SEATS, Seat};
 use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 
@@ -11,15 +12,29 @@ use crate::sim::{agenda::Time, coverage::Injected, dice::Dice, plan::Plan};
 /// From whom, and to whom.
 type Link = (NodeId, NodeId);
 
+/// TCP's shortest retransmission timeout.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
 pub(crate) struct Network {
     pub(crate) weather: Weather,
+    /// How much longer than usual a message takes on each link.
+    pub(crate) distances: BTreeMap<Link, Duration>,
+    /// How many in a hundred of each node's packets are lost. TCP sends them again.
+    pub(crate) packet_loss: BTreeMap<NodeId, u64>,
     /// Each link that was cut, and until when. A link goes one way.
     cut_until: BTreeMap<Link, Time>,
-    /// In fair weather, a connection keeps its order.
-    last_arrival: BTreeMap<(Link, Traffic), Time>,
+    connections: BTreeMap<(Link, Traffic), Connection>,
     latency: Duration,
     hint_percent: u64,
     dice: Dice,
+}
+
+#[derive(Default)]
+struct Connection {
+    last_sent: Time,
+    /// In fair weather, a connection keeps its order.
+    last_arrival: Time,
+    segments: Segments,
 }
 
 /// What befalls the messages on every link.
@@ -36,7 +51,9 @@ impl Network {
         Self {
             weather: Weather::default(),
             cut_until: BTreeMap::new(),
-            last_arrival: BTreeMap::new(),
+            distances: BTreeMap::new(),
+            packet_loss: BTreeMap::new(),
+            connections: BTreeMap::new(),
             latency: plan.latency,
             hint_percent: plan.hint_percent,
             dice,
@@ -61,6 +78,14 @@ impl Network {
     pub(crate) fn heal(&mut self) {
         self.weather = Weather::default();
         self.cut_until.clear();
+        self.distances.clear();
+        self.packet_loss.clear();
+    }
+
+    /// The totals of a member's consensus connection to each seat.
+    pub(super) fn segments(&self, node: NodeId) -> [Segments; SEATS] {
+        let to = |seat| self.connections.get(&((node, node.colleague(seat)?), Traffic::Consensus));
+        Seat::ALL.map(|seat| to(seat).map(|it| it.segments).unwrap_or_default())
     }
 
     pub(super) fn arrivals(
@@ -77,14 +102,15 @@ impl Network {
             faults.count(Injected::MessageLost);
             return Vec::new();
         }
-        let mut at = now + self.transit();
+        let transit = self.transit() + self.distances.get(&link).copied().unwrap_or_default();
+        let is_lost = self.packet_loss.get(&link.0).is_some_and(|&it| self.dice.percent(it));
+        let mut at = now + transit;
         if self.dice.percent(self.weather.delay_percent) {
             faults.count(Injected::MessageDelayed);
             at += self.delay();
         } else {
-            let last = self.last_arrival.entry((link, message.traffic())).or_default();
-            at = at.max(*last);
-            *last = at;
+            let connection = self.connections.entry((link, message.traffic())).or_default();
+            at = connection.send(now, transit, is_lost);
         }
         if self.dice.percent(self.weather.duplicate_percent) {
             faults.count(Injected::MessageDuplicated);
@@ -117,6 +143,19 @@ impl Network {
     fn delay(&mut self) -> Duration {
         let most = self.dice.pick(&[5, 50, 500, 3000]);
         self.dice.millis(0..most)
+    }
+}
+
+impl Connection {
+    /// When a message arrives. A lost one holds up those behind it. The next packet shows the loss,
+    /// and is taken to follow as closely as this one followed the last.
+    fn send(&mut self, now: Time, transit: Duration, is_lost: bool) -> Time {
+        let gap = now - std::mem::replace(&mut self.last_sent, now);
+        let stall = 2 * transit + gap.min(RETRANSMISSION_TIMEOUT);
+        self.segments.sent += 1 + u32::from(is_lost);
+        self.segments.lost += u32::from(is_lost);
+        self.last_arrival = self.last_arrival.max(now + transit + stall * u32::from(is_lost));
+        self.last_arrival
     }
 }
 

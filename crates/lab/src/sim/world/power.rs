@@ -181,6 +181,7 @@ impl World {
             Storage { disk: machine.tap.on(&machine.disk), index: machine.index.shared() };
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
         let mut settings = self.settings.clone();
+        settings.leadership.priority = self.machines[&node].priority;
         match node {
             NodeId::Main(seat) => {
                 Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)

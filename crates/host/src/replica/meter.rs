@@ -1,0 +1,158 @@
+//! Measuring what this member would cost its committee as the leader.
+//!
+//! Every member measures the same three things, whether it leads or not, so that they compare:
+//!
+//! - **The round trip to a majority.** Probes share the consensus links and the main loop with the
+//!   log, so a starved processor shows as well as a slow network.
+//! - **The time that its log takes to sync.**
+//! - **The share of its packets that are lost.** On a busy connection TCP repairs a loss within a
+//!   round trip, so probes hardly notice what costs a quiet client's connection a timeout.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kedge_committee::Moment;
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+
+use crate::{Segments, Vitals};
+
+/// Times are averaged over this long. A mean sees the tail, which a median would not.
+const WINDOW: Duration = Duration::from_millis(500);
+/// Losses are rare events, and are counted over longer.
+const LOSS_WINDOW: Duration = Duration::from_secs(1);
+/// For this long, fast syncs speak for a disk that is now being slow.
+const SYNCS_WINDOW: Duration = Duration::from_millis(1500);
+/// What losing every packet would count as, in proportion. So 5% counts as 100 ms, which is about
+/// what it adds to the slowest acknowledgements.
+const LOSS_COST: Duration = Duration::from_secs(2);
+/// The most samples in a window. Older ones are dropped.
+const MAX_SAMPLES: usize = 64;
+
+/// What a member would add to an acknowledgement, as the leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Cost {
+    pub(super) round_trip: Duration,
+    pub(super) sync: Duration,
+    pub(super) loss: Duration,
+}
+
+impl Cost {
+    pub(super) fn total(self) -> Duration {
+        self.round_trip.saturating_add(self.sync).saturating_add(self.loss)
+    }
+
+    /// What is left if the round trips are put down to a queue in the main loop. A sync is timed
+    /// by that loop too, which is late both to start it and to see it end.
+    pub(super) fn without_queueing(self) -> Self {
+        let sync = self.sync.saturating_sub(2 * self.round_trip);
+        Self { round_trip: Duration::ZERO, sync, ..self }
+    }
+}
+
+/// A member's recent measurements.
+#[derive(Default)]
+pub(super) struct Meter {
+    links: [Link; SEATS],
+    /// How long the latest sync had taken at each round, so that a long one counts for its length.
+    disk_waits: Window<Duration>,
+    syncs: Window<Duration>,
+    vitals: Window<Vitals>,
+}
+
+#[derive(Default)]
+struct Link {
+    round_trips: Window<Duration>,
+    /// When the first probe was sent that no reply of any kind has followed.
+    unanswered_since: Option<Moment>,
+}
+
+/// Recent samples. The newest is kept however old it is.
+#[derive(Default)]
+struct Window<T>(VecDeque<(Moment, T)>);
+
+impl Meter {
+    pub(super) fn note_probe(&mut self, now: Moment, seat: Seat) {
+        self.links[seat.index()].unanswered_since.get_or_insert(now);
+    }
+
+    pub(super) fn note_reply(&mut self, now: Moment, seat: Seat, sent_at: Moment) {
+        // A reply from the future was meant for an earlier process, which had another clock.
+        if sent_at <= now {
+            let link = &mut self.links[seat.index()];
+            link.round_trips.push(now, now.since(sent_at), WINDOW);
+            link.unanswered_since = None;
+        }
+    }
+
+    pub(super) fn note_disk_wait(&mut self, now: Moment, time: Duration) {
+        self.disk_waits.push(now, time, WINDOW);
+    }
+
+    pub(super) fn note_sync(&mut self, now: Moment, took: Duration) {
+        self.syncs.push(now, took, SYNCS_WINDOW);
+    }
+
+    /// There is none if no sync has ended since then, or lately.
+    pub(super) fn median_sync_since(&self, now: Moment, since: Moment) -> Option<Duration> {
+        let recent =
+            self.syncs.0.iter().filter(|(at, _)| *at > since && now.since(*at) <= SYNCS_WINDOW);
+        let mut times: Vec<_> = recent.map(|(_, took)| *took).collect();
+        times.sort();
+        times.get(times.len() / 2).copied()
+    }
+
+    pub(super) fn note_vitals(&mut self, now: Moment, vitals: Vitals) {
+        self.vitals.push(now, vitals, LOSS_WINDOW);
+    }
+
+    /// Whether the node's own work has lately used up its processors.
+    pub(super) fn is_saturated(&self) -> bool {
+        self.vitals.0.iter().any(|(_, vitals)| vitals.is_saturated)
+    }
+
+    /// There is none until a majority has answered a probe.
+    pub(super) fn cost(&self, now: Moment) -> Option<Cost> {
+        let round_trip = |link: &Link| {
+            let waited = link.unanswered_since.map(|since| now.since(since));
+            Some(link.round_trips.mean()?.max(waited.unwrap_or_default()))
+        };
+        let mut round_trips: Vec<_> = self.links.iter().filter_map(round_trip).collect();
+        round_trips.sort();
+        // The member itself is one of the majority.
+        let round_trip = *round_trips.get(MAJORITY - 2)?;
+        Some(Cost {
+            round_trip,
+            sync: self.disk_waits.mean()?,
+            loss: self.loss().unwrap_or_default(),
+        })
+    }
+
+    /// The worst link is left out, so that one colleague's trouble is not taken for this
+    /// member's. Losses are too few to go by the best links alone, as round trips do.
+    fn loss(&self) -> Option<Duration> {
+        let (first, last) = (&self.vitals.0.front()?.1, &self.vitals.0.back()?.1);
+        let cost = |(first, last): (&Segments, &Segments)| {
+            let lost = last.lost.saturating_sub(first.lost);
+            LOSS_COST.saturating_mul(lost).checked_div(last.sent.checked_sub(first.sent)?)
+        };
+        let mut costs: Vec<_> = first.links.iter().zip(&last.links).filter_map(cost).collect();
+        costs.sort();
+        costs.pop();
+        costs.iter().sum::<Duration>().checked_div(costs.len() as u32)
+    }
+}
+
+impl<T> Window<T> {
+    fn push(&mut self, now: Moment, sample: T, length: Duration) {
+        self.0.retain(|(at, _)| now.since(*at) <= length);
+        if self.0.len() == MAX_SAMPLES {
+            self.0.pop_front();
+        }
+        self.0.push_back((now, sample));
+    }
+}
+
+impl Window<Duration> {
+    fn mean(&self) -> Option<Duration> {
+        self.0.iter().map(|(_, sample)| *sample).sum::<Duration>().checked_div(self.0.len() as u32)
+    }
+}
