@@ -72,6 +72,9 @@ fn requests() -> Vec<Request> {
         Request::Vouch,
         Request::Bootstrap,
         Request::HandOver,
+        Request::TakeLead,
+        Request::Drain(true),
+        Request::Drain(false),
         Request::SetProofCost { cpu_ms: 1, cpu_us_per_transfer: 2 },
     ];
     queries.into_iter().map(Request::Query).chain(others).collect()
@@ -93,6 +96,8 @@ fn replies() -> Vec<Reply> {
         leader: Some(Seat::ALL[0]),
         leading: true,
         refusing: Some("the disk is nearly full".into()),
+        zone: Some("east".into()),
+        drained: true,
         linked: vec![Seat::ALL[0], Seat::ALL[3]],
         term: 2,
         sealed: Height(5),

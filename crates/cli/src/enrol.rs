@@ -39,7 +39,7 @@ pub(crate) struct PrepareArgs {
     /// The ledger's folder, as `kedge init` made it
     #[arg(long, default_value = "ledger")]
     dir: PathBuf,
-    /// A new shard's five machines, each as HOST or HOST:PORT. It can be given many times
+    /// A new shard's five machines, each as HOST[:PORT][@ZONE]. It can be given many times
     #[arg(long, value_name = "A,B,C,D,E", value_parser = committee, required_unless_present = "verifier")]
     committee: Vec<[Address; SEATS]>,
     /// A new verifier's machine. It can be given many times
@@ -48,14 +48,17 @@ pub(crate) struct PrepareArgs {
     /// If no node answers: go by this folder alone
     #[arg(long)]
     files_only: bool,
+    /// Go ahead though a committee has three seats in one zone, or on one host
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(clap::Args)]
 pub(crate) struct RelocateArgs {
     #[command(flatten)]
     pub(crate) place: Placement,
-    /// Where it is from now on
-    #[arg(long, value_name = "HOST[:PORT]")]
+    /// Where it is from now on. It keeps its zone, unless this names another
+    #[arg(long, value_name = "HOST[:PORT][@ZONE]")]
     address: Address,
 }
 
@@ -81,6 +84,7 @@ pub(crate) fn prepare(args: PrepareArgs) -> Result<()> {
     topology.shards.extend(args.committee);
     topology.verifiers.extend(args.verifier);
     topology.assign_ports();
+    topology.require_spread(1 + ledger.topology.shards.len(), args.force)?;
     for node in ledger.extend(topology)? {
         let address = ledger.topology.address(node)?.to_string();
         output::print_line(format_args!("{address:<24} {}", ledger.node_folder(node).display()))?;
@@ -140,6 +144,10 @@ impl Placement {
             let told =
                 self.office.run(ledger, async |session| session.relocate(node, address).await);
             told.context("cannot make the amendment; if the main shard is down, see --files-only")?;
+        }
+        // A seat in a crowded zone is better than none.
+        if let Err(error) = ledger.topology.check_spread(0) {
+            output::remark!("WARNING: {error}.");
         }
         ledger.write_peers(&[node])?;
         ledger.update_settings(node, &before)

@@ -19,10 +19,15 @@ pub(crate) struct Args {
     /// Leave out the shards' files of accounts, for `kedge seed` to make where they are needed
     #[arg(long)]
     no_accounts_files: bool,
+    /// Go ahead though a committee has three seats in one zone, or on one host
+    #[arg(long)]
+    force: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    announce(&Ledger::create(&args.dir, Topology::load(&args.topology)?, !args.no_accounts_files)?)
+    let topology = Topology::load(&args.topology)?;
+    topology.require_spread(0, args.force)?;
+    announce(&Ledger::create(&args.dir, topology, !args.no_accounts_files)?)
 }
 
 /// Says which folder goes to which machine.

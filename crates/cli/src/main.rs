@@ -14,6 +14,7 @@ mod enrol;
 mod evidence;
 mod history;
 mod init;
+mod lead;
 mod node;
 mod operate;
 mod output;
@@ -107,6 +108,10 @@ enum Command {
     Revoke(tokens::RevokeArgs),
     /// Give the operator's word that a waiting member's disk is current
     Vouch(operate::VouchArgs),
+    /// Move a committee's lead to this member, as the operator
+    Lead(lead::LeadArgs),
+    /// Relieve a member of leading and proving, as the operator
+    Drain(lead::DrainArgs),
     /// Change what proofs cost on the running nodes
     ProofCost(operate::ProofCostArgs),
     /// Move buckets until the shards are even, as the operator
@@ -162,6 +167,8 @@ impl Command {
             Self::Token(args) => tokens::issue(args),
             Self::Revoke(args) => tokens::revoke(args),
             Self::Vouch(args) => operate::vouch(args),
+            Self::Lead(args) => lead::lead(args),
+            Self::Drain(args) => lead::drain(args),
             Self::ProofCost(args) => operate::proof_cost(args),
             Self::Rebalance(args) => rebalance::run(args),
             Self::Move(args) => rebalance::move_one(args),

@@ -145,6 +145,9 @@ impl Overview {
             up if up == all => format!("all {all} nodes are up"),
             up => format!("{up} of {all} nodes are up; down: {}", down.join(", ")),
         });
+        lines.extend(self.zones());
+        let drained = statuses(self.nodes()).filter(|it| it.drained);
+        lines.extend(drained.map(|it| format!("{} is drained", it.node)));
         let expiry = |it: &Status| Some((it.certificate_expiry?, it.node));
         if let Some((time, node)) = statuses(self.nodes()).filter_map(expiry).min() {
             lines
@@ -163,6 +166,23 @@ impl Overview {
             ));
         }
         lines.join("\n")
+    }
+
+    /// A table of the zones that nodes have named, if any has: what runs there, and who leads.
+    fn zones(&self) -> Option<String> {
+        let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
+        for status in statuses(self.nodes()) {
+            status.zone.iter().for_each(|zone| zones.entry(zone).or_default().push(status.node));
+        }
+        let committees = [&self.main].into_iter().chain(self.shards.iter().map(|it| &it.committee));
+        let leaders: Vec<_> = committees.filter_map(|it| it.leader).collect();
+        let row = |(zone, nodes): (&&str, &Vec<NodeId>)| {
+            let leading = leaders.iter().filter(|it| nodes.contains(it)).map(NodeId::to_string);
+            [zone.to_string(), nodes.len().to_string(), Vec::from_iter(leading).join(" ")]
+        };
+        let zones =
+            (!zones.is_empty()).then(|| table(["zone", ">up", "leaders"], zones.iter().map(row)));
+        zones.map(|table| format!("\n{table}\n"))
     }
 }
 

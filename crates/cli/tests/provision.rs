@@ -289,3 +289,69 @@ fn bash_completes_commands_and_flags() {
     fs::write(folder.path("script"), script + ask).unwrap();
     assert_eq!(succeed(Command::new("bash").arg(folder.path("script"))), "--file\n");
 }
+
+const ZONED: &str = r#"
+main = ["m0@a", "m1@a", "m2@b", "m3@b", "m4:9000@c"]
+shards = [["s0@a", "s1@a", "s2@b", "s3@b", "s4@c"], ["t0@a", "t1@a", "t2@b", "t3@c", "t4@c"]]
+"#;
+
+/// For commands that first look for running nodes.
+fn zoned_on_loopback() -> Folder {
+    let on_loopback = ZONED.replace(r#""m"#, r#""127.1.1.1"#).replace(r#""s"#, r#""127.1.2.1"#);
+    let folder = Folder::with(&on_loopback.replace(r#""t"#, r#""127.1.3.1"#));
+    succeed(&mut folder.kedge("init topology.toml"));
+    folder
+}
+
+/// The members whose settings give them a priority.
+fn preferred(folder: &Folder) -> Vec<String> {
+    let has_priority = |name: &String| {
+        let settings = folder.path(&format!("ledger/nodes/{name}/node.toml"));
+        fs::read_to_string(settings).unwrap().contains("priority = 1")
+    };
+    folder.cluster().nodes.keys().map(ToString::to_string).filter(has_priority).collect()
+}
+
+#[test]
+fn three_seats_in_one_zone_or_on_one_host_are_refused_unless_forced() {
+    for (from, to, reason) in [
+        ("s2@b", "s2@a", "shard 0 has 3 seats in zone a"),
+        (r#""m1@a", "m2@b""#, r#""m0@a", "m0@b""#, "the main shard has 3 seats on host m0"),
+        ("t4@c", "t4", "in no zone"),
+    ] {
+        let folder = Folder::with(&ZONED.replace(from, to));
+        folder.refuse(&mut folder.kedge("init topology.toml"), reason);
+        succeed(&mut folder.kedge("init topology.toml --force"));
+    }
+
+    let folder = zoned_on_loopback();
+    let prepare = "prepare --files-only --committee u0@a,u1@a,u2@a,u3@b,u4@c";
+    folder.refuse(&mut folder.kedge(prepare), "shard 2 has 3 seats in zone a");
+    succeed(folder.kedge(prepare).arg("--force"));
+}
+
+#[test]
+fn leaders_are_spread_over_the_zones_or_kept_in_the_preferred_one() {
+    let spread = ["main-0", "main-1", "shard-0-2", "shard-0-3", "shard-1-3", "shard-1-4"];
+    let kept = ["main-4", "shard-0-4", "shard-1-3", "shard-1-4"];
+    for (line, expected) in [("", &spread[..]), ("preferred_zone = 'c'", &kept)] {
+        let folder = Folder::with(&format!("{ZONED}{line}"));
+        succeed(&mut folder.kedge("init topology.toml"));
+        assert_eq!(preferred(&folder), expected);
+    }
+    assert_eq!(preferred(&Folder::initialised()), [""; 0]);
+    let folder = Folder::with(&format!("{ZONED}preferred_zone = 'd'"));
+    folder.refuse(&mut folder.kedge("init topology.toml"), "no member is in the preferred zone");
+}
+
+#[test]
+fn a_replacement_keeps_its_zone_unless_it_is_given_another() {
+    let folder = zoned_on_loopback();
+    let replace = "replace --node main-0 --old-machine-is-off --files-only --address";
+    for (address, zone, priority) in [("127.1.4.1", "a", 1), ("127.1.4.2@c", "c", 0)] {
+        succeed(folder.kedge(replace).arg(address));
+        let settings = fs::read_to_string(folder.path("ledger/nodes/main-0/node.toml")).unwrap();
+        assert!(settings.contains(&format!("zone = \"{zone}\"")), "{settings}");
+        assert!(settings.contains(&format!("priority = {priority}")), "{settings}");
+    }
+}

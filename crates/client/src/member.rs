@@ -86,6 +86,16 @@ impl Member {
         self.ask(Request::HandOver).await.map(drop)
     }
 
+    /// Has it ask its leader for the lead. Its status shows whether it then gets it.
+    pub async fn take_lead(&self) -> Result<(), Error> {
+        self.ask(Request::TakeLead).await.map(drop)
+    }
+
+    /// Relieves it of leading and proving until it restarts, or with `false`, ends that.
+    pub async fn drain(&self, is_drained: bool) -> Result<(), Error> {
+        self.ask(Request::Drain(is_drained)).await.map(drop)
+    }
+
     /// Sets what its proofs cost from now on.
     pub async fn set_proof_cost(&self, cpu_ms: u32, cpu_us_per_transfer: u32) -> Result<(), Error> {
         self.ask(Request::SetProofCost { cpu_ms, cpu_us_per_transfer }).await.map(drop)

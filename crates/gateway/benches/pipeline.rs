@@ -107,6 +107,8 @@ impl Rhythm {
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),
+            zone: None,
+            drained: false,
         }
     }
 }

@@ -102,6 +102,8 @@ impl Node for Service {
             | Request::Vouch
             | Request::Bootstrap
             | Request::HandOver
+            | Request::TakeLead
+            | Request::Drain(_)
             | Request::SetProofCost { .. } => {
                 caller.may(Scope::Operate)?;
                 &limits.control

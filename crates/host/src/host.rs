@@ -261,6 +261,8 @@ impl Host {
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),
+            zone: None,
+            drained: false,
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);

@@ -39,6 +39,8 @@ pub mod file {
 pub struct NodeFile {
     /// Who the node is.
     pub node: NodeId,
+    /// The zone that its machine is in, which it shows in its status.
+    pub zone: Option<String>,
     /// Its data folder, relative to this file.
     pub data: PathBuf,
     /// Where it listens, which may differ from where others find it.
@@ -64,6 +66,7 @@ pub struct Config {
     pub node: NodeId,
     /// Its data folder.
     pub data: PathBuf,
+    pub(crate) zone: Option<String>,
     pub(crate) folder: PathBuf,
     pub(crate) listen: Listen,
     pub(crate) settings: Settings,
@@ -76,7 +79,7 @@ pub struct Config {
 impl Config {
     /// Reads a `node.toml` with `assignments` on top, and the files beside it.
     pub fn load(path: &Path, assignments: &[Assignment]) -> Result<Self, NodeError> {
-        let NodeFile { node, data, listen, settings } = parse(path, |text| {
+        let NodeFile { node, zone, data, listen, settings } = parse(path, |text| {
             let mut table: Table = toml::from_str(text)?;
             assignments.iter().for_each(|assignment| assignment.apply(&mut table));
             table.try_into()
@@ -98,6 +101,7 @@ impl Config {
         Ok(Self {
             node,
             data: folder.join(data),
+            zone,
             folder,
             listen,
             settings,

@@ -256,6 +256,7 @@ impl Boot {
             Ok(Reply::Orders(answers)) => self.asked.stopwatch.acknowledge(arrived, now, answers),
             Ok(Reply::Status(status)) => {
                 self.count_into(&mut status.counters);
+                status.zone.clone_from(&driver.opener.config.zone);
                 driver.links.report(status);
                 status.alarms.extend_from_slice(&driver.file_alarms.borrow());
                 self.asked.stopwatch.report(status);

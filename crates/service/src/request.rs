@@ -72,6 +72,12 @@ pub enum Request {
     Bootstrap,
     /// Of a member: pass leadership on, if it leads. Gives [`Reply::Done`](crate::Reply::Done).
     HandOver,
+    /// Of a member: ask the leader for the lead, and keep it whatever the priorities say. The leader
+    /// agrees only if the member is fast and has room. Gives [`Reply::Done`](crate::Reply::Done) at once.
+    TakeLead,
+    /// Of a member: neither lead nor prove while colleagues can, or with `false`, do so again.
+    /// A restart forgets it. Gives [`Reply::Done`](crate::Reply::Done).
+    Drain(bool),
     /// Of a shard's member: make proofs cost this from now on.
     /// Gives [`Reply::Done`](crate::Reply::Done).
     SetProofCost {

@@ -28,6 +28,12 @@ pub struct Status {
     /// The colleagues to which it has a connection open.
     #[serde(default)]
     pub linked: Vec<Seat>,
+    /// The zone that its settings name.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// Whether the operator has relieved it of leading and proving.
+    #[serde(default)]
+    pub drained: bool,
     /// Its committee's term, as far as it knows.
     pub term: u64,
     /// A shard member's last sealed block.

@@ -30,6 +30,8 @@ impl TryFrom<&Request> for proto::Question {
             Request::Vouch => Kind::Vouch(Nothing {}),
             Request::Bootstrap => Kind::Bootstrap(Nothing {}),
             Request::HandOver => Kind::HandOver(Nothing {}),
+            Request::TakeLead => Kind::TakeLead(Nothing {}),
+            Request::Drain(is_drained) => Kind::Drain(is_drained),
             Request::SetProofCost { cpu_ms, cpu_us_per_transfer } => {
                 Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer })
             }
@@ -127,6 +129,8 @@ impl TryFrom<proto::Question> for Request {
             Kind::Vouch(_) => Self::Vouch,
             Kind::Bootstrap(_) => Self::Bootstrap,
             Kind::HandOver(_) => Self::HandOver,
+            Kind::TakeLead(_) => Self::TakeLead,
+            Kind::Drain(is_drained) => Self::Drain(is_drained),
             Kind::SetProofCost(ProofCost { cpu_ms, cpu_us_per_transfer }) => {
                 Self::SetProofCost { cpu_ms, cpu_us_per_transfer }
             }

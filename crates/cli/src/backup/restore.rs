@@ -44,6 +44,9 @@ pub(crate) struct Args {
     /// The folder to make the new ledger in
     #[arg(long)]
     dir: PathBuf,
+    /// Go ahead though a committee has three seats in one zone, or on one host
+    #[arg(long)]
+    force: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -65,6 +68,7 @@ struct Contents {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let (old, topology) = (Arc::new(read_genesis(&args.genesis)?), Topology::load(&args.topology)?);
+    topology.require_spread(0, args.force)?;
     let seed = args.accounts_seed.as_deref().map(read_seed).transpose()?;
     let checked = tokio::runtime::Runtime::new()?.block_on(check(&old, Folder(args.backup)));
     let (found, mut contents) = checked.context("nothing was restored")?;

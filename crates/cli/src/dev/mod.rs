@@ -254,6 +254,7 @@ impl Shape {
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
             verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],
+            preferred_zone: None,
             treasury: DEFAULT_TREASURY,
             trial: TrialAccounts {
                 accounts: self.accounts.unwrap_or(DEFAULT_TRIAL.accounts),

@@ -71,7 +71,7 @@ impl Topology {
         amended.shards.resize(shards, array::from_fn(|_| Address::loopback(0)));
         amended.verifiers.resize(verifiers, Address::loopback(0));
         for (node, location) in roster.locations_since(self.edition) {
-            *amended.address_mut(node)? = location.peers.to_string().parse()?;
+            amended.address_mut(node)?.move_to(location.peers.to_string().parse()?);
         }
         amended.edition = self.edition.max(roster.edition());
         Ok(amended)

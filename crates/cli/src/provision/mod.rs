@@ -10,6 +10,7 @@ mod accounts;
 mod growth;
 mod settings;
 mod topology;
+mod zones;
 
 use std::{
     fs::{self, DirBuilder, File},

@@ -4,7 +4,7 @@ use std::{fs, io::ErrorKind};
 
 use anyhow::{Context, Result};
 use kedge_ledger::NodeId;
-use kedge_node::{NodeFile, file};
+use kedge_node::{Assignment, NodeFile, file};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, Item, TableLike};
 
@@ -30,7 +30,7 @@ impl Ledger {
             text.parse().with_context(|| format!("mend {}, and run this again", path.display()))?;
         let mut old = Table::try_from(node_file(before, node)?)?;
         // An interface that the operator chose belongs to the machine that the node has left.
-        if before.address(node)? != self.topology.address(node)? {
+        if before.address(node)?.peers() != self.topology.address(node)?.peers() {
             old.remove("listen");
         }
         let new = Table::try_from(node_file(&self.topology, node)?)?;
@@ -40,8 +40,12 @@ impl Ledger {
 }
 
 fn node_file(topology: &Topology, node: NodeId) -> Result<NodeFile> {
-    let (listen, settings) = (topology.address(node)?.listen(), topology.settings.clone());
-    Ok(NodeFile { node, data: "data".into(), listen, settings })
+    let (address, mut settings) = (topology.address(node)?, topology.settings.clone());
+    if let Some(priority) = topology.priority(node) {
+        Assignment::new("leadership.priority", priority).apply(&mut settings);
+    }
+    let (zone, listen) = (address.zone.clone(), address.listen());
+    Ok(NodeFile { node, zone, data: "data".into(), listen, settings })
 }
 
 fn merge(file: &mut dyn TableLike, old: Option<&Table>, new: &Table) -> Result<()> {

@@ -34,6 +34,8 @@ pub(crate) struct Topology {
     /// Those besides the main shard's members.
     #[serde(default)]
     pub(crate) verifiers: Vec<Address>,
+    /// The zone that leaders are kept in. Without one, they are spread over all zones.
+    pub(crate) preferred_zone: Option<String>,
     #[serde(default = "default_treasury")]
     pub(crate) treasury: Amount,
     #[serde(default)]
@@ -79,6 +81,7 @@ impl Topology {
         VerifierId::new((SEATS - 1 + self.verifiers.len()) as u64).context("too many verifiers")?;
         AccountId::new(self.trial.accounts).context("too many accounts")?;
         self.supply()?;
+        self.check_preferred_zone()?;
         Settings::from_table(self.settings.clone())?;
         let mut taken = BTreeSet::new();
         for (node, address) in self.nodes() {
@@ -118,7 +121,7 @@ impl Topology {
     }
 
     pub(crate) fn relocate(&mut self, node: NodeId, address: Address) -> Result<()> {
-        *self.address_mut(node)? = address;
+        self.address_mut(node)?.move_to(address);
         self.assign_ports();
         self.check()
     }
@@ -146,19 +149,25 @@ impl Topology {
     }
 }
 
-/// `host` or `host:port`. Peers use that port, and clients the next.
+/// `host` or `host:port`, and perhaps `@zone` after it. Peers use that port, and clients the next.
 #[derive(
     Clone, Debug, PartialEq, Eq, derive_more::Display, SerializeDisplay, DeserializeFromStr,
 )]
-#[display("{}", self.peers())]
+#[display("{}{}", self.peers(), zone.as_ref().map(|it| format!("@{it}")).unwrap_or_default())]
 pub(crate) struct Address {
-    host: String,
+    pub(super) host: String,
     port: Option<u16>,
+    pub(super) zone: Option<String>,
 }
 
 impl Address {
     pub(crate) fn loopback(port: u16) -> Self {
-        Self { host: Ipv4Addr::LOCALHOST.to_string(), port: Some(port) }
+        Self { host: Ipv4Addr::LOCALHOST.to_string(), port: Some(port), zone: None }
+    }
+
+    /// The zone stays, unless `new` names another.
+    pub(super) fn move_to(&mut self, new: Self) {
+        *self = Self { zone: new.zone.or(self.zone.take()), ..new };
     }
 
     /// For peers, and for clients.
@@ -196,11 +205,17 @@ impl FromStr for Address {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let (text, zone) = text.split_once('@').map_or((text, None), |(at, zone)| (at, Some(zone)));
+        let is_fit = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
+        ensure!(
+            zone.is_none_or(|zone| !zone.is_empty() && zone.chars().all(is_fit)),
+            "the zone of `{text}` must be a name of letters, digits and dashes, as in db-1@east-1a"
+        );
         let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
             Some((host, port)) => (host, Some(port.parse().unwrap_or(0))),
             None => (text, None),
         };
-        let address = Self { host: host.into(), port };
+        let address = Self { host: host.into(), port, zone: zone.map(String::from) };
         ensure!(
             port != Some(u16::MAX) && address.location().is_ok(),
             "`{text}` is not an address, such as db-1, 10.0.0.1:7100 or [fd00::1]:7100"

@@ -193,6 +193,8 @@ impl World {
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),
+            zone: None,
+            drained: false,
         }
     }
 

@@ -239,8 +239,9 @@ impl Replica {
 
     /// Whether `request` may be answered now. The operator's requests always may.
     pub(crate) fn admits(&self, request: &Request) -> bool {
-        use Request::{Bootstrap, HandOver, SetProofCost, Vouch};
-        self.is_serving() || matches!(request, Vouch | Bootstrap | HandOver | SetProofCost { .. })
+        use Request::{Bootstrap, Drain, HandOver, SetProofCost, Vouch};
+        self.is_serving()
+            || matches!(request, Vouch | Bootstrap | Drain(_) | HandOver | SetProofCost { .. })
     }
 
     pub(crate) fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: &Request) {
@@ -249,6 +250,8 @@ impl Replica {
             Request::Bootstrap if self.rollback.outstanding().is_some() => {}
             Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
             Request::HandOver => self.transfer(outlet, Reason::Operator),
+            Request::TakeLead => self.succession.claim(outlet.now.moment),
+            Request::Drain(it) => self.succession.set_drained(outlet.now.moment, *it),
             _ => return outlet.refuse(id, Refusal::WrongRole),
         }
         outlet.reply(id, Reply::Done);
@@ -335,6 +338,7 @@ impl Replica {
         (status.readiness, status.waiting_for) = self.readiness(&committee);
         self.rollback.report(status);
         self.replay.report(committee.last.index, status);
+        status.drained = self.succession.is_drained();
         if committee.standing == Standing::Empty {
             status.alarms.push(self.alarm_for_empty_disks());
         }
@@ -414,13 +418,14 @@ impl Replica {
         if self.full_disk_timer.is_due(self.now, &self.committee) {
             self.transfer(outlet, Reason::FullDisk);
         }
-        let Self { committee, lookout, succession, rollback, writer, .. } = self;
+        let is_serving = self.is_serving();
+        let Self { committee, lookout, succession, writer, .. } = self;
         let was_transferring = committee.is_handing_over();
         lookout.advance(outlet, committee);
         if committee.is_handing_over() && !was_transferring {
             succession.back_off(self.now);
         }
-        let could_lead = committee.is_ready() && !committee.is_behind() && rollback.has_passed();
+        let could_lead = committee.is_ready() && !committee.is_behind() && is_serving;
         let was_due = succession.has_transfer();
         succession.advance(outlet, committee, writer, could_lead);
         succession.has_transfer() && !was_due

@@ -395,10 +395,12 @@ impl Succession {
 
     fn preferred_heirs(&self, now: Moment, committee: &Committee, lead: &Lead) -> Vec<Seat> {
         let own = self.rank();
+        if own == Rank::Unwilling {
+            return self.favourites(now, committee);
+        }
         let wait = Duration::from_millis(self.settings.return_after_ms.into());
         self.best_ranked(now, committee, |seat, rank| {
-            let is_ordered = own == Rank::Unwilling || rank == Rank::Claiming;
-            let is_proven = |since| is_ordered || now.since(since) >= wait;
+            let is_proven = |since| rank == Rank::Claiming || now.since(since) >= wait;
             rank > own && lead.fast_since[seat.index()].is_some_and(is_proven)
         })
     }

@@ -191,7 +191,13 @@ impl Layout {
         let (interface, (_, port)) = (self.plan.interface(node), self.plan.place(node));
         let listen =
             Listen { peers: (interface, port).into(), clients: (interface, port + 1).into() };
-        let settings = NodeFile { node, data: "data".into(), listen, settings: toml::Table::new() };
+        let settings = NodeFile {
+            node,
+            zone: None,
+            data: "data".into(),
+            listen,
+            settings: toml::Table::new(),
+        };
         let peers = self.genesis.registry.nodes().map(|it| (it, self.address(it, 0))).collect();
         let credentials = self.authority.issue(node)?;
 

@@ -418,6 +418,8 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Vouch => "vouch",
         Request::Bootstrap => "bootstrap",
         Request::HandOver => "hand_over",
+        Request::TakeLead => "take_lead",
+        Request::Drain(_) => "drain",
         Request::SetProofCost { .. } => "set_proof_cost",
     }
 }

@@ -105,6 +105,8 @@ impl Judge<'_> {
                 Request::Vouch
                 | Request::Bootstrap
                 | Request::HandOver
+                | Request::TakeLead
+                | Request::Drain(_)
                 | Request::SetProofCost { .. },
                 Reply::Done,
             ) => Some(0),

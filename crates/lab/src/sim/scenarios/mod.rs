@@ -14,6 +14,7 @@ mod lies;
 mod links;
 mod moves;
 mod overload;
+mod placement;
 mod recovery;
 mod reserve;
 mod retention;

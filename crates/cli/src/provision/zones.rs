@@ -1,0 +1,74 @@
+//! Zones: groups of machines that may fail together. They decide where seats and leaders belong.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use kedge_ledger::{MAJORITY, NodeId, SEATS};
+
+use super::{Address, Topology};
+
+impl Topology {
+    /// Checks that each committee would keep a majority without any one zone or host, leaving out
+    /// the first `skip`, of which the main shard's is first. Without zones, nothing is checked.
+    pub(crate) fn check_spread(&self, skip: usize) -> Result<()> {
+        if self.zones().is_empty() {
+            return Ok(());
+        }
+        for (index, seats) in self.committees().enumerate().skip(skip) {
+            let name =
+                index.checked_sub(1).map_or("the main shard".into(), |it| format!("shard {it}"));
+            if let Some(address) = seats.iter().find(|it| it.zone.is_none()) {
+                bail!("{name} has a seat at {address}, in no zone; write {address}@ZONE");
+            }
+            let zones = seats.iter().flat_map(|it| &it.zone).map(|zone| format!("in zone {zone}"));
+            let hosts = seats.iter().map(|it| format!("on host {}", it.host));
+            let mut counts = BTreeMap::<String, usize>::new();
+            zones.chain(hosts).for_each(|place| *counts.entry(place).or_default() += 1);
+            for (place, count) in counts {
+                ensure!(
+                    SEATS - count >= MAJORITY,
+                    "{name} has {count} seats {place}, and would stop if that were lost"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`check_spread`](Self::check_spread), for a command that takes `--force`.
+    pub(crate) fn require_spread(&self, skip: usize, is_forced: bool) -> Result<()> {
+        match self.check_spread(skip) {
+            Err(error) if !is_forced => bail!("{error}. Add --force to go ahead regardless"),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_preferred_zone(&self) -> Result<()> {
+        let unknown = self.preferred_zone.as_ref().filter(|it| !self.zones().contains(it.as_str()));
+        unknown.map_or(Ok(()), |zone| bail!("no member is in the preferred zone, {zone}"))
+    }
+
+    /// A member's priority as a leader, if it has a zone. Without a preferred zone, committees take
+    /// the zones in turn, so that adding one committee changes nothing for the others.
+    pub(super) fn priority(&self, node: NodeId) -> Option<u8> {
+        let (index, seat) = match node {
+            NodeId::Main(seat) => (0, seat),
+            NodeId::Shard(shard, seat) => (1 + shard.index(), seat),
+            NodeId::Verifier(_) => return None,
+        };
+        let seats = self.committees().nth(index)?;
+        let own = seats[seat.index()].zone.as_deref()?;
+        let zones = self.zones();
+        let in_turn = zones.iter().copied().cycle().skip(index % zones.len());
+        let mut choices = self.preferred_zone.as_deref().into_iter().chain(in_turn);
+        let home = choices.find(|zone| seats.iter().any(|it| it.zone.as_deref() == Some(zone)))?;
+        Some(u8::from(own == home))
+    }
+
+    fn committees(&self) -> impl Iterator<Item = &[Address; SEATS]> {
+        [&self.main].into_iter().chain(&self.shards)
+    }
+
+    fn zones(&self) -> BTreeSet<&str> {
+        self.committees().flatten().filter_map(|it| it.zone.as_deref()).collect()
+    }
+}
