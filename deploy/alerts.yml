@@ -125,10 +125,16 @@ groups:
           summary: The disk of {{ $labels.node }} will be full within twelve hours. Give it more room.
 
       - alert: KedgeDiskFailing
-        expr: increase(kedge_events_total{event=~"records_damaged|syncs_stalled"}[15m]) > 0
+        expr: increase(kedge_events_total{event="records_damaged"}[15m]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: The disk of {{ $labels.node }} has stalled or damaged data ({{ $labels.event }}). Plan to replace it.
+          summary: The disk of {{ $labels.node }} has damaged data. Plan to replace it.
+
+      - alert: KedgeMachineSlow
+        expr: increase(kedge_events_total{event="leads_passed_for_speed"}[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk, network or processor of {{ $labels.node }} was so slow that it gave up the lead.
 
       - alert: KedgeVerifiersOverloaded
         expr: rate(kedge_events_total{event="proofs_dropped"}[1m]) > 0

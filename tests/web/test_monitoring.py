@@ -56,6 +56,7 @@ TROUBLES = {
     "KedgeLimitNear": limit("reads", "9x120", "10x120"),
     "KedgeDiskFilling": limit("disk.reserve_bytes", "10x120", "1000-1x120"),
     "KedgeDiskFailing": {'kedge_events_total{event="records_damaged"}': "0x110 1x10"},
+    "KedgeMachineSlow": {'kedge_events_total{event="leads_passed_for_speed"}': "0x110 1x10"},
     "KedgeVerifiersOverloaded": {'kedge_events_total{event="proofs_dropped"}': "0+1x120"},
 }
 

@@ -43,7 +43,7 @@ fn the_lead_goes_back_after_a_restart_only_if_there_are_priorities() -> Check {
         run.run_for(seconds(2))?;
         assert_ne!(run.leader(stricken)?, preferred);
         run.keep_paying(seconds(20));
-        assert_eq!(run.elections_within(seconds(20))?, priority.into());
+        assert_eq!(run.elections_within(seconds(20))?, u64::from(priority));
         assert_eq!(run.leader(stricken)? == preferred, priority > 0);
         assert_eq!(run.count(Counter::SubmissionsUnknown), 0);
         run.finish()?;
