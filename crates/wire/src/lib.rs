@@ -291,8 +291,10 @@ pub struct Report {
     pub cost_us: Option<u32>,
     /// How much it is wanted as the leader.
     pub rank: Rank,
-    /// Whether it leads and suspects that it is slow, so that all should probe more often.
+    /// Whether it leads, and suspects that it is slow.
     pub is_slow_leader: bool,
+    /// Whether it leads and is weighing a transfer, so that all should probe more often.
+    pub is_in_doubt: bool,
 }
 
 /// How much a member is wanted as the leader, from least to most.

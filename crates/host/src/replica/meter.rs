@@ -19,8 +19,9 @@ use crate::{Segments, Vitals};
 const WINDOW: Duration = Duration::from_millis(500);
 /// Losses are rare events, and are counted over longer.
 const LOSS_WINDOW: Duration = Duration::from_secs(1);
-/// For this long, fast syncs speak for a disk that is now being slow.
-const SYNCS_WINDOW: Duration = Duration::from_millis(1500);
+/// A disk is slow beyond doubt after this many slow syncs in a row, or one that takes this long.
+const SLOW_SYNCS: usize = 4;
+const STALL: Duration = Duration::from_secs(1);
 /// What losing every packet would count as, in proportion. So 5% counts as 100 ms, which is about
 /// what it adds to the slowest acknowledgements.
 const LOSS_COST: Duration = Duration::from_secs(2);
@@ -54,7 +55,7 @@ pub(super) struct Meter {
     links: [Link; SEATS],
     /// How long the latest sync had taken at each round, so that a long one counts for its length.
     disk_waits: Window<Duration>,
-    syncs: Window<Duration>,
+    syncs: [Duration; SLOW_SYNCS],
     vitals: Window<Vitals>,
 }
 
@@ -87,17 +88,15 @@ impl Meter {
         self.disk_waits.push(now, time, WINDOW);
     }
 
-    pub(super) fn note_sync(&mut self, now: Moment, took: Duration) {
-        self.syncs.push(now, took, SYNCS_WINDOW);
+    pub(super) fn note_sync(&mut self, took: Duration) {
+        self.syncs.rotate_right(1);
+        self.syncs[0] = took;
     }
 
-    /// There is none if no sync has ended since then, or lately.
-    pub(super) fn median_sync_since(&self, now: Moment, since: Moment) -> Option<Duration> {
-        let recent =
-            self.syncs.0.iter().filter(|(at, _)| *at > since && now.since(*at) <= SYNCS_WINDOW);
-        let mut times: Vec<_> = recent.map(|(_, took)| *took).collect();
-        times.sort();
-        times.get(times.len() / 2).copied()
+    /// How slow the disk is beyond doubt. A few slow syncs among fast ones are only hiccups.
+    pub(super) fn sustained_sync(&self) -> Duration {
+        let stall = self.disk_waits.0.back().map(|(_, wait)| *wait).filter(|wait| *wait >= STALL);
+        stall.or(self.syncs.into_iter().min()).unwrap_or_default()
     }
 
     pub(super) fn note_vitals(&mut self, now: Moment, vitals: Vitals) {

@@ -261,7 +261,7 @@ impl Replica {
         let now = outlet.now.moment;
         match outcome {
             DiskOutcome::Written(Ok(written)) => {
-                self.succession.handle_synced(now, self.writer.finish(now));
+                self.succession.handle_synced(self.writer.finish(now));
                 written.into_iter().for_each(|id| self.committee.handle_written(id));
             }
             DiskOutcome::Written(Err(error)) => outlet.halt(error),
@@ -411,29 +411,6 @@ impl Replica {
                  has run before, do not, and {advice}"
             ),
         }
-    }
-
-    /// Tells whether the role has just been given a transfer to make.
-    fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
-        if self.full_disk_timer.is_due(self.now, &self.committee) {
-            self.transfer(outlet, Reason::FullDisk);
-        }
-        let is_serving = self.is_serving();
-        let Self { committee, lookout, succession, writer, .. } = self;
-        let was_transferring = committee.is_handing_over();
-        lookout.advance(outlet, committee);
-        if committee.is_handing_over() && !was_transferring {
-            succession.back_off(self.now);
-        }
-        let could_lead = committee.is_ready() && !committee.is_behind() && is_serving;
-        let was_due = succession.has_transfer();
-        succession.advance(outlet, committee, writer, could_lead);
-        succession.has_transfer() && !was_due
-    }
-
-    fn transfer(&mut self, outlet: &mut Outlet, reason: Reason) {
-        let heirs = self.succession.favourites(outlet.now.moment, &self.committee);
-        transfer::begin(outlet, &mut self.committee, reason, &heirs);
     }
 
     fn run_committee(&mut self, outlet: &mut Outlet) {

@@ -25,10 +25,10 @@ use super::{
 use crate::{LeadershipSettings, Vitals, effect::Outlet};
 
 /// The time between rounds of probes: while the log stands still, while it grows, and while the
-/// leader suspects that it is slow.
+/// leader is weighing a transfer.
 const IDLE_ROUND: Duration = Duration::from_secs(1);
 const BUSY_ROUND: Duration = Duration::from_millis(100);
-const SUSPICIOUS_ROUND: Duration = Duration::from_millis(25);
+const DOUBTFUL_ROUND: Duration = Duration::from_millis(25);
 /// A committee is idle once its log has not grown for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A colleague that has not reported for this long is left out of comparisons.
@@ -54,6 +54,8 @@ pub(crate) struct Succession {
     meter: Meter,
     reports: [Option<(Moment, Report)>; SEATS],
     next_round: Moment,
+    /// Until when the leader wants probes more often.
+    doubt_until: Moment,
     /// Where the log ended at the last round, and when it last grew.
     log_end: (LogIndex, Moment),
     is_drained: bool,
@@ -117,6 +119,7 @@ impl Succession {
             meter: Meter::default(),
             reports: [None; SEATS],
             next_round: Moment::default(),
+            doubt_until: Moment::default(),
             log_end: Default::default(),
             is_drained: false,
             is_stopping: false,
@@ -139,7 +142,10 @@ impl Succession {
                 if report.is_slow_leader {
                     self.precedent =
                         Some(Precedent { seat, cost: cost_in(report), confirmed_at: now });
-                    self.next_round = self.next_round.min(now + SUSPICIOUS_ROUND);
+                }
+                if report.is_in_doubt {
+                    self.doubt_until = now + BUSY_ROUND;
+                    self.next_round = self.next_round.min(now + DOUBTFUL_ROUND);
                 }
                 if before.is_some_and(|(_, before)| before.rank != report.rank) {
                     self.next_round = now;
@@ -152,8 +158,8 @@ impl Succession {
         self.meter.note_vitals(now, vitals);
     }
 
-    pub(super) fn handle_synced(&mut self, now: Moment, took: Duration) {
-        self.meter.note_sync(now, took);
+    pub(super) fn handle_synced(&mut self, took: Duration) {
+        self.meter.note_sync(took);
     }
 
     pub(crate) fn is_drained(&self) -> bool {
@@ -237,12 +243,9 @@ impl Succession {
         }
 
         let is_slow_leader = self.lead.as_ref().is_some_and(|lead| lead.suspicion.is_some());
-        let is_suspicious =
-            self.precedent.is_some_and(|it| now.since(it.confirmed_at) < BUSY_ROUND);
-        // Losses are rare, and it takes many packets to tell how rare.
-        let is_losing = self.lead.is_some() && cost.is_some_and(|cost| !cost.loss.is_zero());
-        let round = if is_slow_leader || is_suspicious || is_losing {
-            SUSPICIOUS_ROUND
+        let is_in_doubt = self.is_in_doubt(now, committee, cost);
+        let round = if is_in_doubt || now < self.doubt_until {
+            DOUBTFUL_ROUND
         } else if now.since(self.log_end.1) < IDLE_AFTER {
             BUSY_ROUND
         } else {
@@ -250,7 +253,7 @@ impl Succession {
         };
         self.next_round = now + round;
         if !committee.is_short_of_disk() {
-            writer.probe(now, round == SUSPICIOUS_ROUND);
+            writer.probe(now, round == DOUBTFUL_ROUND);
         }
 
         let cost = cost.filter(|_| could_lead || is_slow_leader).map(Cost::total);
@@ -260,11 +263,21 @@ impl Succession {
             Rank::Priority(_) if is_backing_off => Rank::BackingOff,
             rank => rank,
         };
-        let report = Report { cost_us, rank, is_slow_leader };
+        let report = Report { cost_us, rank, is_slow_leader, is_in_doubt };
         for seat in self.seat.others() {
             self.meter.note_probe(now, seat);
             tell(outlet, seat, Probe::Request { sent_at_us: now.0.as_micros() as u64, report });
         }
+    }
+
+    /// Losses are rare, so it takes many probes to judge the leader, or a follower that outranks it.
+    fn is_in_doubt(&self, now: Moment, committee: &Committee, cost: Option<Cost>) -> bool {
+        let Some(lead) = &self.lead else { return false };
+        let is_rival =
+            |seat: Seat, rank| rank > self.rank() && lead.fast_since[seat.index()].is_some();
+        lead.suspicion.is_some()
+            || cost.is_some_and(|cost| !cost.loss.is_zero())
+            || !self.best_ranked(now, committee, is_rival).is_empty()
     }
 
     fn rank(&self) -> Rank {
@@ -375,9 +388,8 @@ impl Succession {
 
     fn faster_heirs(&self, now: Moment, committee: &Committee, suspicion: &Suspicion) -> Vec<Seat> {
         let Suspicion { since, own_lowest, own_lowest_without_disk, highest } = *suspicion;
-        // A disk whose syncs are mostly fast is only having hiccups, however long they are.
-        let usual = self.meter.median_sync_since(now, since).unwrap_or(Duration::MAX);
-        let own_lowest = own_lowest.min(own_lowest_without_disk.saturating_add(usual));
+        let sustained = own_lowest_without_disk.saturating_add(self.meter.sustained_sync());
+        let own_lowest = own_lowest.min(sustained);
         let costs = self.costs(now);
         let is_the_load = self.precedent.is_some_and(|it| {
             self.is_slow(it.cost, costs[it.seat.index()])

@@ -10,6 +10,7 @@ use kedge_committee::{Committee, Moment};
 use kedge_ledger::Seat;
 use kedge_service::Counter;
 
+use super::Replica;
 use crate::{DiskSettings, effect::Outlet};
 
 /// A transfer that fails blocks the log for an election timeout. So a leader that is short of disk
@@ -27,6 +28,31 @@ pub(super) enum Reason {
     FullDisk,
     /// A follower reaches more of the ledger than the leader does.
     LostLinks,
+}
+
+impl Replica {
+    /// Tells whether the role has just been given a transfer to make.
+    pub(super) fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
+        if self.full_disk_timer.is_due(self.now, &self.committee) {
+            self.transfer(outlet, Reason::FullDisk);
+        }
+        let is_serving = self.is_serving();
+        let Self { committee, lookout, succession, writer, .. } = self;
+        let was_transferring = committee.is_handing_over();
+        lookout.advance(outlet, committee);
+        if committee.is_handing_over() && !was_transferring {
+            succession.back_off(self.now);
+        }
+        let could_lead = committee.is_ready() && !committee.is_behind() && is_serving;
+        let was_due = succession.has_transfer();
+        succession.advance(outlet, committee, writer, could_lead);
+        succession.has_transfer() && !was_due
+    }
+
+    pub(super) fn transfer(&mut self, outlet: &mut Outlet, reason: Reason) {
+        let heirs = self.succession.favourites(outlet.now.moment, &self.committee);
+        begin(outlet, &mut self.committee, reason, &heirs);
+    }
 }
 
 /// Begins a leadership transfer, if this member leads and has a successor. It prefers `heirs`.
