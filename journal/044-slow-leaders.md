@@ -29,10 +29,25 @@ Zones, draining and `kedge lead` are ranks in the same reports. A successor must
 cannot undo a transfer for speed. Some faults show only in a leader, so one that had to give up also waives its priority for a time that doubles.
 A drained member may still win an election, since it may have the only complete log, and then hands over.
 
+## On separate machines
+
+The first version ran on 46 virtual machines, with 8 shards at 25,000 payments a second, and faults of 12 s. Calm acknowledgements had a p99 of 11 to 13 ms, and no lead moved.
+
+| the leader | transfer after | p99 in each second, ms |
+|---|---|---|
+| of a shard, delayed by 100 ms | 1.6 s | acknowledgement 264, 278, 46, 11 |
+| of a shard, losing 5% | 1.7 s | acknowledgement 12, 146, 11 |
+| of the main shard, delayed by 100 ms | 1.6 s | credit 1,417, 1,425, 1,146, 1,044, 1,187, 966 |
+| of a shard, beside 8 busy loops | none, as it stayed within the margin | acknowledgement 16 to 26, once 42 |
+| of a shard, with a capped disk | none; see below | acknowledgement 92 to 123 |
+
 ## Wrong guesses
 
 - That a disk could be judged by time alone. One sync in four taking up to 700 ms keeps a disk slow for most of the time, and an existing scenario says that such a
   leader stays. A median of recent syncs passed that scenario, and failed it on the next change of schedule. It now takes four slow syncs in a row, or one of a second.
+- That a capped disk has slow syncs. On separate machines the limiter refilled every 100 ms, so a few fast syncs alternated with one of about 90 ms, and the lead stayed for all
+  12 s, at an acknowledgement p99 of 92 to 123 ms. Most syncs were fast by count, and rounds that were also 100 ms apart read the disk at 10 ms or at 50, by their phase. Now every sync
+  counts, weighted by its length, and ten slow ones in 1.5 s are enough. Rarer stalls with fast syncs between them still count as hiccups.
 - That an idle committee's one probe a second was enough to give the lead back. A member that lost 5% of its packets looked sound for five seconds, and there were three
   elections where one was due. Everybody now probes 40 times a second while a follower is being considered.
 - That probing a disk is free. A member that is short of disk must write nothing, and three scenarios said so.

@@ -22,6 +22,9 @@ const LOSS_WINDOW: Duration = Duration::from_secs(1);
 /// A disk is slow beyond doubt after this many slow syncs in a row, or one that takes this long.
 const SLOW_SYNCS: usize = 4;
 const STALL: Duration = Duration::from_secs(1);
+/// So is one with this many slow syncs in this time, between which a rate limiter lets fast ones by.
+const STUTTERS: usize = 10;
+const STUTTER_WINDOW: Duration = Duration::from_millis(1500);
 /// What losing every packet would count as, in proportion. So 5% counts as 100 ms, which is about
 /// what it adds to the slowest acknowledgements.
 const LOSS_COST: Duration = Duration::from_secs(2);
@@ -53,9 +56,11 @@ impl Cost {
 #[derive(Default)]
 pub(super) struct Meter {
     links: [Link; SEATS],
-    /// How long the latest sync had taken at each round, so that a long one counts for its length.
+    /// How long syncs were taking at each round.
     disk_waits: Window<Duration>,
-    syncs: [Duration; SLOW_SYNCS],
+    last_syncs: [Duration; SLOW_SYNCS],
+    /// The recent ones, slowest first.
+    slowest_syncs: Vec<(Moment, Duration)>,
     vitals: Window<Vitals>,
 }
 
@@ -88,15 +93,22 @@ impl Meter {
         self.disk_waits.push(now, time, WINDOW);
     }
 
-    pub(super) fn note_sync(&mut self, took: Duration) {
-        self.syncs.rotate_right(1);
-        self.syncs[0] = took;
+    pub(super) fn note_sync(&mut self, now: Moment, took: Duration) {
+        self.last_syncs.rotate_right(1);
+        self.last_syncs[0] = took;
+        self.slowest_syncs.retain(|(at, _)| now.since(*at) <= STUTTER_WINDOW);
+        let place = self.slowest_syncs.partition_point(|(_, other)| *other > took);
+        self.slowest_syncs.insert(place, (now, took));
+        self.slowest_syncs.truncate(MAX_SAMPLES);
     }
 
     /// How slow the disk is beyond doubt. A few slow syncs among fast ones are only hiccups.
-    pub(super) fn sustained_sync(&self) -> Duration {
+    pub(super) fn sustained_sync(&self, now: Moment) -> Duration {
         let stall = self.disk_waits.0.back().map(|(_, wait)| *wait).filter(|wait| *wait >= STALL);
-        stall.or(self.syncs.into_iter().min()).unwrap_or_default()
+        let mut recent =
+            self.slowest_syncs.iter().filter(|(at, _)| now.since(*at) <= STUTTER_WINDOW);
+        let stutter = recent.nth(STUTTERS - 1).map(|(_, took)| *took);
+        stall.max(stutter).max(self.last_syncs.into_iter().min()).unwrap_or_default()
     }
 
     pub(super) fn note_vitals(&mut self, now: Moment, vitals: Vitals) {

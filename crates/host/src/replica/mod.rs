@@ -261,7 +261,7 @@ impl Replica {
         let now = outlet.now.moment;
         match outcome {
             DiskOutcome::Written(Ok(written)) => {
-                self.succession.handle_synced(self.writer.finish(now));
+                self.succession.handle_synced(now, self.writer.finish(now));
                 written.into_iter().for_each(|id| self.committee.handle_written(id));
             }
             DiskOutcome::Written(Err(error)) => outlet.halt(error),

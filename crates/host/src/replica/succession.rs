@@ -158,8 +158,8 @@ impl Succession {
         self.meter.note_vitals(now, vitals);
     }
 
-    pub(super) fn handle_synced(&mut self, took: Duration) {
-        self.meter.note_sync(took);
+    pub(super) fn handle_synced(&mut self, now: Moment, took: Duration) {
+        self.meter.note_sync(now, took);
     }
 
     pub(crate) fn is_drained(&self) -> bool {
@@ -235,7 +235,7 @@ impl Succession {
         if now < self.next_round {
             return;
         }
-        self.meter.note_disk_wait(now, writer.sync_time(now));
+        self.meter.note_disk_wait(now, writer.take_sync_time(now));
         let cost = self.meter.cost(now);
         if let Some((mut lead, cost)) = cost.and_then(|cost| Some((self.lead.take()?, cost))) {
             self.review(outlet, committee, &mut lead, cost);
@@ -253,7 +253,7 @@ impl Succession {
         };
         self.next_round = now + round;
         if !committee.is_short_of_disk() {
-            writer.probe(now, round == DOUBTFUL_ROUND);
+            writer.probe(now, is_slow_leader);
         }
 
         let cost = cost.filter(|_| could_lead || is_slow_leader).map(Cost::total);
@@ -388,7 +388,7 @@ impl Succession {
 
     fn faster_heirs(&self, now: Moment, committee: &Committee, suspicion: &Suspicion) -> Vec<Seat> {
         let Suspicion { since, own_lowest, own_lowest_without_disk, highest } = *suspicion;
-        let sustained = own_lowest_without_disk.saturating_add(self.meter.sustained_sync());
+        let sustained = own_lowest_without_disk.saturating_add(self.meter.sustained_sync(now));
         let own_lowest = own_lowest.min(sustained);
         let costs = self.costs(now);
         let is_the_load = self.precedent.is_some_and(|it| {

@@ -10,7 +10,7 @@ use super::DiskOutcome;
 use crate::{Lane, effect::Outlet};
 
 /// A disk that has had nothing to do for this long is probed. To keep out of the log's way, a slow
-/// one is left for so many times as long as its last sync took, unless the answer is urgent.
+/// one is left for so many times as long as its last sync took.
 const PROBE_AFTER: (Duration, u32) = (Duration::from_millis(200), 4);
 
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
@@ -21,6 +21,8 @@ pub(super) struct Writer {
     busy_since: Option<Moment>,
     /// When the last sync ended, and how long it had taken.
     last_sync: (Moment, Duration),
+    /// The sum of the sync times that have not been taken yet, in seconds, and of their squares.
+    sums: (f64, f64),
     wants_probe: bool,
 }
 
@@ -32,6 +34,7 @@ impl Writer {
             discard_through: None,
             busy_since: None,
             last_sync: Default::default(),
+            sums: (0.0, 0.0),
             wants_probe: false,
         }
     }
@@ -48,18 +51,25 @@ impl Writer {
     pub(super) fn finish(&mut self, now: Moment) -> Duration {
         let took = now.since(self.busy_since.take().unwrap_or(now));
         self.last_sync = (now, took);
+        self.sums = (
+            self.sums.0 + took.as_secs_f64(),
+            self.sums.1 + took.as_secs_f64() * took.as_secs_f64(),
+        );
         took
     }
 
-    /// How long the last sync took, or the one under way if that has already taken longer.
-    pub(super) fn sync_time(&self, now: Moment) -> Duration {
-        self.last_sync.1.max(now.since(self.busy_since.unwrap_or(now)))
+    /// How long syncs have taken since the last call, each weighted by its length, as a payment
+    /// meets them. The last sync and the one under way count too, if they are slower than that.
+    pub(super) fn take_sync_time(&mut self, now: Moment) -> Duration {
+        let (times, squares) = std::mem::take(&mut self.sums);
+        let mean = Duration::try_from_secs_f64(squares / times).unwrap_or_default();
+        mean.max(self.last_sync.1).max(now.since(self.busy_since.unwrap_or(now)))
     }
 
-    /// Syncs for the sake of [`sync_time`](Self::sync_time), if that is out of date.
+    /// Syncs for the sake of timing it, if no sync has been timed lately or the answer is urgent.
     pub(super) fn probe(&mut self, now: Moment, is_urgent: bool) {
         let (ended_at, took) = self.last_sync;
-        let rest = if is_urgent { PROBE_AFTER.0 } else { PROBE_AFTER.0.max(PROBE_AFTER.1 * took) };
+        let rest = if is_urgent { Duration::ZERO } else { PROBE_AFTER.0.max(PROBE_AFTER.1 * took) };
         self.wants_probe = self.busy_since.is_none() && now.since(ended_at) >= rest;
     }
 

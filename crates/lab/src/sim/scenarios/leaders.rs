@@ -17,6 +17,8 @@ fn both_kinds() -> [Committee; 2] {
 pub(super) enum Ailment {
     /// Syncs take 90 ms on average.
     Disk,
+    /// A few syncs are fast, and then one waits for the rest of 100 ms.
+    Throttle,
     /// All that it sends takes 100 ms longer.
     Delay,
     /// It loses 5% of its packets.
@@ -25,13 +27,14 @@ pub(super) enum Ailment {
     Starvation,
 }
 
-pub(super) const AILMENTS: [Ailment; 4] =
-    [Ailment::Disk, Ailment::Delay, Ailment::Loss, Ailment::Starvation];
+pub(super) const AILMENTS: [Ailment; 5] =
+    [Ailment::Disk, Ailment::Throttle, Ailment::Delay, Ailment::Loss, Ailment::Starvation];
 
 impl Run {
     pub(super) fn afflict(&mut self, node: NodeId, ailment: Ailment) {
         match ailment {
             Ailment::Disk => self.world.machine(node).disk_delay = millis(145),
+            Ailment::Throttle => self.world.machine(node).is_disk_throttled = true,
             Ailment::Delay => {
                 for to in self.world.nodes() {
                     *self.world.network.distances.entry((node, to)).or_default() += millis(100);
@@ -98,6 +101,10 @@ impl Run {
 #[test]
 fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown() -> Check {
     for (stricken, ailment) in both_kinds().into_iter().flat_map(|it| AILMENTS.map(|a| (it, a))) {
+        // The main shard's few syncs wait too little for a rate limiter to exceed the margin.
+        if matches!((stricken, ailment), (Committee::Main, Ailment::Throttle)) {
+            continue;
+        }
         let mut run = Run::busy(seconds(20))?;
         let leader = run.leader(stricken)?;
         run.afflict(leader, ailment);
@@ -105,6 +112,24 @@ fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown() -> 
         assert_eq!(run.elections_within(seconds(20))?, 0, "{leader} with {ailment:?}");
         assert_ne!(run.leader(stricken)?, leader);
         assert_eq!(run.count(Counter::SubmissionsUnknown), 0, "{leader} with {ailment:?}");
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_throttled_disk_is_found_out_at_any_phase_though_most_of_its_syncs_are_fast() -> Check {
+    for phase_ms in (0..100).step_by(20) {
+        let mut run = Run::started(Plan::quiet(1))?;
+        run.run_for(millis(phase_ms))?;
+        for nth in 0..1000 {
+            let payment = run.clients.wallets.pay(account(nth % 4), account((nth + 1) % 4), 1);
+            run.clients.submit(run.world.now + millis(4 * nth), payment);
+        }
+        run.run_for(seconds(1))?;
+        let leader = run.leader(committee(0))?;
+        run.afflict(leader, Ailment::Throttle);
+        assert_eq!(run.elections_within(seconds(2))?, 1, "at {phase_ms} ms");
         run.finish()?;
     }
     Ok(())

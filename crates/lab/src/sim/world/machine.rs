@@ -32,6 +32,8 @@ pub(crate) struct Machine {
     pub(crate) is_disk_failing: bool,
     /// How much longer than usual its disk's jobs may take.
     pub(crate) disk_delay: Duration,
+    /// Whether its log's disk works only at the start of every 100 ms, as a rate limiter has it.
+    pub(crate) is_disk_throttled: bool,
     /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
     /// How long a proof takes even so, in hundredths of its cost.
@@ -107,6 +109,7 @@ impl Machine {
             diverged_at: None,
             is_disk_failing: false,
             disk_delay: Duration::ZERO,
+            is_disk_throttled: false,
             processor_slowness: 1,
             proof_percent: 100,
             scheduling_delay: Duration::ZERO,
@@ -150,6 +153,13 @@ impl Machine {
             lanes.remove(&lane);
         }
         has_more
+    }
+
+    /// The earliest time at which a job that is handed out `now` can begin.
+    pub(super) fn job_start(&self, now: Time, lane: Lane) -> Time {
+        let phase = now.as_millis() as u64 % 100;
+        let must_wait = self.is_disk_throttled && lane == Lane::Log && phase >= 30;
+        now + millis(100 - phase) * u32::from(must_wait)
     }
 
     /// The longest that a job takes before it has its effect.

@@ -403,7 +403,8 @@ impl World {
 
     fn begin_job(&mut self, node: NodeId, lane: Lane) {
         let longest = self.machines[&node].job_time(lane);
-        self.agenda.add(self.now + self.dice.up_to(longest), Due::Work(node, lane));
+        let start = self.machines[&node].job_start(self.now, lane);
+        self.agenda.add(start + self.dice.up_to(longest), Due::Work(node, lane));
     }
 
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
