@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_committee::{LogIndex, Position};
+use kedge_committee::{LogIndex, Position, Seating};
 use kedge_ledger::{
     Amendment, Anchor, Candidate, Certified, Edition, Genesis, Height, MainHeight, Quorum,
     RosterEvidence, ShardId, Signed, at_most, formats,
@@ -39,6 +39,8 @@ pub(crate) type Kept = BTreeMap<ShardId, VecDeque<Arc<Anchor>>>;
 #[derive(Debug)]
 pub struct Chain {
     pub(crate) applied: Position,
+    /// The last one that has been applied. It is kept only for checkpoints to carry.
+    pub(crate) seating: Seating,
     /// Consecutive, and never empty. The certified ones come first.
     rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
     kept: Kept,
@@ -59,12 +61,22 @@ impl Chain {
     /// The chain of a new ledger. Main block 0 is made, and has yet to be signed.
     pub fn origin(genesis: &Genesis) -> Self {
         let rounds = VecDeque::from([(Arc::new(Round::origin(genesis)), None)]);
-        Self { applied: Position::default(), rounds, kept: Kept::new() }
+        Self {
+            applied: Position::default(),
+            seating: Seating::default(),
+            rounds,
+            kept: Kept::new(),
+        }
     }
 
     /// The last entry that has been applied.
     pub fn applied(&self) -> Position {
         self.applied
+    }
+
+    /// The last seating that has been applied.
+    pub fn seating(&self) -> Seating {
+        self.seating
     }
 
     /// The newest main block whose signatures are in the log.
@@ -103,7 +115,8 @@ impl Chain {
     }
 
     pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {
-        Self { applied: round.position, rounds: VecDeque::from([(round, Some(signatures))]), kept }
+        let (applied, seating) = (round.position, round.seating);
+        Self { applied, seating, rounds: VecDeque::from([(round, Some(signatures))]), kept }
     }
 
     /// Of the newest main block that is certified, unless that is the first.
@@ -139,13 +152,13 @@ impl Chain {
             .filter(|&header| tips.extend(genesis.supply, header, height).is_ok())
             .collect();
         if !anchored.is_empty() {
-            self.push(newest.next(self.applied, anchored, tips));
+            self.push(newest.next((self.applied, self.seating), anchored, tips));
         }
     }
 
     /// An amendment that is forged, repeated or out of turn has no effect.
     pub(crate) fn amend(&mut self, genesis: &Genesis, signed: Signed<Amendment>) {
-        if let Some(round) = self.newest().amended(genesis, self.applied, signed) {
+        if let Some(round) = self.newest().amended(genesis, (self.applied, self.seating), signed) {
             self.push(round);
         }
     }

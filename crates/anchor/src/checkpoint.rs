@@ -20,7 +20,7 @@ pub struct Checkpoint {
     pub(crate) kept: Kept,
 }
 
-formats!(Checkpoint = "main-checkpoint");
+formats!(Checkpoint = "main-checkpoint" version 2);
 
 /// Why some bytes are not a checkpoint of this ledger's main shard.
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +34,7 @@ pub enum CheckpointError {
     /// Its main block is not signed by three members.
     #[error("it is not certified: {0}")]
     Uncertified(#[from] EvidenceError),
-    /// Its position, its roster, or some shard's newest header, is not the one that its main block names.
+    /// Its position, its seating, its roster, or some shard's newest header, is not the one that its main block names.
     #[error("its state is not its main block's")]
     State,
 }
@@ -90,7 +90,7 @@ fn is_dated(genesis: &Genesis, kept: &Kept, tip: &Tip) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use kedge_committee::LogIndex;
+    use kedge_committee::{LogIndex, Seating};
     use kedge_ledger::{
         Anchor, Candidate, Hash, MainBlock, State, VerifierId,
         testing::{Fixture, Setup, shard, transfer},
@@ -209,6 +209,20 @@ mod tests {
     #[test]
     fn an_old_main_block_is_not_taken_for_the_newest_at_a_later_position() {
         assert!(Story::new().refuses(|round, _| round.position.index.0 += 1000));
+    }
+
+    #[test]
+    fn a_checkpoint_carries_the_seating_at_its_position_and_no_other() {
+        let one_excused: Seating = borsh::from_slice(&[0, 0, 0, 0, 2]).unwrap();
+        let mut story = Story::new();
+        story.chain.seating = one_excused;
+        assert_eq!(story.read(|_, _| ()).unwrap().seating(), Seating::default());
+        assert!(story.refuses(|round, _| round.seating = one_excused));
+
+        story.anchor(&[2]);
+        story.certify();
+        assert_eq!(story.read(|_, _| ()).unwrap().seating(), one_excused);
+        assert!(story.refuses(|round, _| round.seating = Seating::default()));
     }
 
     #[test]

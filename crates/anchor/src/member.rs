@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{self as committee, Committee, Moment};
+use kedge_committee::{self as committee, Committee, Moment, Seating};
 use kedge_ledger::{
     Amendment, Anchor, CandidateError, Format, Genesis, MainHeight, NodeId, Seat, SecretKey, Signed,
 };
@@ -98,6 +98,7 @@ impl Member {
     /// Applies the next committed entry. One that does not decode has no effect.
     pub fn handle_committed(&mut self, entry: &committee::Entry) {
         self.chain.applied = entry.position;
+        self.chain.seating = Seating::in_payload(&entry.payload).unwrap_or(self.chain.seating);
         match Entry::decode(&entry.payload) {
             Ok(Entry::Anchor(candidates)) => {
                 self.chain.anchor(&self.genesis, &self.pool, candidates);

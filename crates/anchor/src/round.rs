@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_committee::Position;
+use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     Amendment, Anchor, Certified, Clause, Format, Genesis, Hash, Header, Listing, MAX_SHARDS,
     MainBlock, MainHeight, Quorum, Roster, ShardId, Signed, Tag, at_most, formats,
@@ -17,8 +17,9 @@ pub(crate) const MAX_HEADERS: usize = MAX_SHARDS;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Round {
     pub(crate) block: MainBlock,
-    /// The entry that made it.
+    /// The entry that made it, and the last seating before that.
     pub(crate) position: Position,
+    pub(crate) seating: Seating,
     #[borsh(deserialize_with = "at_most::<MAX_HEADERS, _>")]
     pub(crate) anchored: Vec<Header>,
     pub(crate) tips: Tips,
@@ -40,15 +41,22 @@ impl Round {
             checkpoint: Hash::EMPTY,
         };
         let (anchored, tips) = (genesis.headers().collect(), Tips::origin(genesis));
-        Self { block, position: Position::default(), anchored, tips, amendment: None, roster }
+        let (position, seating) = Default::default();
+        Self { block, position, seating, anchored, tips, amendment: None, roster }
     }
 
     /// The round after this, in which `anchored` have led to `tips`.
-    pub(crate) fn next(&self, position: Position, anchored: Vec<Header>, tips: Tips) -> Self {
+    pub(crate) fn next(
+        &self,
+        (position, seating): (Position, Seating),
+        anchored: Vec<Header>,
+        tips: Tips,
+    ) -> Self {
         let (height, previous) = (self.block.height.next(), self.block.hash());
-        let block = MainBlock { height, previous, checkpoint: hash_of(position), ..self.block };
+        let block =
+            MainBlock { height, previous, checkpoint: hash_of(position, seating), ..self.block };
         let roster = self.roster.clone();
-        let mut next = Self { block, position, anchored, tips, amendment: None, roster };
+        let mut next = Self { block, position, seating, anchored, tips, amendment: None, roster };
         next.block.headers = next.listing().root();
         next
     }
@@ -58,7 +66,7 @@ impl Round {
     pub(crate) fn amended(
         &self,
         genesis: &Genesis,
-        position: Position,
+        place: (Position, Seating),
         signed: Signed<Amendment>,
     ) -> Option<Self> {
         let roster = Arc::new(self.roster.amended(genesis, &signed).ok()?);
@@ -68,14 +76,14 @@ impl Round {
             anchored.push(header);
             tips.0.push(Tip { header, anchored_at: self.height().next() });
         }
-        let mut next = self.next(position, anchored, tips);
+        let mut next = self.next(place, anchored, tips);
         next.block.registry = roster.tree().root();
         Some(Self { amendment: Some(signed), roster, ..next })
     }
 
-    /// Whether its block was made at its position. Main block 0 was made at none.
+    /// Whether its block was made at its position, under its seating. Main block 0 was made at none.
     pub(crate) fn is_in_place(&self) -> bool {
-        self.block.checkpoint == hash_of(self.position)
+        self.block.checkpoint == hash_of(self.position, self.seating)
     }
 
     pub(crate) fn height(&self) -> MainHeight {
@@ -156,8 +164,9 @@ pub fn cut_from_archive(
     (listing.root() == round.main.block.headers).then(|| anchors(&listing, &round.main, tips))
 }
 
-fn hash_of(position: Position) -> Hash {
-    let bytes = borsh::to_vec(&position).expect("writing to memory cannot fail");
+fn hash_of(position: Position, seating: Seating) -> Hash {
+    let mut bytes = borsh::to_vec(&position).expect("writing to memory cannot fail");
+    bytes.extend(seating.commitment());
     const { Tag::new("kedge/main-position") }.hash(&bytes)
 }
 

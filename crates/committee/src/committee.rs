@@ -2,6 +2,7 @@
 
 mod lead;
 mod receive;
+mod seats;
 
 use bytes::Bytes;
 use kedge_ledger::Seat;
@@ -9,12 +10,13 @@ use kedge_ledger::Seat;
 use crate::election::Election;
 use crate::leadership::Leadership;
 use crate::log::{Durable, LogIndex, MAX_PAYLOAD_BYTES, Position, Term, WriteId};
-use crate::message::{Body, BootId, Floor, Message, RaftBody};
+use crate::message::{Body, BootId, Floor, Message, RaftBody, StopAdvice};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::reads::{ReadId, Reads};
-use crate::rejoin::Rejoin;
+use crate::rejoin::{Answer, Rejoin};
 use crate::replica::Replica;
+use crate::seating::Seating;
 use crate::status::{Counters, Status};
 use crate::time::{Clock, Moment, Timing, Uptime};
 
@@ -39,6 +41,8 @@ pub struct Committee {
     is_behind: bool,
     is_stopping: bool,
     is_short_of_disk: bool,
+    /// What a leader last said would follow if this member stopped, and when.
+    advice: Option<(Uptime, StopAdvice)>,
     /// Present exactly while Raft has this member as its leader.
     leadership: Option<Leadership>,
     reads: Reads,
@@ -47,12 +51,19 @@ pub struct Committee {
 }
 
 impl Committee {
-    /// Starts a member, silent, from whatever its disk holds.
+    /// Starts a member, silent, from whatever its disk holds. `seating` is that of its checkpoint.
     ///
     /// # Panics
     ///
     /// If `timing` would not pass [`Timing::validate`].
-    pub fn start(seat: Seat, boot: BootId, timing: Timing, durable: Durable, now: Moment) -> Self {
+    pub fn start(
+        seat: Seat,
+        boot: BootId,
+        timing: Timing,
+        durable: Durable,
+        seating: Seating,
+        now: Moment,
+    ) -> Self {
         timing.validate().expect("settings are validated when they are read");
         let mut committee = Committee {
             seat,
@@ -61,13 +72,14 @@ impl Committee {
             clock: Clock::start(now, &timing),
             next_beat: timing.heartbeat(),
             next_checkpoint_notice: Uptime::ZERO,
-            replica: Replica::start(seat, durable),
+            replica: Replica::start(seat, durable, seating),
             peers: Peers::default(),
             rejoin: Rejoin::new(seat),
             election: Election::new(seat, boot, timing),
             is_behind: false,
             is_stopping: false,
             is_short_of_disk: false,
+            advice: None,
             leadership: None,
             reads: Reads::default(),
             outbox: Outbox::default(),
@@ -106,13 +118,14 @@ impl Committee {
     }
 
     /// Takes a hint that `seat` has died: its connection was closed or reset. The next message from
-    /// that seat cancels the hint, so hand over the connection's last messages first.
+    /// that seat cancels the hint, so hand over the connection's last messages first. Repeat it for
+    /// each refused connection: a leader excuses a seat only when it is told so again and again.
     pub fn handle_link_down(&mut self, now: Moment, seat: Seat) {
         self.clock.advance(now);
         if seat == self.seat {
             return;
         }
-        self.peers.link_down(seat);
+        self.peers.link_down(self.clock.uptime(), seat, self.timing.election_max());
         self.suspect(seat);
         if self.leadership.is_some() {
             self.replica.report_unreachable(seat);
@@ -141,7 +154,7 @@ impl Committee {
     }
 
     /// This member is about to stop, so it declines the lead when offered it. Five that stop together
-    /// would otherwise pass it round and round.
+    /// would otherwise pass it round and round. Its colleagues learn that from every message.
     pub fn wind_down(&mut self) {
         self.is_stopping = true;
     }
@@ -159,7 +172,7 @@ impl Committee {
     ///
     /// # Panics
     ///
-    /// If the payload is longer than [`MAX_PAYLOAD_BYTES`].
+    /// If the payload is longer than [`MAX_PAYLOAD_BYTES`], or would be read as a [`Seating`].
     pub fn propose(&mut self, payload: Bytes) -> Result<Position, NotLeader> {
         self.propose_quietly(payload).inspect(|position| self.urge(position.index))
     }
@@ -168,6 +181,7 @@ impl Committee {
     /// hear that it has committed with the next entry, read or heartbeat, which halves the messages.
     pub fn propose_quietly(&mut self, payload: Bytes) -> Result<Position, NotLeader> {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES, "an entry of {} bytes", payload.len());
+        assert!(Seating::in_payload(&payload).is_none(), "only the committee moves seats");
         self.replica.append(payload).ok_or(NotLeader)
     }
 
@@ -187,14 +201,15 @@ impl Committee {
         self.replica.compact(through.index);
     }
 
-    /// Takes word that the application has durably installed a peer's checkpoint of committed state.
+    /// Takes word that the application has durably installed a peer's checkpoint of committed state,
+    /// which has `seating` as the last one at or before its position.
     ///
     /// If this returns `true`, the next entry handed out is the one after `checkpoint`. The log is
     /// reset by a write, unless it holds that position. It returns `false`, and changes nothing, if
     /// entries have been handed out that far, or if another entry is known to have committed there.
-    pub fn restore(&mut self, now: Moment, checkpoint: Position) -> bool {
+    pub fn restore(&mut self, now: Moment, checkpoint: Position, seating: Seating) -> bool {
         self.clock.advance(now);
-        let restored = self.replica.restore(checkpoint);
+        let restored = self.replica.restore(checkpoint, seating);
         self.counters.restores += u64::from(restored);
         self.settle();
         restored
@@ -223,7 +238,7 @@ impl Committee {
 
     /// Whether the roll call has found five empty disks, so that only a bootstrap can start it.
     pub fn is_empty(&self) -> bool {
-        self.rejoin.has_found_all_empty(self.own_floor())
+        self.rejoin.has_found_all_empty(self.own_answer())
     }
 
     /// The next thing to do. Call this until it returns `None`, after any other `&mut` call.
@@ -255,20 +270,21 @@ impl Committee {
         self.replica.committed().index
     }
 
-    /// Where the log ends.
+    /// Where the log ends, counting every proposal that has been given a position.
     pub fn last(&self) -> LogIndex {
-        self.replica.last().index
+        self.replica.promised().index
     }
 
     /// How this member stands.
     pub fn status(&self) -> Status {
         Status {
-            standing: self.rejoin.standing(self.own_floor()),
+            standing: self.rejoin.standing(self.own_answer()),
             term: self.replica.term(),
             leader: self.leader(),
             base: self.replica.base(),
             last: self.replica.last(),
             committed: self.replica.committed(),
+            seating: self.seating(),
             twins: self.peers.twins(),
             counters: self.counters,
         }
@@ -291,6 +307,7 @@ impl Committee {
 
     /// Does the work that is put off until polling, so that a batch of calls shares it.
     fn flush(&mut self) {
+        self.reseat();
         if let Some(write) = self.replica.take_write() {
             self.outbox.push(Output::Write(write));
         }
@@ -345,6 +362,15 @@ impl Committee {
         Floor { term: self.replica.term(), log: self.replica.last() }
     }
 
+    fn own_answer(&self) -> Answer {
+        (self.own_floor(), self.seating())
+    }
+
+    /// Whether it may become the leader (rule 5, and seat rule 5).
+    fn may_stand(&self) -> bool {
+        self.is_ready() && self.seating().is_active(self.seat)
+    }
+
     /// Stops standing by `seat` if it is our leader, because it may have died.
     fn suspect(&mut self, seat: Seat) {
         if self.replica.leader() == Some(seat) {
@@ -358,7 +384,7 @@ impl Committee {
 
     fn campaign_at(&self) -> Option<Uptime> {
         let delay = self.timing.election_min() * u32::from(self.is_behind);
-        (self.is_ready() && self.leadership.is_none()).then(|| self.election.campaign_at() + delay)
+        (self.may_stand() && self.leadership.is_none()).then(|| self.election.campaign_at() + delay)
     }
 
     fn send(&mut self, to: Seat, body: Body) {
@@ -371,6 +397,8 @@ impl Committee {
             addressee: self.peers.boot(to),
             sender_is_ready: self.is_ready(),
             sender_is_short_of_disk: self.is_short_of_disk,
+            sender_is_stopping: self.is_stopping,
+            advice: self.advice_for(to),
             body,
         };
         Output::Send { to, message }

@@ -13,6 +13,7 @@ pub(crate) const IN_STEP_BEATS: usize = 3;
 
 pub(crate) struct Leadership {
     pub(crate) term: Term,
+    pub(crate) since: Uptime,
     pub(crate) rounds: Rounds,
     /// When to give up on the hand-over that is under way.
     pub(crate) hand_over_until: Option<Uptime>,
@@ -36,6 +37,7 @@ impl Leadership {
     pub(crate) fn begin(now: Uptime, first: Position) -> Leadership {
         Leadership {
             term: first.term,
+            since: now,
             rounds: Rounds::default(),
             hand_over_until: None,
             urgent: first.index,
@@ -67,8 +69,13 @@ impl Leadership {
         now <= self.heard_at[seat.index()] + within
     }
 
-    pub(crate) fn has_majority(&self, now: Uptime, own: Seat, within: Duration) -> bool {
-        own.others().filter(|seat| self.has_heard(now, *seat, within)).count() + 1 >= MAJORITY
+    pub(crate) fn has_majority(
+        &self,
+        now: Uptime,
+        followers: impl Iterator<Item = Seat>,
+        within: Duration,
+    ) -> bool {
+        followers.filter(|seat| self.has_heard(now, *seat, within)).count() + 1 >= MAJORITY
     }
 
     pub(crate) fn mark_commit(&mut self, committed: LogIndex) {

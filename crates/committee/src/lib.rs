@@ -27,10 +27,11 @@
 //!
 //! # When it makes progress
 //!
-//! While three ready members can reach each other. Once fewer are ready, it needs all five, or an
-//! operator to [vouch](Committee::vouch) for a disk. Five empty disks start only when an operator
+//! While three members that are ready and [active](Duty::Active) can reach each other. Once fewer are
+//! ready, it needs every seat that is not [excused](Duty::Excused), or an operator to
+//! [vouch](Committee::vouch) for a disk. Five empty disks start only when an operator
 //! [bootstraps](Committee::bootstrap) them. `docs/rejoining.md` has the protocol and its reasons;
-//! comments in this crate refer to its rules by number.
+//! comments in this crate refer to its rules by number, and to those of `docs/seats.md` as seat rules.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -44,6 +45,7 @@ mod peers;
 mod reads;
 mod rejoin;
 mod replica;
+mod seating;
 mod status;
 mod time;
 
@@ -54,5 +56,6 @@ pub use log::{
 pub use message::{BootId, MAX_MESSAGE_BYTES, Message, MessageKind};
 pub use outbox::Output;
 pub use reads::{MAX_WAITING_READS, ReadId};
+pub use seating::{Duty, Seating};
 pub use status::{Counters, Standing, Status};
 pub use time::{BadTiming, Moment, Timing};

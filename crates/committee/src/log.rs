@@ -86,7 +86,8 @@ impl Position {
 pub struct Entry {
     /// Where it stands.
     pub position: Position,
-    /// What the application proposed. It is empty in a new leader's first entry and in a barrier.
+    /// What the application proposed, or a [`Seating`](crate::Seating). It is empty in a new leader's
+    /// first entry and in a barrier.
     pub payload: Bytes,
 }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use derive_more::Display;
 
 use crate::log::{LogIndex, MAX_PAYLOAD_BYTES, Position, Term};
+use crate::seating::Seating;
 
 /// No encoded [`Message`] is larger.
 pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
@@ -40,7 +41,21 @@ pub struct Message {
     pub(crate) addressee: Option<BootId>,
     pub(crate) sender_is_ready: bool,
     pub(crate) sender_is_short_of_disk: bool,
+    pub(crate) sender_is_stopping: bool,
+    /// Present if the sender leads.
+    pub(crate) advice: Option<StopAdvice>,
     pub(crate) body: Body,
+}
+
+/// What a leader expects to follow if the addressee stops now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum StopAdvice {
+    /// Three others carry on.
+    Safe,
+    /// The committee stops too, at least until the addressee is back.
+    Needed,
+    /// The same, and a roll call would then wait for seats that the leader can still excuse.
+    Wait,
 }
 
 /// Pairs an answer with its question. A member never uses one twice for the same kind of question.
@@ -80,8 +95,8 @@ pub(crate) enum Body {
     /// The addressee's barrier has committed, here.
     Barrier(Position),
     RollCall(Question),
-    /// The sender's own term and last position.
-    Present(Question, Floor),
+    /// The sender's own term and last position, and the last seating in its log.
+    Present(Question, Floor, Seating),
     /// Asks the leader for an index to read at.
     AskRead(Question),
     ReadAt(Question, LogIndex),
@@ -183,7 +198,9 @@ impl Body {
         match self {
             Body::Raft(term, body) => term.0 > 0 && body.is_well_formed(*term),
             Body::Barrier(position) => could_exist(*position, position.term),
-            Body::Present(_, floor) => could_exist(floor.log, floor.term),
+            Body::Present(_, floor, seating) => {
+                could_exist(floor.log, floor.term) && seating.is_well_formed()
+            }
             _ => true,
         }
     }

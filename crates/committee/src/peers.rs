@@ -4,9 +4,12 @@
 //! answer to a challenge, because we cannot tell which boot is the older. But if both answer a
 //! challenge made after both were heard, each was running after the other had started.
 
+use std::time::Duration;
+
 use kedge_ledger::{SEATS, Seat};
 
 use crate::message::{BootId, Question};
+use crate::time::Uptime;
 
 /// How many heartbeats a challenge is repeated for, after the last change of boot.
 const CHALLENGE_REPEATS: u32 = 10;
@@ -22,7 +25,12 @@ struct Peer {
     boot: Option<BootId>,
     is_ready: bool,
     is_short_of_disk: bool,
-    link_is_down: bool,
+    is_stopping: bool,
+    spoke_at: Option<Uptime>,
+    /// The first and the last of an unbroken run of reports that its connection is closed or refused.
+    /// The seat's next message cancels these, and an operator's word that it is gone.
+    link_down: Option<(Uptime, Uptime)>,
+    is_reported_gone: bool,
     suspicion: Option<Suspicion>,
     has_had_twins: bool,
 }
@@ -37,12 +45,12 @@ struct Suspicion {
 
 impl Peers {
     /// Notes a message from `boot`. Returns whether that is a change of boot, as the first is.
-    pub(crate) fn hear(&mut self, seat: Seat, boot: BootId, is_ready: bool) -> bool {
+    pub(crate) fn hear(&mut self, now: Uptime, seat: Seat, boot: BootId, is_ready: bool) -> bool {
         let peer = &mut self.seats[seat.index()];
         let before = peer.boot.replace(boot);
         let changed = before != Some(boot);
         peer.is_ready = is_ready || (peer.is_ready && !changed);
-        peer.link_is_down = false;
+        (peer.spoke_at, peer.link_down, peer.is_reported_gone) = (Some(now), None, false);
 
         if let Some(before) = before.filter(|_| changed) {
             let boots = [before.min(boot), before.max(boot)];
@@ -67,8 +75,44 @@ impl Peers {
         self.seats[seat.index()].is_short_of_disk
     }
 
-    pub(crate) fn link_down(&mut self, seat: Seat) {
-        self.seats[seat.index()].link_is_down = true;
+    pub(crate) fn hear_of_stop(&mut self, seat: Seat, is_stopping: bool) {
+        self.seats[seat.index()].is_stopping = is_stopping;
+    }
+
+    /// Whether the last message from `seat` said that it is about to stop.
+    pub(crate) fn is_stopping(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].is_stopping
+    }
+
+    pub(crate) fn spoke_at(&self, seat: Seat) -> Option<Uptime> {
+        self.seats[seat.index()].spoke_at
+    }
+
+    /// A report begins a new run if it comes more than `gap` after the last.
+    pub(crate) fn link_down(&mut self, now: Uptime, seat: Seat, gap: Duration) {
+        let run = &mut self.seats[seat.index()].link_down;
+        let first = run.filter(|(_, last)| now <= *last + gap).map_or(now, |(first, _)| first);
+        *run = Some((first, now));
+    }
+
+    pub(crate) fn is_link_down(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].link_down.is_some()
+    }
+
+    /// For how long the seat's process is known to have been dead. One report shows that only if the
+    /// seat was about to stop. Otherwise it may be a stray reset, from a member that is still ready.
+    pub(crate) fn closed_for(&self, now: Uptime, seat: Seat) -> Option<Duration> {
+        let peer = &self.seats[seat.index()];
+        let (first, last) = peer.link_down?;
+        Some(if peer.is_stopping { now } else { last } - first)
+    }
+
+    pub(crate) fn report_gone(&mut self, seat: Seat) {
+        self.seats[seat.index()].is_reported_gone = true;
+    }
+
+    pub(crate) fn is_reported_gone(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].is_reported_gone
     }
 
     pub(crate) fn boot(&self, seat: Seat) -> Option<BootId> {
@@ -78,7 +122,7 @@ impl Peers {
     /// Whether the seat has said that it is ready, and its link has not gone down since it spoke.
     pub(crate) fn is_available(&self, seat: Seat) -> bool {
         let peer = &self.seats[seat.index()];
-        peer.is_ready && !peer.link_is_down
+        peer.is_ready && peer.link_down.is_none()
     }
 
     /// The challenge to send to `seat` at this heartbeat, if any.

@@ -4,17 +4,21 @@ use kedge_ledger::{SEATS, Seat};
 
 use crate::log::{Position, WriteId};
 use crate::message::{Floor, Question, RaftBody};
+use crate::seating::Seating;
 use crate::status::Standing;
 
 /// How many heartbeats a member spends below a floor before it asks for a new one. The only log
 /// that reached a roll call's floor may since have been lost.
 const FLOOR_PATIENCE_BEATS: u32 = 15;
 
+/// A member's term and log, and the last seating in that log.
+pub(crate) type Answer = (Floor, Seating);
+
 pub(crate) struct Rejoin {
     seat: Seat,
     stage: Stage,
     /// Present while this member is asking for a floor.
-    answers: Option<[Option<Floor>; SEATS]>,
+    answers: Option<[Option<Answer>; SEATS]>,
     question: Question,
 }
 
@@ -75,13 +79,13 @@ impl Rejoin {
         }
     }
 
-    /// Notes an answer. With the last of the four, returns the best of them and of our `own`.
+    /// Notes an answer. With the last that is needed, returns the best of them and of our `own`.
     pub(crate) fn hear_present(
         &mut self,
         from: Seat,
         question: Question,
-        answer: Floor,
-        own: Floor,
+        answer: Answer,
+        own: Answer,
     ) -> Option<Floor> {
         let answers = self.answers.as_mut().filter(|_| question == self.question)?;
         answers[from.index()] = Some(answer);
@@ -89,16 +93,26 @@ impl Rejoin {
     }
 
     /// Whether all five seats have answered the roll call, and none has ever known a term (rule 8).
-    pub(crate) fn has_found_all_empty(&self, own: Floor) -> bool {
+    /// An empty log excuses nobody.
+    pub(crate) fn has_found_all_empty(&self, own: Answer) -> bool {
         self.is_silent() && self.best_answer(own).is_some_and(|best| best.is_empty())
     }
 
-    fn best_answer(&self, own: Floor) -> Option<Floor> {
-        let answers = self.answers.as_ref()?;
-        self.seat.others().try_fold(own, |best, seat| {
-            let answer = answers[seat.index()]?;
-            Some(Floor { term: best.term.max(answer.term), log: best.log.max(answer.log) })
-        })
+    fn best_answer(&self, own: Answer) -> Option<Floor> {
+        let answers = self.answers.as_ref().filter(|_| self.unanswered(own).is_empty())?;
+        Some(answers.iter().flatten().fold(own.0, |best, (answer, _)| Floor {
+            term: best.term.max(answer.term),
+            log: best.log.max(answer.log),
+        }))
+    }
+
+    /// Those that have not answered, and that the best log so far does not excuse (seat rule 6).
+    fn unanswered(&self, own: Answer) -> Vec<Seat> {
+        let mut answers = self.answers.unwrap_or_default();
+        answers[self.seat.index()] = Some(own);
+        let (_, seating) = answers.into_iter().flatten().max_by_key(|it| it.0.log).unwrap_or(own);
+        let is_missing = |seat: &Seat| answers[seat.index()].is_none() && !seating.excuses(*seat);
+        Seat::ALL.into_iter().filter(is_missing).collect()
     }
 
     /// Leaves silence, or replaces the floor, even with a lower one (rule 4).
@@ -118,14 +132,10 @@ impl Rejoin {
         true
     }
 
-    pub(crate) fn standing(&self, own: Floor) -> Standing {
+    pub(crate) fn standing(&self, own: Answer) -> Standing {
         match self.stage {
             Stage::Silent if self.has_found_all_empty(own) => Standing::Empty,
-            Stage::Silent => {
-                let answers = self.answers.unwrap_or_default();
-                let missing = |seat: &Seat| *seat != self.seat && answers[seat.index()].is_none();
-                Standing::Silent { unanswered: Seat::ALL.into_iter().filter(missing).collect() }
-            }
+            Stage::Silent => Standing::Silent { unanswered: self.unanswered(own) },
             Stage::CatchingUp { floor, .. } => Standing::CatchingUp { floor },
             Stage::Ready => Standing::Ready,
         }

@@ -4,6 +4,7 @@
 //! ours, which also keeps its unseeded random timeouts from having any effect.
 
 mod memory;
+mod seatings;
 mod translate;
 
 use std::collections::VecDeque;
@@ -14,9 +15,11 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Config, INVALID_ID, Progress, Raft, RaftLog, StateRole};
 
 use self::memory::MemoryLog;
+use self::seatings::Seatings;
 use self::translate::{bare, own_entry, own_message, raft_id, raft_message, seat_of};
 use crate::log::{Ballot, Durable, Entry, LogIndex, Position, Term, Write, WriteId};
 use crate::message::{RaftBody, could_exist};
+use crate::seating::Seating;
 
 /// An append is cut off at this size, unless it holds a single entry.
 const MAX_APPEND_BYTES: u64 = 1 << 20;
@@ -33,6 +36,9 @@ pub(crate) struct Replica {
     unsynced: VecDeque<Unsynced>,
     /// The last write synced, and where the log ended with it.
     synced: (WriteId, Position),
+    seatings: Seatings,
+    /// Present while a leader has reserved an index for a seating: what was proposed since.
+    held: Option<Vec<Bytes>>,
 }
 
 struct Unsynced {
@@ -43,7 +49,7 @@ struct Unsynced {
 }
 
 impl Replica {
-    pub(crate) fn start(seat: Seat, durable: Durable) -> Replica {
+    pub(crate) fn start(seat: Seat, durable: Durable, at_base: Seating) -> Replica {
         let config = Config {
             id: raft_id(seat),
             pre_vote: true,
@@ -54,7 +60,7 @@ impl Replica {
             ..Config::default()
         };
         let log = MemoryLog::new(durable.base, durable.entries);
-        let last = log.last();
+        let (last, seatings) = (log.last(), Seatings::new(at_base, log.iter()));
         let mut raft = Raft::new(&config, log, &no_logger()).expect("the configuration is fixed");
         raft.term = durable.ballot.term.0;
         raft.vote = durable.ballot.vote.map_or(INVALID_ID, raft_id);
@@ -66,6 +72,8 @@ impl Replica {
             last_issued: WriteId::default(),
             unsynced: VecDeque::new(),
             synced: (WriteId::default(), last),
+            seatings,
+            held: None,
         };
         // Entries and checkpoints can reach the disk ahead of the ballot of their term.
         replica.raise_term(last.term);
@@ -136,12 +144,27 @@ impl Replica {
         if body == (RaftBody::PreVote { granted: true }) && term.0 != self.raft.term + 1 {
             return;
         }
+        // Seat rule 5.
+        let is_grant =
+            matches!(body, RaftBody::PreVote { granted: true } | RaftBody::Vote { granted: true });
+        if is_grant && !self.seating().is_active(from) {
+            return;
+        }
+        let is_append = matches!(body, RaftBody::Append { .. });
         self.raft.election_elapsed = if is_loyal { 0 } else { self.raft.election_timeout() };
         self.drive(raft_message(from, term, body));
+        if is_append {
+            self.track_seatings();
+        }
     }
 
+    /// A seat that is not active is sent no entries, so `raft` never counts it (seat rule 4).
     pub(crate) fn take_messages(&mut self) -> impl Iterator<Item = (Seat, Term, RaftBody)> + use<> {
-        std::mem::take(&mut self.raft.msgs).into_iter().map(own_message)
+        let seating = self.seating();
+        let messages = std::mem::take(&mut self.raft.msgs).into_iter().map(own_message);
+        messages.filter(move |(to, _, body)| {
+            seating.is_active(*to) || !matches!(body, RaftBody::Append { .. })
+        })
     }
 
     pub(crate) fn campaign(&mut self) {
@@ -179,9 +202,16 @@ impl Replica {
 impl Replica {
     /// Appends without sending, so that [`Replica::replicate`] can send many entries at once.
     pub(crate) fn append(&mut self, payload: Bytes) -> Option<Position> {
+        if let Some(held) = &mut self.held {
+            held.push(payload);
+            return Some(self.promised());
+        }
         let entry = eraftpb::Entry { data: payload, ..Default::default() };
-        let is_open = self.is_leader() && self.raft.lead_transferee.is_none();
-        (is_open && self.raft.append_entry(&mut [entry])).then(|| self.last())
+        (self.is_open() && self.raft.append_entry(&mut [entry])).then(|| self.last())
+    }
+
+    fn is_open(&self) -> bool {
+        self.is_leader() && self.raft.lead_transferee.is_none()
     }
 
     /// Sends `seat` the entries that it has not been sent, as far as its window allows.
@@ -230,6 +260,8 @@ impl Replica {
     }
 
     pub(crate) fn begin_hand_over(&mut self, to: Seat) {
+        // The successor must get all that was promised a position.
+        self.fill_reserved(self.seating());
         self.drive(eraftpb::Message { from: raft_id(to), ..bare(MessageType::MsgTransferLeader) });
     }
 
@@ -301,10 +333,11 @@ impl Replica {
     pub(crate) fn compact(&mut self, index: LogIndex) {
         let log = &mut self.raft.raft_log;
         log.store.forget_through(LogIndex(index.0.min(log.applied).min(log.unstable.offset - 1)));
+        self.seatings.compact(self.base().index);
     }
 
     /// Carries on after `checkpoint`, unless we are already past it or know it to be impossible.
-    pub(crate) fn restore(&mut self, checkpoint: Position) -> bool {
+    pub(crate) fn restore(&mut self, checkpoint: Position, seating: Seating) -> bool {
         let index = checkpoint.index;
         if index <= self.handed_out().index || !could_exist(checkpoint, checkpoint.term) {
             return false;
@@ -324,6 +357,7 @@ impl Replica {
         self.raise_term(checkpoint.term);
         self.raft.raft_log = RaftLog::new(MemoryLog::new(checkpoint, Vec::new()), no_logger());
         self.reset = Some(checkpoint);
+        self.seatings = Seatings::new(seating, [].iter());
         self.replaced_after(LogIndex::default());
         true
     }

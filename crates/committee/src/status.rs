@@ -3,6 +3,7 @@
 use kedge_ledger::Seat;
 
 use crate::log::{Position, Term};
+use crate::seating::Seating;
 
 /// A member's view of itself and its committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub struct Status {
     pub last: Position,
     /// The newest entry that it knows to be committed.
     pub committed: Position,
+    /// The last seating in its log.
+    pub seating: Seating,
     /// The seats that it has seen run two processes at once, since it started.
     pub twins: Vec<Seat>,
     /// How often it has taken the rare paths, since it started.
@@ -31,7 +34,7 @@ pub enum Standing {
     /// It does not know what it may have forgotten, and takes no part in Raft. It waits for a
     /// leader's barrier, or for the rest of the roll call.
     Silent {
-        /// The seats that have not answered the roll call.
+        /// The seats that have not answered the roll call, and are not excused.
         unanswered: Vec<Seat>,
     },
     /// It is still silent, because all five disks are empty. It waits for an operator to
@@ -57,6 +60,8 @@ pub struct Counters {
     pub vouches: u64,
     /// Checkpoints taken over from a peer.
     pub restores: u64,
+    /// Seatings appended as the leader.
+    pub seatings: u64,
     /// Pre-votes begun.
     pub campaigns: u64,
     /// Elections won.

@@ -44,6 +44,12 @@ pub struct Timing {
     /// The gap between the campaigns of followers that have all lost their link to the leader.
     /// It should be longer than a message takes.
     pub stagger_ms: u64,
+    /// How long a colleague's machine may refuse connections, or have closed them for a planned stop,
+    /// before a leader excuses that seat.
+    pub excuse_closed_ms: u64,
+    /// How long a colleague may be merely silent before a leader excuses it. It may only be cut off,
+    /// and then the committee depends on its other members until that one is active again.
+    pub excuse_silent_ms: u64,
 }
 
 /// Why a [`Timing`] cannot work.
@@ -62,7 +68,14 @@ pub enum BadTiming {
 
 impl Default for Timing {
     fn default() -> Timing {
-        Timing { heartbeat_ms: 100, election_min_ms: 450, election_max_ms: 700, stagger_ms: 20 }
+        Timing {
+            heartbeat_ms: 100,
+            election_min_ms: 450,
+            election_max_ms: 700,
+            stagger_ms: 20,
+            excuse_closed_ms: 3000,
+            excuse_silent_ms: 60_000,
+        }
     }
 }
 

@@ -195,7 +195,7 @@ impl Role for MainRole {
         self.replica.committee.wind_down();
         self.replica.succession.wind_down(now);
         self.transfer_if_due(now);
-        self.replica.committee.is_handing_over()
+        self.replica.committee.is_handing_over() || self.replica.committee.must_delay_stop()
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

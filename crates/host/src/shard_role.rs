@@ -274,7 +274,7 @@ impl Role for ShardRole {
         let committee = &self.replica.committee;
         let is_alone =
             self.member.is_leading() && committee.followers_in_step(now).count() + 1 < MAJORITY;
-        self.member.wind_down() && !is_alone
+        (self.member.wind_down() && !is_alone) || committee.must_delay_stop()
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

@@ -6,7 +6,9 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{self as committee, Committee, LogIndex, Moment, NotLeader, Position};
+use kedge_committee::{
+    self as committee, Committee, LogIndex, Moment, NotLeader, Position, Seating,
+};
 use kedge_ledger::{Checked, Genesis};
 use kedge_service::Counter;
 
@@ -97,7 +99,9 @@ impl Backlog {
 
     pub(crate) fn push(&mut self, committed: committee::Entry) {
         let position = committed.position;
-        let mut checked = committed.payload.is_empty().then_some(None);
+        let is_ours =
+            !committed.payload.is_empty() && Seating::in_payload(&committed.payload).is_none();
+        let mut checked = (!is_ours).then_some(None);
         while let Some((at, entry)) = self.own.pop_front_if(|own| own.0.index <= position.index) {
             if at == position {
                 checked = Some(Some(entry));
@@ -159,18 +163,18 @@ impl Backlog {
         }
     }
 
-    /// The next entry, once it is checked and can be taken.
+    /// The next entry, once it is checked and can be taken, both as it came and as it is read.
     pub(crate) fn pop(
         &mut self,
         can_take: impl Fn(&Entry<Checked>) -> bool,
-    ) -> Option<(Position, Option<Entry<Checked>>)> {
+    ) -> Option<(committee::Entry, Option<Entry<Checked>>)> {
         let is_due = |it: &Option<Entry<Checked>>| it.as_ref().is_none_or(can_take);
         let next =
             self.waiting.pop_front_if(|waiting| waiting.checked.as_ref().is_some_and(is_due))?;
         self.bytes -= next.committed.payload.len();
         let (position, entry) = (next.committed.position, next.checked?);
         self.flawless.extend(position, entry.as_ref().is_some_and(Entry::has_flaw));
-        Some((position, entry))
+        Some((next.committed, entry))
     }
 
     /// Forgets all that is waiting, because a checkpoint has overtaken it.

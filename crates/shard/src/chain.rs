@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use kedge_committee::{Moment, Position};
+use kedge_committee::{Moment, Position, Seating};
 use kedge_ledger::{
     Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
     Evidence, Executor, Flaws, Genesis, Header, Height, LeftOut, Move, Piece, Record, Sealed,
@@ -30,6 +30,8 @@ pub struct Chain {
     executor: Executor,
     hashing: Hashing,
     applied: Position,
+    /// The last one that has been applied. It is kept only for checkpoints to carry.
+    pub(crate) seating: Seating,
     open_directory: Directory,
     /// The blocks after `archived`. The anchored ones come first.
     recent: VecDeque<Recent>,
@@ -91,6 +93,11 @@ impl Chain {
     /// The last entry that has been applied.
     pub fn applied(&self) -> Position {
         self.applied
+    }
+
+    /// The last seating that has been applied.
+    pub fn seating(&self) -> Seating {
+        self.seating
     }
 
     /// The last block that has been sealed.
@@ -167,15 +174,16 @@ impl Chain {
 
     pub(crate) fn resume(
         state: State,
-        (applied, staging): (Position, Staging),
+        (applied, seating, staging): (Position, Seating, Staging),
         anchor: Option<Arc<Anchor>>,
         (outbox, departed): (Outbox, Departed),
     ) -> Self {
         let (mut executor, trees) = state.split();
-        let seal = Seal::new(applied, &staging);
+        let seal = Seal::new(applied, seating, &staging);
         executor.restage(staging);
         Self {
             applied,
+            seating,
             open_directory: Directory::default(),
             recent: VecDeque::new(),
             archived: trees.summary().height,

@@ -7,7 +7,7 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_committee::Position;
+use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     Anchor, EvidenceError, Genesis, Hash, Height, Residents, ShardId, Snapshot, Staging,
     StagingSnapshot, State, Tag,
@@ -15,24 +15,28 @@ use kedge_ledger::{
 
 use crate::{Chain, departed::Departed, outbox::Outbox};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// What a block's members agree on at its seal, besides the state. Its header commits to this.
 #[derive(Clone, Debug, BorshSerialize)]
 pub(crate) struct Seal {
     /// The last entry that was applied before the next block began.
     pub(crate) position: Position,
+    /// The last seating at or before that entry.
+    pub(crate) seating: Seating,
     pub(crate) staging: StagingSnapshot,
 }
 
 impl Seal {
-    pub(crate) fn new(position: Position, staging: &Staging) -> Self {
-        Self { position, staging: staging.snapshot() }
+    pub(crate) fn new(position: Position, seating: Seating, staging: &Staging) -> Self {
+        Self { position, seating, staging: staging.snapshot() }
     }
 
     pub(crate) fn hash(&self) -> Hash {
         let bytes = borsh::to_vec(&(self.position, self.staging.hash));
-        const { Tag::new("kedge/seal") }.hash(&bytes.expect("writing to memory cannot fail"))
+        let mut bytes = bytes.expect("writing to memory cannot fail");
+        bytes.extend(self.seating.commitment());
+        const { Tag::new("kedge/seal") }.hash(&bytes)
     }
 }
 
@@ -62,8 +66,8 @@ pub enum CheckpointError {
     /// Its accounts do not hash to the anchored root of this shard.
     #[error("its state is not the anchored one")]
     State,
-    /// Its header names another position in the log, or other accounts as staged.
-    #[error("its position, or what it has staged, is not the anchored one")]
+    /// Its header names another position in the log, another seating, or other accounts as staged.
+    #[error("its position, its seating, or what it has staged, is not the anchored one")]
     Seal,
     /// An undelivered receipt or bucket is missing, or its evidence is bad.
     #[error("its outbox is not whole")]
@@ -97,21 +101,26 @@ impl Checkpoint {
         if version != VERSION {
             return Err(CheckpointError::Version(version));
         }
-        let (position, staging, anchor, outbox): (Position, Staging, Arc<Anchor>, Outbox) =
-            BorshDeserialize::deserialize_reader(&mut reader)?;
+        let (position, seating, staging, anchor, outbox): (
+            Position,
+            Seating,
+            Staging,
+            Arc<Anchor>,
+            Outbox,
+        ) = BorshDeserialize::deserialize_reader(&mut reader)?;
         let (departed, state): (_, State) = borsh::from_reader(&mut reader)?;
         anchor.check(genesis)?;
         if anchor.header.shard() != shard || anchor.header.state != *state.summary() {
             return Err(CheckpointError::State);
         }
-        if anchor.header.checkpoint != Seal::new(position, &staging).hash() {
+        if anchor.header.checkpoint != Seal::new(position, seating, &staging).hash() {
             return Err(CheckpointError::Seal);
         }
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
         let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
-        Ok(Chain::resume(state, (position, staging), Some(anchor), (outbox, departed)))
+        Ok(Chain::resume(state, (position, seating, staging), Some(anchor), (outbox, departed)))
     }
 }
 
@@ -133,7 +142,7 @@ mod tests {
         stage(&mut state, &departure);
         let block = ledger.block(&mut state, [ledger.pay(transfer(1, 0, 2, 5))]).block;
         let (executor, _) = state.split();
-        let seal = Seal::new(Position::default(), executor.staging());
+        let seal = Seal::new(Position::default(), Seating::default(), executor.staging());
         let anchor = ledger.anchor_one(Header { checkpoint: seal.hash(), ..block.header });
         let mut outbox = Outbox::default();
         ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle));
@@ -170,6 +179,13 @@ mod tests {
     fn an_old_state_is_not_taken_for_the_one_at_a_later_position() {
         let (genesis, mut checkpoint) = checkpoint();
         checkpoint.seal.position.index.0 += 1000;
+        assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
+    }
+
+    #[test]
+    fn a_checkpoint_with_another_seating_is_refused() {
+        let (genesis, mut checkpoint) = checkpoint();
+        checkpoint.seal.seating = borsh::from_slice(&[0, 0, 0, 0, 2]).unwrap();
         assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
     }
 

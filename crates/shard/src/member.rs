@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kedge_committee::{self as committee, Committee, LogIndex, Moment};
+use kedge_committee::{self as committee, Committee, LogIndex, Moment, Seating};
 use kedge_ledger::{
     Checked, Epoch, Genesis, Height, Home, NodeId, OrderId, Roster, RosterEvidence, Seat,
     SecretKey, ShardId, Ticket, Timestamp, Verdict,
@@ -462,11 +462,12 @@ impl Member {
         // A slow archive holds up applying, which in the end holds up the log: memory stays bounded.
         let limit = context.settings.limits.unanchored_bytes;
         while chain.unarchived_bytes() <= limit
-            && let Some((position, entry)) =
+            && let Some((committed, entry)) =
                 backlog.pop(|entry| chain.is_ready_for(&context.genesis, entry))
         {
             let coming = leader.as_ref().and_then(|it| it.departures.proposed());
-            chain.apply(context, position, entry, coming)?;
+            chain.seating = Seating::in_payload(&committed.payload).unwrap_or(chain.seating);
+            chain.apply(context, committed.position, entry, coming)?;
             if let Some(leader) = leader {
                 leader.handle_applied(context, chain);
             }

@@ -10,12 +10,12 @@ use crate::message::{Body, Question, RaftBody};
 use crate::time::Moment;
 
 impl Committee {
-    /// On a leader, the followers that are ready, connected, and within about three heartbeats of
+    /// On a leader, the active followers that are ready, connected, and within about three heartbeats of
     /// it, both in when they last answered and in how far their logs reach. Otherwise nobody.
     pub fn followers_in_step(&self, now: Moment) -> impl Iterator<Item = Seat> {
         let now = self.clock.uptime_at(now);
         let within = self.timing.heartbeat() * IN_STEP_BEATS as u32;
-        self.seat.others().filter(move |seat| {
+        self.active_followers().filter(move |seat| {
             self.leadership.as_ref().is_some_and(|leadership| {
                 self.peers.is_available(*seat)
                     && leadership.has_heard(now, *seat, within)
@@ -33,7 +33,7 @@ impl Committee {
             self.peers.is_available(*seat)
                 && leadership.has_heard(now, *seat, self.timing.election_max())
         };
-        let up = || self.seat.others().filter(is_up);
+        let up = || self.active_followers().filter(is_up);
         let short = up().filter(|seat| self.peers.is_short_of_disk(*seat)).count();
         self.is_short_of_disk || (short > 0 && 1 + up().count() - short < MAJORITY)
     }
@@ -62,6 +62,9 @@ impl Committee {
     /// As [`hand_over`](Self::hand_over), to one of `heirs` if any of them is a successor.
     pub fn hand_over_among(&mut self, now: Moment, heirs: &[Seat]) {
         self.clock.advance(now);
+        if self.must_delay_stop() {
+            return;
+        }
         let rank = |seat: &Seat| (heirs.contains(seat), self.replica.matched(*seat));
         let best = self.successors(now).max_by_key(rank);
         if let (Some(leadership), Some(heir)) = (&mut self.leadership, best) {
@@ -88,15 +91,23 @@ impl Committee {
             self.counters.elections += 1;
             self.leadership = Some(Leadership::begin(now, self.replica.last()));
         } else if !self.replica.is_leader() && self.leadership.take().is_some() {
+            self.replica.drop_reserved();
             // Whoever deposed us gets a full timeout to make itself known.
             self.election.heard_leader(now);
         }
     }
 
+    /// No others are sent entries, confirm a read, keep a leader in office or succeed it (seat rule 4).
+    fn active_followers(&self) -> impl Iterator<Item = Seat> + use<> {
+        let seating = self.seating();
+        self.seat.others().filter(move |seat| seating.is_active(*seat))
+    }
+
     pub(super) fn beat_as_leader(&mut self) {
+        let followers = self.active_followers();
         let Some(leadership) = &mut self.leadership else { return };
         let now = self.clock.uptime();
-        if !leadership.has_majority(now, self.seat, self.timing.election_max()) {
+        if !leadership.has_majority(now, followers, self.timing.election_max()) {
             self.counters.step_downs += 1;
             self.replica.step_down();
             // Its request for pre-votes tells any follower that is left that it no longer leads.
@@ -138,7 +149,7 @@ impl Committee {
     pub(super) fn hear_follower(&mut self, seat: Seat, is_heartbeat_reply: bool) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.hear(self.clock.uptime(), seat);
-        if is_heartbeat_reply && self.replica.has_outrun(seat) {
+        if is_heartbeat_reply && self.seating().is_active(seat) && self.replica.has_outrun(seat) {
             let compacted = RaftBody::Compacted { through: self.replica.base() };
             self.send(seat, Body::Raft(self.replica.term(), compacted));
         }
@@ -157,6 +168,9 @@ impl Committee {
     }
 
     pub(super) fn receive_confirmed(&mut self, from: Seat, number: Question, term: Term) {
+        if !self.seating().is_active(from) {
+            return;
+        }
         let leadership = self.leadership.as_mut().filter(|leadership| leadership.term == term);
         let Some(round) = leadership.and_then(|it| it.rounds.confirm(from, number)) else { return };
         for (seat, question) in Seat::ALL.into_iter().zip(round.questions) {

@@ -6,18 +6,22 @@ use super::Committee;
 use crate::log::{LogIndex, Position, Term};
 use crate::message::{Body, Floor, Message, Question, RaftBody};
 use crate::outbox::Output;
+use crate::rejoin::Answer;
 
 impl Committee {
     pub(super) fn receive(&mut self, from: Seat, message: Message) {
-        let Message { sender, addressee, sender_is_ready, sender_is_short_of_disk, body } = message;
+        let Message { sender, addressee, sender_is_ready, body, .. } = message;
         if from == self.seat || !body.is_well_formed() {
             self.counters.nonsense += 1;
             return;
         }
-        if self.peers.hear(from, sender, sender_is_ready) {
+        let now = self.clock.uptime();
+        if self.peers.hear(now, from, sender, sender_is_ready) {
             self.follow_new_boot(from);
         }
-        self.peers.hear_of_disk(from, sender_is_short_of_disk);
+        self.peers.hear_of_disk(from, message.sender_is_short_of_disk);
+        self.peers.hear_of_stop(from, message.sender_is_stopping);
+        self.advice = message.advice.map(|advice| (now, advice)).or(self.advice);
         match body {
             Body::Hello => {}
             // A challenge is meant for both of two boots, so its address does not matter.
@@ -27,8 +31,12 @@ impl Committee {
             Body::Raft(term, body) => self.receive_raft(from, term, body),
             Body::AskBarrier => self.receive_ask_barrier(from),
             Body::Barrier(position) => self.receive_barrier(position),
-            Body::RollCall(question) => self.send(from, Body::Present(question, self.own_floor())),
-            Body::Present(question, answer) => self.receive_present(from, question, answer),
+            Body::RollCall(question) => {
+                self.send(from, Body::Present(question, self.own_floor(), self.seating()))
+            }
+            Body::Present(question, floor, seating) => {
+                self.receive_present(from, question, (floor, seating))
+            }
             Body::AskRead(question) => self.receive_ask_read(from, question),
             Body::ReadAt(question, index) => self.serve_reads(question, index),
             Body::Confirm(round, term) => {
@@ -71,8 +79,8 @@ impl Committee {
         }
     }
 
-    fn receive_present(&mut self, from: Seat, question: Question, answer: Floor) {
-        let floor = self.rejoin.hear_present(from, question, answer, self.own_floor());
+    fn receive_present(&mut self, from: Seat, question: Question, answer: Answer) {
+        let floor = self.rejoin.hear_present(from, question, answer, self.own_answer());
         // Five empty disks look the same whether the committee is new or has lost them all (rule 8).
         if let Some(floor) = floor.filter(|floor| !floor.is_empty()) {
             self.counters.roll_call_exits += 1;
@@ -83,7 +91,8 @@ impl Committee {
     fn receive_raft(&mut self, from: Seat, term: Term, body: RaftBody) {
         use RaftBody::{Append, Appended, AskVote, Compacted, Heartbeat, HeartbeatReply, Mismatch};
 
-        if !self.rejoin.admits(&body) || (self.is_stopping && body == RaftBody::TimeoutNow) {
+        let may_take_over = !self.is_stopping && self.may_stand();
+        if !self.rejoin.admits(&body) || (body == RaftBody::TimeoutNow && !may_take_over) {
             return;
         }
         if self.replica.contradicts(term, &body) {

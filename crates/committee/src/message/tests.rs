@@ -27,9 +27,16 @@ fn spell(words: &str) -> String {
 #[test]
 fn the_envelope_is_pinned() {
     let (sender, addressee) = (BootId(0xa1), Some(BootId(0xb2)));
-    let (sender_is_ready, sender_is_short_of_disk, body) = (true, false, Body::Hello);
-    let message = Message { sender, addressee, sender_is_ready, sender_is_short_of_disk, body };
-    let golden = "a100000000000000000000000000000001b2000000000000000000000000000000010000";
+    let message = Message {
+        sender,
+        addressee,
+        sender_is_ready: true,
+        sender_is_short_of_disk: false,
+        sender_is_stopping: true,
+        advice: Some(StopAdvice::Wait),
+        body: Body::Hello,
+    };
+    let golden = "a100000000000000000000000000000001b2000000000000000000000000000000010001010200";
     assert_eq!(hex_of(&message), golden);
     assert_eq!(borsh::from_slice::<Message>(&hex::decode(golden).unwrap()).unwrap(), message);
 }
@@ -54,7 +61,10 @@ fn every_body_is_pinned() {
         (Body::AskBarrier, "#02"),
         (Body::Barrier(at), "#03 2 5"),
         (Body::RollCall(question), "#04 9"),
-        (Body::Present(question, Floor { term, log: at }), "#05 9 3 2 5"),
+        (
+            Body::Present(question, Floor { term, log: at }, Seating::default()),
+            "#05 9 3 2 5 #0000000000",
+        ),
         (Body::AskRead(question), "#06 9"),
         (Body::ReadAt(question, LogIndex(4)), "#07 9 4"),
         (Body::Confirm(question, term), "#08 9 3"),
@@ -81,7 +91,11 @@ fn what_no_honest_member_says_is_not_well_formed() {
         Body::Raft(Term(3), append(position(2, u64::MAX), &[2])),
         Body::Raft(Term(3), RaftBody::AskPreVote { last: position(4, 1) }),
         Body::Barrier(position(1, 0)),
-        Body::Present(Question(1), Floor { term: Term(1), log: position(2, 5) }),
+        Body::Present(
+            Question(1),
+            Floor { term: Term(1), log: position(2, 5) },
+            Seating::default(),
+        ),
     ];
     for body in nonsense {
         assert!(!body.is_well_formed(), "{body:?}");

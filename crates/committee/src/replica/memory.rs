@@ -35,6 +35,10 @@ impl MemoryLog {
         self.entries.back().map_or(self.base, |entry| entry.position)
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter()
+    }
+
     pub(super) fn get(&self, index: LogIndex) -> Option<&Entry> {
         self.entries.get(self.offset(index.0)?)
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_committee::{
     BootId, Committee, Counters, LogIndex, Message, MessageKind, Moment, Output, Position, ReadId,
-    Status, Timing, Write,
+    Seating, Status, Timing, Write,
 };
 use kedge_ledger::{MAJORITY, SEATS, Seat};
 
@@ -85,6 +85,8 @@ pub(crate) struct Cluster {
     pub(crate) counters: Counters,
     /// Whether an operator bootstraps the members, until the first entry has committed.
     pub(crate) is_bootstrapping: bool,
+    /// What each process is started with.
+    pub(crate) timing: Timing,
     last_number: u128,
 }
 
@@ -98,13 +100,18 @@ impl Cluster {
             record: Record::default(),
             counters: Counters::default(),
             is_bootstrapping: true,
+            timing: Timing::default(),
             last_number: u128::from(seed) << 64,
         }
     }
 
     /// Five ready members, of which seat 0 leads and has committed one proposal.
     pub(crate) fn led_by_0(seed: u64) -> Cluster {
-        let mut cluster = Cluster::new(seed);
+        Cluster::led_by_0_with(seed, Timing::default())
+    }
+
+    pub(crate) fn led_by_0_with(seed: u64, timing: Timing) -> Cluster {
+        let mut cluster = Cluster { timing, ..Cluster::new(seed) };
         ALL.iter().for_each(|&at| cluster.restart(at));
         cluster.deliver(any);
         cluster.elect(0, ALL, any);
@@ -126,9 +133,10 @@ impl Cluster {
         let boot = BootId(self.unique_number());
         let machine = &mut self.machines[at];
         let (seat, durable) = (Seat::ALL[machine.seat], machine.disk.open());
+        let seating = self.record.seating_at(durable.base);
         machine.process = Some(Process {
             applied: durable.base,
-            committee: Committee::start(seat, boot, Timing::default(), durable, machine.now),
+            committee: Committee::start(seat, boot, self.timing, durable, seating, machine.now),
             needs_checkpoint: None,
             unsynced: VecDeque::new(),
             open_reads: Vec::new(),
@@ -140,6 +148,14 @@ impl Cluster {
 
     pub(crate) fn copy_disk(&self, at: usize) -> Disk {
         self.machines[at].disk.clone()
+    }
+
+    /// Where a disk's log ends, and the last seating in it.
+    pub(crate) fn seating_on_disk(&self, at: usize) -> (Position, Seating) {
+        let durable = self.copy_disk(at).open();
+        let in_log = durable.entries.iter().rev().find_map(|it| Seating::in_payload(&it.payload));
+        let last = durable.entries.last().map_or(durable.base, |entry| entry.position);
+        (last, in_log.unwrap_or(self.record.seating_at(durable.base)))
     }
 
     pub(crate) fn may_damage(&self, at: usize) -> bool {
@@ -231,7 +247,9 @@ impl Cluster {
             process.applied = checkpoint;
         }
         process.needs_checkpoint = None;
-        assert_eq!(self.call(at, |member, now| member.restore(now, checkpoint)), Some(is_ahead));
+        let seating = self.record.seating_at(checkpoint);
+        let restored = self.call(at, |member, now| member.restore(now, checkpoint, seating));
+        assert_eq!(restored, Some(is_ahead));
     }
 
     /// Syncs the oldest unsynced write.

@@ -5,4 +5,5 @@ mod harness;
 mod random;
 mod rejoining;
 mod replication;
+mod seats;
 mod twins;

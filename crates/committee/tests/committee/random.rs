@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{env, panic, thread};
 
-use kedge_committee::{Counters, MessageKind, Write};
+use kedge_committee::{Counters, MessageKind, Timing, Write};
+use kedge_ledger::Seat;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{ALL, Cluster, Disk, Letter, any, ms};
+use crate::harness::{ALL, Cluster, Disk, Letter, among, any, ms};
 
 const DEFAULT_SEEDS: &str = "0..3000";
 /// Each rare path must be taken at least once in this many seeds, on average.
@@ -137,6 +138,28 @@ impl Chaos {
             }
         }
         self.cluster.wire.append(&mut self.delayed);
+        self.cluster.settle();
+    }
+
+    /// All power is lost, and only those come back whom the best log does not excuse. A seating that
+    /// readmits another may never have committed, and may be lost here, so look at the logs again.
+    fn recover_without_the_excused(&mut self) {
+        ALL.iter().for_each(|&at| self.crash(at));
+        let best = |cluster: &Cluster, among: &[usize]| {
+            let logs = among.iter().map(|&at| cluster.seating_on_disk(at));
+            logs.max_by_key(|(last, _)| *last).expect("three seats are active").1
+        };
+        let seating = best(&self.cluster, ALL);
+        for &at in ALL.iter().filter(|&&at| !seating.excuses(Seat::ALL[at])) {
+            self.start(at);
+        }
+        let seating = best(&self.cluster, &self.cluster.running());
+        for &at in ALL.iter().filter(|&&at| !seating.excuses(Seat::ALL[at])) {
+            if self.cluster.machines[at].process.is_none() {
+                self.cluster.restart(at);
+            }
+        }
+        self.cluster.wire.clear();
         self.cluster.settle();
     }
 
@@ -319,8 +342,33 @@ fn run(seed: u64) -> Cluster {
     chaos.cluster
 }
 
+/// Leaders excuse a seat as soon as they may, and two members go unheard for long spells, so seats
+/// move all through the schedule. Any three ready members are then not enough, which is the price.
+fn run_with_hasty_excuses(seed: u64) -> Cluster {
+    let mut chaos = Chaos::new(seed);
+    let timing = Timing { excuse_silent_ms: 0, ..Timing::default() };
+    chaos.cluster = Cluster::led_by_0_with(seed, timing);
+    for _ in 0..2 {
+        let three = chaos.order[..3].to_vec();
+        chaos.cluster.wait(&three, ms(2000), among(&three));
+        chaos.play();
+    }
+    if chaos.random.random() {
+        chaos.recover_without_the_excused();
+    }
+    for &at in ALL {
+        if chaos.cluster.machines[at].process.is_none() {
+            chaos.cluster.restart(at);
+        }
+    }
+    chaos.cluster.wire.append(&mut chaos.delayed);
+    chaos.cluster.settle();
+    ALL.iter().for_each(|&at| chaos.cluster.crash(at));
+    chaos.cluster
+}
+
 /// Runs the seeds, and returns those that failed with the counts of the rest.
-fn run_all(seeds: impl Iterator<Item = u64>) -> (BTreeSet<u64>, Counters) {
+fn run_all(run: fn(u64) -> Cluster, seeds: impl Iterator<Item = u64>) -> (BTreeSet<u64>, Counters) {
     let (mut failed, mut counters) = (BTreeSet::new(), Counters::default());
     for seed in seeds {
         match panic::catch_unwind(|| run(seed).counters) {
@@ -333,6 +381,17 @@ fn run_all(seeds: impl Iterator<Item = u64>) -> (BTreeSet<u64>, Counters) {
 
 #[test]
 fn random_faults_break_no_promise() {
+    check_seeds(run);
+}
+
+#[test]
+fn random_faults_break_no_promise_while_seats_move() {
+    let (seeds, counters) = check_seeds(run_with_hasty_excuses);
+    assert!(counters.seatings >= seeds, "seats seldom move: {counters:?}");
+}
+
+/// Returns how many seeds there were, and their counts.
+fn check_seeds(run: fn(u64) -> Cluster) -> (u64, Counters) {
     let seeds = env::var("KEDGE_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
     let (first, end) = seeds.split_once("..").expect("KEDGE_SEEDS is a range");
     let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
@@ -341,7 +400,7 @@ fn random_faults_break_no_promise() {
     let (mut failed, mut counters) = (BTreeSet::new(), Counters::default());
     thread::scope(|scope| {
         let share =
-            |offset| scope.spawn(move || run_all((first..end).skip(offset).step_by(threads)));
+            |offset| scope.spawn(move || run_all(run, (first..end).skip(offset).step_by(threads)));
         for worker in (0..threads).map(share).collect::<Vec<_>>() {
             let (more_failed, more_counters) = worker.join().unwrap();
             failed.extend(more_failed);
@@ -356,6 +415,7 @@ fn random_faults_break_no_promise() {
     let Counters { barrier_exits, roll_call_exits, restores, elections, step_downs, .. } = counters;
     let rarest = barrier_exits.min(roll_call_exits).min(restores).min(elections).min(step_downs);
     assert!(rarest >= (end - first) / SEEDS_PER_RARE_PATH, "a path is seldom taken: {counters:?}");
+    (end - first, counters)
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use kedge_anchor::ArchivedRound;
-use kedge_committee::Position;
+use kedge_committee::{Position, Seating};
 use kedge_ledger::{Format, Genesis, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
 
@@ -111,6 +111,13 @@ impl Loaded {
         match self {
             Self::Shard(chain) => chain.applied(),
             Self::Main(chain) => chain.applied(),
+        }
+    }
+
+    pub(crate) fn seating(&self) -> Seating {
+        match self {
+            Self::Shard(chain) => chain.seating(),
+            Self::Main(chain) => chain.seating(),
         }
     }
 

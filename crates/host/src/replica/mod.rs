@@ -148,12 +148,14 @@ impl Replica {
         }
         let archive = Archive::open(disk.clone(), &settings.store)?;
         let history = Arc::new(History::open(&kind, archive, index)?);
+        let seating = loaded.as_ref().map(Loaded::seating).unwrap_or_default();
         let top = loaded.as_ref().map_or(0, Loaded::slot);
         let rollback_wait = Duration::from_millis(settings.disk.rollback_wait_ms.into());
         let rollback = RollbackCheck::open(&kind, disk.clone(), rollback_wait);
         let checked = CheckedNote::open(disk.clone(), &durable.entries);
         let stores = (history.clone(), disk, log.spares());
-        let committee = Committee::start(seat, boot, settings.committee, durable, now.moment);
+        let committee =
+            Committee::start(seat, boot, settings.committee, durable, seating, now.moment);
         let replica = Self {
             rollback,
             checked,
@@ -454,7 +456,7 @@ impl Replica {
     }
 
     fn install(&mut self, outlet: &Outlet, loaded: Loaded) {
-        if self.committee.restore(outlet.now.moment, loaded.position()) {
+        if self.committee.restore(outlet.now.moment, loaded.position(), loaded.seating()) {
             tracing::info!(position = %loaded.position(), "installed a checkpoint");
             self.archivist.top = self.archivist.top.max(loaded.slot());
             self.notices.push_back(Notice::Install(loaded));

@@ -165,8 +165,13 @@ fn block_limits(dice: &mut Dice) -> Limits {
 }
 
 fn settings(dice: &mut Dice) -> Settings {
-    let hasty =
-        Timing { heartbeat_ms: 50, election_min_ms: 160, election_max_ms: 260, stagger_ms: 15 };
+    let hasty = Timing {
+        heartbeat_ms: 50,
+        election_min_ms: 160,
+        election_max_ms: 260,
+        stagger_ms: 15,
+        ..Timing::default()
+    };
     Settings {
         committee: dice.pick(&[Timing::default(), hasty]),
         leadership: LeadershipSettings::default(),

@@ -51,7 +51,7 @@ impl Chain {
     /// Whether the log has a change to what is staged, or many entries of any kind, that no block on
     /// its way will take into a checkpoint.
     pub(crate) fn needs_block(&self) -> bool {
-        let Seal { position, staging } = &self.checkpointing.last_seal;
+        let Seal { position, staging, .. } = &self.checkpointing.last_seal;
         self.open_size().operations == 0
             && self.finality().height == self.closed()
             && (self.applied.index.0.abs_diff(position.index.0) > MAX_IDLE_ENTRIES
@@ -60,7 +60,7 @@ impl Chain {
 
     /// Takes note of the block that has just been closed, and gives what its header must commit to.
     pub(super) fn note_seal(&mut self, position: Position) -> Hash {
-        let seal = Seal::new(position, self.executor.staging());
+        let seal = Seal::new(position, self.seating, self.executor.staging());
         let (snapshot, own) = (self.executor.closed(), &mut self.checkpointing);
         if matches!(own.stage, Stage::AtNextSeal) {
             own.stage = Stage::AwaitingAnchor(seal.clone(), snapshot.clone());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_committee::{BootId, Entry, LogIndex, ReadId, Term};
+use kedge_committee::{BootId, Entry, LogIndex, Position, ReadId, Seating, Term};
 
 #[derive(Default)]
 pub(crate) struct Record {
@@ -22,6 +22,12 @@ pub(crate) enum Ending {
 impl Record {
     pub(crate) fn last_index(&self) -> LogIndex {
         LogIndex(self.committed.len() as u64)
+    }
+
+    /// The seating that a checkpoint made here carries.
+    pub(crate) fn seating_at(&self, checkpoint: Position) -> Seating {
+        let mut entries = self.committed[..checkpoint.index.0 as usize].iter().rev();
+        entries.find_map(|entry| Seating::in_payload(&entry.payload)).unwrap_or_default()
     }
 
     pub(crate) fn commit(&mut self, entry: Entry) {

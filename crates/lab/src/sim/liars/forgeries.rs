@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use kedge_committee::Position;
+use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     Account, Amount, Anchor, BucketSummary, Claim, Format, Genesis, Header, Input, NodeId, Order,
     Parcel, Receipt, Record, Residents, Staging, State, testing::Keys,
@@ -39,7 +39,7 @@ pub(super) struct Forger {
 }
 
 /// The fields of a shard's checkpoint, after its version.
-type Checkpoint = (Position, Staging, Anchor, Outbox, Vec<Residents>, State);
+type Checkpoint = (Position, Seating, Staging, Anchor, Outbox, Vec<Residents>, State);
 
 impl Forgery {
     pub(super) fn of(message: &Message) -> Option<Self> {
@@ -105,7 +105,7 @@ impl Forger {
     /// A state in which a unit has been stolen, or the true state under a later position.
     fn checkpoint(&mut self, named: &mut Position, bytes: &mut Bytes) -> Option<Injected> {
         let (version, checkpoint) = <(u8, Checkpoint)>::try_from_slice(bytes).ok()?;
-        let (mut position, staging, mut anchor, outbox, departed, mut state) = checkpoint;
+        let (mut position, seating, staging, mut anchor, outbox, departed, mut state) = checkpoint;
         if self.dice.percent(25) {
             position.index.0 += 1;
             *named = position;
@@ -116,7 +116,8 @@ impl Forger {
             let header = Header { state: *state.summary(), ..anchor.header };
             self.reanchor(&mut anchor, header)?;
         }
-        let fields = (version, position, staging, anchor, outbox, departed, state.sealed());
+        let fields =
+            (version, position, seating, staging, anchor, outbox, departed, state.sealed());
         *bytes = borsh::to_vec(&fields).ok()?.into();
         Some(Injected::ForgedCheckpointRehashed)
     }

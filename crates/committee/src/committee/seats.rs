@@ -1,0 +1,124 @@
+//! When a leader moves a seat, and whether a member can be spared.
+//!
+//! All of this is policy. It decides how soon a committee can do without a machine, and cannot
+//! affect safety: [`Seating`] and the replica keep the rules whatever is asked of them.
+
+use std::time::Duration;
+
+use kedge_ledger::{MAJORITY, Seat};
+
+use super::Committee;
+use crate::leadership::{IN_STEP_BEATS, Leadership};
+use crate::message::StopAdvice;
+use crate::seating::Seating;
+use crate::time::Moment;
+
+impl Committee {
+    /// The last seating in the log, committed or not.
+    pub fn seating(&self) -> Seating {
+        self.replica.seating()
+    }
+
+    /// Takes an operator's word that `seat` is gone, so that a leader need not wait out a long
+    /// silence to excuse it. The next message from that seat cancels the word.
+    pub fn excuse(&mut self, seat: Seat) {
+        if seat != self.seat {
+            self.peers.report_gone(seat);
+        }
+    }
+
+    /// Whether a leader has lately said that three other members would carry on without this one.
+    pub fn is_safe_to_stop(&self) -> bool {
+        self.own_advice() == Some(StopAdvice::Safe)
+    }
+
+    /// Whether this member, which is about to stop, should first let its leader excuse the seats
+    /// that are away. Otherwise its next roll call would wait for them.
+    pub fn must_delay_stop(&self) -> bool {
+        self.is_stopping && self.own_advice() == Some(StopAdvice::Wait)
+    }
+
+    /// Appends the next seating, if one is wanted, as soon as the whole log has committed.
+    pub(super) fn reseat(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        let (before, wanted) = (self.seating(), self.wanted_seating(leadership));
+        if wanted != before {
+            self.replica.reserve();
+        }
+        if self.replica.may_fill_reserved() {
+            self.counters.seatings += u64::from(wanted != before);
+            self.replica.fill_reserved(wanted);
+        }
+    }
+
+    /// What would follow if `seat` stopped now. Only a leader can tell.
+    pub(super) fn advice_for(&self, seat: Seat) -> Option<StopAdvice> {
+        self.leadership.as_ref()?;
+        let sound = self.followers_in_step(self.now()).chain([self.seat]);
+        if sound.filter(|it| *it != seat && !self.is_leaving(*it)).count() >= MAJORITY {
+            return Some(StopAdvice::Safe);
+        }
+        let (seating, committed) = (self.seating(), self.replica.committed_seating());
+        let present =
+            self.seat.others().filter(|it| seating.is_active(*it) && self.is_present(*it));
+        let is_excused = |it| seating.excuses(it) && committed.excuses(it);
+        let is_awaited = |it| !self.is_present(it) && !self.is_leaving(it) && !is_excused(it);
+        let must_wait = present.count() + 1 >= MAJORITY && self.seat.others().any(is_awaited);
+        Some(if must_wait { StopAdvice::Wait } else { StopAdvice::Needed })
+    }
+
+    fn own_advice(&self) -> Option<StopAdvice> {
+        let is_fresh = |at| self.clock.uptime() <= at + self.timing.election_max();
+        let heard = self.advice.filter(|(at, _)| is_fresh(*at)).map(|(_, advice)| advice);
+        self.advice_for(self.seat).or(heard)
+    }
+
+    /// Each seat that speaks goes one step up, and each that is gone one step down.
+    fn wanted_seating(&self, leadership: &Leadership) -> Seating {
+        let mut seating = self.seating();
+        // A seating that cannot commit could only narrow the choice of the next leader. But a seat
+        // that becomes active counts at once, and may be the third.
+        let can_commit = self.followers_in_step(self.now()).count() + 1 >= MAJORITY;
+        for seat in self.seat.others() {
+            if self.is_present(seat) {
+                if can_commit || !seating.excuses(seat) {
+                    seating.step_up(seat);
+                }
+            } else if can_commit && self.is_gone(leadership, seat) {
+                seating.step_down(seat);
+            }
+        }
+        seating
+    }
+
+    /// Followers do not hear each other, so a silence counts only from the start of the term. One
+    /// planned stop does not hurry the excuse for another, or stopping all five would excuse two.
+    fn is_gone(&self, leadership: &Leadership, seat: Seat) -> bool {
+        let now = self.clock.uptime();
+        let silence = now - self.peers.spoke_at(seat).unwrap_or_default().max(leadership.since);
+        let closed_for = self.peers.closed_for(now, seat);
+        let is_stopping = |it| self.is_leaving(it) && (it == self.seat || self.is_present(it));
+        silence >= self.timing.election_max()
+            && (silence >= Duration::from_millis(self.timing.excuse_silent_ms)
+                || closed_for >= Some(Duration::from_millis(self.timing.excuse_closed_ms))
+                || self.peers.is_reported_gone(seat)
+                || (Seat::ALL.into_iter().any(is_stopping) && !self.is_leaving(seat))
+                || !self.seating().is_active(seat))
+    }
+
+    /// Whether a colleague has spoken in the last few heartbeats, and has not hung up since.
+    fn is_present(&self, seat: Seat) -> bool {
+        let within = self.timing.heartbeat() * IN_STEP_BEATS as u32;
+        !self.peers.is_link_down(seat)
+            && self.peers.spoke_at(seat).is_some_and(|at| self.clock.uptime() <= at + within)
+    }
+
+    /// Whether the last that is known of `seat` is that it was about to stop.
+    fn is_leaving(&self, seat: Seat) -> bool {
+        if seat == self.seat { self.is_stopping } else { self.peers.is_stopping(seat) }
+    }
+
+    fn now(&self) -> Moment {
+        self.clock.moment_of(self.clock.uptime())
+    }
+}
