@@ -154,6 +154,7 @@ def test_a_member_is_alive_but_not_ready_until_it_has_caught_up_and_can_log_json
             return None
 
     assert status("/readyz") == 200
+    eventually(lambda: status("/readyz?safe_to_stop=true") == 200)
     ledger.kill("shard-0-0")
     command = [*ledger.nodes["shard-0-0"]["argv"], "--log-format", "json"]
     with ExitStack() as stack:
@@ -162,6 +163,7 @@ def test_a_member_is_alive_but_not_ready_until_it_has_caught_up_and_can_log_json
             stack.callback(node.terminate)
             eventually(lambda: status("/livez") == 200)
             assert status("/readyz") == 503
+            assert status("/readyz?safe_to_stop=true") == 503
         eventually(lambda: status("/readyz") == 200)
         first = json.loads(node.stderr.readline())
         assert {"timestamp", "level", "message", "target"} <= first.keys()

@@ -112,6 +112,8 @@ enum Command {
     Lead(lead::LeadArgs),
     /// Relieve a member of leading and proving, as the operator
     Drain(lead::DrainArgs),
+    /// Have committees stop waiting for members whose machines are gone
+    Excuse(operate::ExcuseArgs),
     /// Change what proofs cost on the running nodes
     ProofCost(operate::ProofCostArgs),
     /// Move buckets until the shards are even, as the operator
@@ -166,6 +168,7 @@ impl Command {
             Self::Reconcile(args) => reconcile::run(args),
             Self::Token(args) => tokens::issue(args),
             Self::Revoke(args) => tokens::revoke(args),
+            Self::Excuse(args) => operate::excuse(args),
             Self::Vouch(args) => operate::vouch(args),
             Self::Lead(args) => lead::lead(args),
             Self::Drain(args) => lead::drain(args),

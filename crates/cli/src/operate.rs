@@ -1,14 +1,24 @@
-//! `kedge vouch` and `kedge proof-cost`: what only the operator may do.
+//! `kedge vouch`, `kedge excuse` and `kedge proof-cost`: what only the operator may do.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    io::{self, IsTerminal, Write},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use kedge_ledger::{NodeId, ShardId};
-use kedge_service::Readiness;
+use kedge_client::Client;
+use kedge_ledger::{MAJORITY, NodeId, ShardId};
+use kedge_service::{Readiness, Status};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::{output, target::Target};
+
+/// How long `kedge excuse` waits for a node's status, and for a leader to do as it is asked.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const EXCUSE_TIMEOUT: Duration = Duration::from_secs(10);
+const EXCUSE_RETRY: Duration = Duration::from_millis(200);
 
 const VOUCH_WARNING: &str = "\
 WARNING: a member waits because it cannot tell whether its disk is current. Vouching gives your word
@@ -25,6 +35,18 @@ pub(crate) struct VouchArgs {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It needs each committee to have a leader, and cannot lose anything. A member that speaks again is readmitted at once. Until then its committee depends on the others: see docs/seats.md."
+)]
+pub(crate) struct ExcuseArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The members that are gone, such as shard-3-1 main-4
+    #[arg(required = true)]
+    nodes: Vec<NodeId>,
 }
 
 #[derive(clap::Args)]
@@ -61,6 +83,46 @@ pub(crate) fn vouch(args: VouchArgs) -> Result<()> {
         let for_people = || format!("{node} has your word; `kedge status` shows who still waits");
         output::print(args.target.json, &json!({ "vouched": node }), for_people)
     })
+}
+
+pub(crate) fn excuse(args: ExcuseArgs) -> Result<()> {
+    args.target.run_with_timeout(STATUS_TIMEOUT, async |connection| {
+        let answers = connection.client.status().await;
+        for node in &args.nodes {
+            let answer = answers.get(node).filter(|_| node.seat().is_some());
+            let answer = answer.with_context(|| format!("no committee has a member {node}"))?;
+            ensure!(answer.is_err(), "{node} answers, so it is not gone");
+        }
+        let excuse = async |&node: &NodeId| {
+            timeout(EXCUSE_TIMEOUT, see_excused(&connection.client, node)).await.err().map(|_| node.to_string())
+        };
+        let left = Vec::from_iter(join_all(args.nodes.iter().map(excuse)).await.into_iter().flatten());
+        ensure!(
+            left.is_empty(),
+            "{} could not be excused: that takes a leader which does not hear it, and three members that work",
+            left.join(", ")
+        );
+        let for_people = || "they are excused, and will be readmitted if they come back".to_owned();
+        output::print(args.target.json, &json!({ "excused": args.nodes }), for_people)
+    })
+}
+
+/// Asks the leader of `node`'s committee, until the logs of three members excuse it.
+async fn see_excused(client: &Client, node: NodeId) {
+    let Some(seat) = node.seat() else { return };
+    loop {
+        let colleagues = seat.others().filter_map(|other| node.colleague(other));
+        let answers = join_all(colleagues.map(async |it| client.node(it).status().await)).await;
+        let statuses: Vec<Status> = answers.into_iter().flatten().collect();
+        if statuses.iter().filter(|it| it.excused.contains(&seat)).count() >= MAJORITY {
+            return;
+        }
+        if let Some(leader) = Status::leader_among(statuses.iter()) {
+            // A request that fails is made again.
+            let _ = client.node(leader.node).excuse(seat).await;
+        }
+        sleep(EXCUSE_RETRY).await;
+    }
 }
 
 /// The cost holds until a member restarts, and then it reads its settings again.

@@ -148,6 +148,7 @@ impl Overview {
         lines.extend(self.zones());
         let drained = statuses(self.nodes()).filter(|it| it.drained);
         lines.extend(drained.map(|it| format!("{} is drained", it.node)));
+        lines.extend(self.seating_lines());
         let expiry = |it: &Status| Some((it.certificate_expiry?, it.node));
         if let Some((time, node)) = statuses(self.nodes()).filter_map(expiry).min() {
             lines
@@ -184,6 +185,22 @@ impl Overview {
             (!zones.is_empty()).then(|| table(["zone", ">up", "leaders"], zones.iter().map(row)));
         zones.map(|table| format!("\n{table}\n"))
     }
+
+    /// Who is excused, and who must not be stopped. Neither line appears in a healthy ledger.
+    fn seating_lines(&self) -> impl Iterator<Item = String> {
+        let committees = self.shards.iter().map(|it| &it.committee);
+        let leaders = [&self.main].into_iter().chain(committees).filter_map(Committee::leading);
+        let excused =
+            leaders.flat_map(|it| it.excused.iter().filter_map(|seat| it.node.colleague(*seat)));
+        let needed = statuses(self.nodes()).filter(|it| !it.safe_to_stop).map(|it| it.node);
+        let line = |label: &str, nodes: Vec<NodeId>| {
+            let names: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+            (!names.is_empty()).then(|| format!("{label}: {}", names.join(", ")))
+        };
+        [line("excused", excused.collect()), line("not safe to stop", needed.collect())]
+            .into_iter()
+            .flatten()
+    }
 }
 
 impl Committee {
@@ -193,8 +210,12 @@ impl Committee {
         Self { leader: leader.map(|it| it.node), term, members }
     }
 
+    fn leading(&self) -> Option<&Status> {
+        statuses(&self.members).find(|it| Some(it.node) == self.leader)
+    }
+
     fn outage(&self) -> Option<String> {
-        match statuses(&self.members).find(|it| Some(it.node) == self.leader) {
+        match self.leading() {
             Some(leader) => leader.refusing.as_ref().map(|why| format!("refuses orders, as {why}")),
             None => Some("has no leader".into()),
         }

@@ -7,7 +7,7 @@ use kedge_api::{
     AccountChunk, Error, MAX_REPLY_BYTES,
     proto::{self, node_client::NodeClient, part},
 };
-use kedge_ledger::{Books, Bundle, Evidence, Format, Height, Input, NodeId, State};
+use kedge_ledger::{Books, Bundle, Evidence, Format, Height, Input, NodeId, Seat, State};
 use kedge_service::{Query, Reply, Request, Status};
 use tokio::{task::spawn_blocking, time::timeout};
 use tonic::transport::Channel;
@@ -79,6 +79,11 @@ impl Member {
     /// Gives the operator's word that its committee is new, and may start from the genesis.
     pub async fn bootstrap(&self) -> Result<(), Error> {
         self.ask(Request::Bootstrap).await.map(drop)
+    }
+
+    /// Gives the operator's word that the machine in `seat` of its committee is gone.
+    pub async fn excuse(&self, seat: Seat) -> Result<(), Error> {
+        self.ask(Request::Excuse(seat)).await.map(drop)
     }
 
     /// Has it pass leadership on, if it leads.

@@ -109,6 +109,8 @@ impl Rhythm {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            excused: Vec::new(),
+            safe_to_stop: false,
         }
     }
 }

@@ -20,6 +20,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Whether the node has caught up. The health service reports it.
     fn ready(&self) -> watch::Receiver<bool>;
+
+    /// Whether the node's committee is known to carry on without it.
+    fn is_safe_to_stop(&self) -> bool {
+        false
+    }
 }
 
 /// A request, and the way back for its answer.

@@ -101,6 +101,7 @@ impl Node for Service {
             Request::Amend(_)
             | Request::Vouch
             | Request::Bootstrap
+            | Request::Excuse(_)
             | Request::HandOver
             | Request::TakeLead
             | Request::Drain(_)

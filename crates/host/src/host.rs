@@ -81,6 +81,10 @@ pub(crate) trait Role: Send {
     fn is_halted(&self) -> bool {
         false
     }
+    /// Whether its committee is known to carry on without it.
+    fn is_safe_to_stop(&self) -> bool {
+        false
+    }
     /// Takes a later roster, if this role goes by what the node has heard.
     fn set_roster(&mut self, _evidence: &RosterEvidence) {}
     /// The newest roster in its own log, if it keeps one and that is of `edition` or later.
@@ -236,6 +240,11 @@ impl Host {
         self.role.as_ref().is_some_and(|role| role.is_halted())
     }
 
+    /// Whether its committee, if it has one, is known to carry on without it.
+    pub fn is_safe_to_stop(&self) -> bool {
+        self.role.as_ref().is_none_or(|role| role.is_safe_to_stop())
+    }
+
     /// The next thing that the node must do.
     pub fn poll(&mut self) -> Option<Effect> {
         self.outlet.effects.pop_front()
@@ -263,6 +272,8 @@ impl Host {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            excused: Vec::new(),
+            safe_to_stop: self.is_safe_to_stop(),
         };
         if let Some(verifying) = &self.verifying {
             verifying.gauge(&mut status.gauges);

@@ -177,6 +177,10 @@ impl Role for MainRole {
         self.replica.rollback.is_halted()
     }
 
+    fn is_safe_to_stop(&self) -> bool {
+        self.replica.committee.is_safe_to_stop()
+    }
+
     fn set_roster(&mut self, evidence: &RosterEvidence) {
         self.replica.lookout.roster = evidence.roster.clone();
         self.replica.rollback.handle_edition(evidence.roster.edition());

@@ -258,6 +258,10 @@ impl Role for ShardRole {
         self.replica.rollback.is_halted()
     }
 
+    fn is_safe_to_stop(&self) -> bool {
+        self.replica.committee.is_safe_to_stop()
+    }
+
     fn set_roster(&mut self, evidence: &RosterEvidence) {
         self.member.set_roster(evidence);
         self.replica.lookout.roster = evidence.roster.clone();

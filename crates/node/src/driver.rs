@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -39,11 +42,17 @@ pub(crate) struct Door {
     inbox: Arc<Inbox>,
     finality: watch::Sender<Finality>,
     ready: watch::Sender<bool>,
+    is_safe_to_stop: AtomicBool,
 }
 
 impl Door {
     pub(crate) fn new(inbox: Arc<Inbox>) -> Arc<Self> {
-        Arc::new(Self { inbox, finality: Default::default(), ready: Default::default() })
+        Arc::new(Self {
+            inbox,
+            finality: Default::default(),
+            ready: Default::default(),
+            is_safe_to_stop: false.into(),
+        })
     }
 }
 
@@ -58,6 +67,10 @@ impl Backend for Door {
 
     fn ready(&self) -> watch::Receiver<bool> {
         self.ready.subscribe()
+    }
+
+    fn is_safe_to_stop(&self) -> bool {
+        self.is_safe_to_stop.load(Ordering::Relaxed)
     }
 }
 
@@ -137,6 +150,7 @@ impl Driver {
             let mut boot = Boot { host, lanes, asked: Asked::default(), messages_dropped: 0 };
             let halt = boot.run(&mut self)?;
             self.door.ready.send_replace(false);
+            self.door.is_safe_to_stop.store(false, Ordering::Relaxed);
             match halt {
                 None | Some(Halt::Asked) => {
                     boot.end();
@@ -232,6 +246,7 @@ impl Boot {
                 Effect::Halt(halt) => return Ok(Some(halt)),
             }
         }
+        driver.door.is_safe_to_stop.store(self.host.is_safe_to_stop(), Ordering::Relaxed);
         // A host that is ready stays so, until it is asked to stop or finds its committee's disks old.
         let was_ready = *driver.door.ready.borrow();
         let is_ready = !self.host.is_stopping()

@@ -153,6 +153,8 @@ pub enum Counter {
     RostersRefused,
     /// Time that blocks waited for their proof to begin, in microseconds.
     SealingUs,
+    /// Entries with which this member, as the leader, moved seats towards active or excused.
+    Seatings,
     /// Segments proved. A block that is proved whole counts as one.
     SegmentsProved,
     /// Stagings of an arriving bucket that ran out of room.

@@ -1,8 +1,8 @@
 //! The questions.
 
 use kedge_ledger::{
-    AccountId, Amendment, BucketId, Checked, Epoch, Height, MainHeight, OrderId, Place, Sequence,
-    ShardId, Signature, Signed, Ticket,
+    AccountId, Amendment, BucketId, Checked, Epoch, Height, MainHeight, OrderId, Place, Seat,
+    Sequence, ShardId, Signature, Signed, Ticket,
 };
 
 use crate::Cursor;
@@ -70,6 +70,9 @@ pub enum Request {
     /// Of a member of a new committee: start from the genesis. It has an effect only if all five disks
     /// are empty and no block of theirs is known. Gives [`Reply::Done`](crate::Reply::Done).
     Bootstrap,
+    /// Of a member: take the operator's word that the machine in this seat is gone. A leader then
+    /// excuses the seat, unless it speaks. Gives [`Reply::Done`](crate::Reply::Done).
+    Excuse(Seat),
     /// Of a member: pass leadership on, if it leads. Gives [`Reply::Done`](crate::Reply::Done).
     HandOver,
     /// Of a member: ask the leader for the lead, and keep it whatever the priorities say. The leader

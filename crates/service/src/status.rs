@@ -34,6 +34,13 @@ pub struct Status {
     /// Whether the operator has relieved it of leading and proving.
     #[serde(default)]
     pub drained: bool,
+    /// The seats that its log excuses from roll calls.
+    #[serde(default)]
+    pub excused: Vec<Seat>,
+    /// Whether its leader has lately said that three other members would carry on without it. A
+    /// verifier that is in no committee is always safe to stop.
+    #[serde(default)]
+    pub safe_to_stop: bool,
     /// Its committee's term, as far as it knows.
     pub term: u64,
     /// A shard member's last sealed block.

@@ -6,6 +6,7 @@ use std::fmt;
 
 use axum::{
     Extension,
+    extract::Query,
     http::{StatusCode, header},
     response::IntoResponse,
 };
@@ -39,12 +40,25 @@ const FROM_ZERO: [Counter; 7] = [
     Counter::ProofsDropped,
 ];
 
+/// The query of `/readyz`.
+#[derive(serde::Deserialize)]
+pub(super) struct Probe {
+    /// Whether to ask if the node is safe to stop, instead of whether it serves.
+    #[serde(default)]
+    safe_to_stop: bool,
+}
+
 /// It needs no token, and so does no work and tells nothing more.
-pub(super) fn readiness(gateway: &Gateway) -> (StatusCode, &'static str) {
-    if *gateway.backend.ready().borrow() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not caught up; `kedge status` says why\n")
+pub(super) fn readiness(
+    gateway: &Gateway,
+    Query(probe): Query<Probe>,
+) -> (StatusCode, &'static str) {
+    let (yes, no) = (StatusCode::OK, StatusCode::SERVICE_UNAVAILABLE);
+    match probe.safe_to_stop {
+        true if gateway.backend.is_safe_to_stop() => (yes, "safe to stop\n"),
+        true => (no, "not safe to stop: its committee may need it\n"),
+        false if *gateway.backend.ready().borrow() => (yes, "ready\n"),
+        false => (no, "not caught up; `kedge status` says why\n"),
     }
 }
 

@@ -68,7 +68,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
         .route_layer(from_fn_with_state((gateway.clone(), tokens), guard))
         .merge(console::routes())
         .route("/livez", get("alive\n"))
-        .route("/readyz", get(async move || metrics::readiness(&gateway)))
+        .route("/readyz", get(async move |check| metrics::readiness(&gateway, check)))
         .route(
             "/v1/openapi.json",
             get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),

@@ -1,5 +1,6 @@
 //! A query parameter that is ignored gives the answer to another question than the caller asked. So
 //! a route takes only those that the OpenAPI document lists for it, and one that is not there takes none.
+//! The exception is `/readyz`, which is for supervisors and is no part of the API.
 
 use std::{collections::BTreeMap, sync::LazyLock};
 
@@ -20,7 +21,8 @@ const QUOTED_CHARACTERS: usize = 64;
 /// The names of the query parameters, for each path and method in lower case.
 static KNOWN: LazyLock<BTreeMap<(String, String), Vec<String>>> = LazyLock::new(|| {
     let document: Value = serde_json::from_str(&DOCUMENT).expect("the document is JSON");
-    let mut known = BTreeMap::new();
+    let mut known =
+        BTreeMap::from([(("/readyz".into(), "get".into()), vec!["safe_to_stop".into()])]);
     for (path, operations) in document["paths"].as_object().into_iter().flatten() {
         for (method, operation) in operations.as_object().into_iter().flatten() {
             let parameters = operation["parameters"].as_array().into_iter().flatten();

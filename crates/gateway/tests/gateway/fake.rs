@@ -195,6 +195,8 @@ impl World {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            excused: Vec::new(),
+            safe_to_stop: false,
         }
     }
 

@@ -5,6 +5,7 @@ mod door;
 mod failover;
 mod fake;
 mod payments;
+mod probes;
 mod readers;
 mod reads;
 mod rig;

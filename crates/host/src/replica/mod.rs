@@ -241,9 +241,12 @@ impl Replica {
 
     /// Whether `request` may be answered now. The operator's requests always may.
     pub(crate) fn admits(&self, request: &Request) -> bool {
-        use Request::{Bootstrap, Drain, HandOver, SetProofCost, Vouch};
+        use Request::{Bootstrap, Drain, Excuse, HandOver, SetProofCost, Vouch};
         self.is_serving()
-            || matches!(request, Vouch | Bootstrap | Drain(_) | HandOver | SetProofCost { .. })
+            || matches!(
+                request,
+                Vouch | Bootstrap | Drain(_) | Excuse(_) | HandOver | SetProofCost { .. }
+            )
     }
 
     pub(crate) fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: &Request) {
@@ -251,6 +254,7 @@ impl Replica {
             Request::Vouch => self.committee.vouch(outlet.now.moment),
             Request::Bootstrap if self.rollback.outstanding().is_some() => {}
             Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
+            Request::Excuse(seat) => self.committee.excuse(*seat),
             Request::HandOver => self.transfer(outlet, Reason::Operator),
             Request::TakeLead => self.succession.claim(outlet.now.moment),
             Request::Drain(it) => self.succession.set_drained(outlet.now.moment, *it),
@@ -338,6 +342,8 @@ impl Replica {
         let committee = self.committee.status();
         (status.leader, status.term) = (committee.leader, committee.term.0);
         (status.readiness, status.waiting_for) = self.readiness(&committee);
+        status.excused =
+            Seat::ALL.into_iter().filter(|it| committee.seating.excuses(*it)).collect();
         self.rollback.report(status);
         self.replay.report(committee.last.index, status);
         status.drained = self.succession.is_drained();
@@ -361,6 +367,7 @@ impl Replica {
             (Counter::RollCallExits, counters.roll_call_exits),
             (Counter::Vouches, counters.vouches),
             (Counter::CheckpointsInstalled, counters.restores),
+            (Counter::Seatings, counters.seatings),
             (Counter::Campaigns, counters.campaigns),
             (Counter::Elections, counters.elections),
             (Counter::StepDowns, counters.step_downs),

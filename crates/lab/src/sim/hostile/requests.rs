@@ -417,6 +417,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Status => "status",
         Request::Vouch => "vouch",
         Request::Bootstrap => "bootstrap",
+        Request::Excuse(_) => "excuse",
         Request::HandOver => "hand_over",
         Request::TakeLead => "take_lead",
         Request::Drain(_) => "drain",

@@ -104,6 +104,7 @@ impl Judge<'_> {
             | (
                 Request::Vouch
                 | Request::Bootstrap
+                | Request::Excuse(_)
                 | Request::HandOver
                 | Request::TakeLead
                 | Request::Drain(_)

@@ -19,6 +19,7 @@ mod recovery;
 mod reserve;
 mod retention;
 mod rollback;
+mod seats;
 mod seeds;
 mod segments;
 mod strangers;
