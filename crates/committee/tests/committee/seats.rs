@@ -1,7 +1,7 @@
 //! Excusing seats: what it gains, what it costs, and the story of each rule in `docs/seats.md`.
 
 use kedge_committee::Duty::{self, Active, Called, Excused};
-use kedge_committee::MessageKind::{Append, HandOver};
+use kedge_committee::MessageKind::{Append, HandOver, PreVote};
 use kedge_committee::{Position, Standing};
 use kedge_ledger::Seat;
 
@@ -156,6 +156,19 @@ fn two_empty_disks_and_an_excused_one_do_not_pass_for_a_new_committee() {
     cluster.wait(ALL, ms(1000), any);
     let unanswered = vec![Seat::ALL[0]];
     assert_eq!(cluster.status(1).standing, Standing::Silent { unanswered });
+}
+
+#[test]
+fn the_price_is_paid_for_a_second_of_silence_if_a_third_member_stops_cleanly_in_it() {
+    let mut cluster = cut_off(&[3, 4]);
+    cluster.call(2, |member, _| member.wind_down());
+    cluster.wait(ABC, ms(200), among(ABC));
+    cluster.crash(2);
+    cluster.wait(ALL, ms(10_000), any);
+    assert!([0, 1, 3, 4].iter().all(|&at| cluster.member(at).is_ready()));
+    assert_eq!(cluster.leader(), None);
+    cluster.restart(2);
+    cluster.settle();
 }
 
 /// Proposes with the log not yet committed and a seating wanted, so that the proposal is held back.
@@ -353,4 +366,69 @@ fn an_overwritten_seating_is_forgotten() {
     cluster.elect(2, &[2, 3, 4], any);
     cluster.wait(&[2], ms(200), among(&[1, 2, 3, 4]));
     assert_eq!(duties(&cluster, 1), [Active; 5]);
+}
+
+/// Seat rule 1.
+#[test]
+fn a_checkpoint_keeps_no_seating_from_after_its_position() {
+    let mut cluster = cut_off(&[3, 4]);
+    excuse(&mut cluster, 0, &[3, 4]);
+    cluster.deliver(among(&[0, 1]));
+    cluster.checkpoint(1);
+    cluster.wire.clear();
+    cluster.elect(2, &[2, 3, 4], any);
+    cluster.wait(&[2], ms(200), among(&[1, 2, 3, 4]));
+    assert_eq!(duties(&cluster, 1), [Active; 5]);
+}
+
+/// Seat 4 is called, and all but seat 4 know that this has committed. Only seat 0 has excused it.
+fn one_called() -> Cluster {
+    let mut cluster = cut_off(&[4]);
+    excuse(&mut cluster, 0, &[4]);
+    cluster.hop(among(&[0, 1, 2, 3]));
+    cluster.hop(among(&[0, 1, 2, 3]));
+    cluster.wait(&[0], ms(100), |letter| letter.is_among(&[0, 1, 2, 3]) && !letter.is(Append));
+    cluster.wire.clear();
+    assert_eq!([0, 1].map(|at| duties(&cluster, at)[4]), [Excused, Called]);
+    assert_eq!(cluster.status(1).committed, cluster.status(1).last);
+    cluster
+}
+
+/// Seat rule 3. The first entry of seat 1 is the only one that it does not know to have committed.
+#[test]
+fn a_new_leader_waits_for_its_first_entry_though_all_before_it_has_committed() {
+    let mut cluster = one_called();
+    let [old_1, old_3] = [1, 3].map(|at| cluster.copy_disk(at));
+    cluster.elect(1, &[1, 2, 3], |letter| !letter.is(Append));
+    cluster.wire.clear();
+    cluster.wait(&[1], ms(300), among(&[1, 3, 4]));
+    cluster.wire.clear();
+    cluster.restart_with(1, old_1);
+    cluster.restart_with(3, old_3);
+    [1, 3].into_iter().for_each(|at| cluster.call_roll(at, &[0, 1, 2, 3]));
+    cluster.crash(4);
+    cluster.settle();
+}
+
+/// Seat rule 5.
+#[test]
+fn a_called_seat_with_a_fresh_checkpoint_does_not_stand() {
+    let mut cluster = one_called();
+    cluster.checkpoint(1);
+    cluster.fetch_checkpoint(4, 1);
+    assert_eq!(duties(&cluster, 4)[4], Called);
+    cluster.wait(&[4], ms(3000), |_| false);
+    assert_eq!(cluster.status(4).counters.campaigns, 0);
+}
+
+/// Seat rule 5. The active seats grant pre-votes, and then hear no more.
+#[test]
+fn two_excused_seats_elect_nobody_who_has_won_a_pre_vote() {
+    let mut cluster = two_excused();
+    let term = cluster.status(2).term;
+    cluster.wait(&[0], ms(1000), |_| false);
+    cluster.wire.clear();
+    cluster.elect(2, ALL, |letter| letter.is(PreVote) || letter.is_among(&[2, 3, 4]));
+    assert!([2, 3, 4].iter().all(|&at| cluster.status(at).term > term));
+    assert_eq!(cluster.record.leaders.len(), 1);
 }
