@@ -84,6 +84,15 @@ fn a_signature_covers_exactly_a_batch() {
 
 #[test]
 fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
+    verify_the_largest_block(usize::MAX);
+}
+
+#[test]
+fn the_largest_block_of_any_ledger_can_be_cut_and_verified() {
+    verify_the_largest_block(1);
+}
+
+fn verify_the_largest_block(batches_in_a_piece: usize) {
     let ledger = Setup::new(1, [1]).build();
     let mut state = ledger.origin(shard(0));
     let (operations, batch) = (Limits::MAX.block_operations, MAX_BATCH as u64);
@@ -91,8 +100,8 @@ fn the_largest_block_of_any_ledger_can_be_read_back_and_verified() {
     let pay = |nonce| Order::Pay(transfer(0, nonce, nonce + 1, 1));
     let inputs =
         (0..operations / batch).map(|nth| ledger.orders((nth * batch..).take(MAX_BATCH).map(pay)));
-    for input in inputs {
-        state.execute(&ledger.genesis, ledger.piece([input])).unwrap();
+    for inputs in Vec::from_iter(inputs).chunks(batches_in_a_piece) {
+        state.execute(&ledger.genesis, ledger.piece(inputs.to_vec())).unwrap();
     }
 
     let one_more = ledger.piece([ledger.open([account(1)])]);

@@ -25,7 +25,7 @@ pub(super) const SAME: f64 = 1.1;
 
 /// One follower of every committee is killed, and later a second.
 pub(super) async fn followers(flags: &Flags) -> Result<Report> {
-    let size = flags.size(Size::peak(30.0), Size::small(10.0));
+    let size = flags.size(Size::peak(30.0), Size::small(14.0));
     let (first, second) = (WARM_UP, WARM_UP + size.seconds / 2.0);
     let end = second + size.seconds;
     let load = Load::peak(&size, end)?;

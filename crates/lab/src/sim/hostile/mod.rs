@@ -56,6 +56,7 @@ pub(super) fn play(script: &[u8], is_traced: bool) -> Outcome {
     let plan = plan(&mut choices);
     let mut attacker = Attacker::new(&plan.setup, choices);
     let mut run = Run::new(plan, is_traced);
+    run.world.oracle.has_stray_moves = true;
     let result = run.attack(&mut attacker);
     run.conclude(result)
 }

@@ -25,6 +25,7 @@ pub(super) fn check(
     exchanges: &[(Question, Result<Reply, Failure>)],
     model: &Model,
     anchors: &Anchors,
+    has_stray_moves: bool,
 ) -> Check {
     // For each shard: each exchange that showed more of it, and how much.
     let mut shown = BTreeMap::<ShardId, Vec<(usize, Instant)>>::new();
@@ -33,7 +34,8 @@ pub(super) fn check(
         let shown = shown.entry(shard).or_default();
         let earlier = &shown[..shown.partition_point(|it| it.0 < question.after)];
         let floor = earlier.last().map_or(0, |it| it.1);
-        let judge = Judge { model, shard: model.shard(shard), anchors, question, floor };
+        let judge =
+            Judge { model, shard: model.shard(shard), anchors, question, floor, has_stray_moves };
         let Some(instant) = judge.instant(answer) else {
             let was_once_true = Judge { floor: 0, ..judge }.instant(answer).is_some();
             require!(!was_once_true, "P7", "{question:?} gets the stale answer {answer:?}");
@@ -69,6 +71,7 @@ pub(super) struct Judge<'a> {
     pub(super) anchors: &'a Anchors,
     pub(super) question: &'a Question,
     pub(super) floor: Instant,
+    has_stray_moves: bool,
 }
 
 impl Judge<'_> {
@@ -215,7 +218,9 @@ impl Judge<'_> {
                     Some((start, _)) if *destination == self.shard.id => Some(start),
                     Some((_, end)) => end,
                     // It was another shard's to hand over, and this one has heard that it did.
-                    None => holds(self.model.home(bucket, epoch.next()).is_some()),
+                    None => holds(
+                        self.has_stray_moves && self.model.home(bucket, epoch.next()).is_some(),
+                    ),
                 };
                 buckets.iter().map(has_left).collect()
             }

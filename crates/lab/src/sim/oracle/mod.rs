@@ -98,6 +98,8 @@ struct Question {
 pub(super) struct Oracle {
     origins: Vec<BTreeMap<AccountId, Account>>,
     pub(super) burns: Burns,
+    /// Whether moves are sent to shards that never had the bucket, as only hostile scripts do.
+    pub(super) has_stray_moves: bool,
     logs: Logs,
     anchors: Anchors,
     rosters: Rosters,
@@ -115,6 +117,7 @@ impl Oracle {
         Self {
             origins: fixture.genesis.registry.shards().map(origin).collect(),
             burns: Burns::new(cost),
+            has_stray_moves: false,
             logs: Logs::default(),
             anchors: Anchors::new(fixture.genesis.clone()),
             rosters: Rosters::default(),
@@ -264,7 +267,7 @@ impl Oracle {
         model.check_channels(&self.logs)?;
         self.rosters.judge(&self.anchors.genesis)?;
         self.anchors.check_against(&model)?;
-        answers::check(&self.exchanges, &model, &self.anchors)
+        answers::check(&self.exchanges, &model, &self.anchors, self.has_stray_moves)
     }
 
     fn check_reply(&mut self, question: &Question, reply: &Reply) -> Check {

@@ -34,6 +34,8 @@ struct Steady {
     leader: NodeId,
     followers: [NodeId; 4],
     next_payment: Time,
+    /// When the client gives up on a leader that has failed. It reaches no other until then.
+    searches_at: Time,
     next_nonce: Nonce,
     /// Each payment that has had no answer, and when it is sent again.
     unanswered: BTreeMap<Nonce, (Time, Checked)>,
@@ -71,6 +73,7 @@ impl Steady {
             leader,
             followers,
             next_payment,
+            searches_at: Time::ZERO,
             next_nonce,
             unanswered,
             awaited,
@@ -108,10 +111,10 @@ impl Steady {
         (self.next_nonce, self.next_payment) = (self.next_nonce.next(), world.now + GAP);
     }
 
-    /// The client knows the leader at once, so that the waits are all the ledger's own.
     fn submit(&mut self) {
         let world = &mut self.run.world;
-        let Some(leader) = world.leader(committee(0)) else { return };
+        let leader = world.leader(committee(0));
+        let Some(leader) = leader.filter(|_| world.now >= self.searches_at) else { return };
         for (due, payment) in self.unanswered.values_mut() {
             if *due <= world.now {
                 *due = world.now + RETRY;

@@ -29,6 +29,9 @@ impl Steady {
     fn fail(&mut self, node: NodeId, how: Failure, after: Duration) -> Check<(u64, Duration)> {
         let height = self.await_burn()?;
         self.load(after)?;
+        if node == self.leader {
+            self.searches_at = self.run.world.now + 3 * kedge_api::HEARTBEAT;
+        }
         match how {
             Failure::Stop(how) => self.run.world.stop(node, how)?,
             Failure::Pause(length) => self.run.world.pause(node, self.run.world.now + length),
