@@ -60,6 +60,10 @@ after 2 s. So after a longer silence from all of them, a prover forgets those ti
 first pace. The others follow the first verdict. A dial also makes a new attempt every quarter of a second, since TCP repeats a lost
 first packet only after a whole one. Of the 4 to 5 s that were reported from real processes, the simulator reproduced 1.6.
 
+The first version also took overloaded verifiers for an outage, since they drop proofs in silence, and so sent them more copies. A scenario with too few
+verifiers then anchored 46 blocks where it had anchored 55, and failed. Now silence is an outage only if the verifiers had been prompt: 56 blocks.
+Another scenario showed a prover forgetting slow verdicts too soon, so that it sent 45 proofs for 20 blocks. Its estimate now fades by an eighth, as TCP's does, and not a quarter: 42.
+
 ## A leader that steps down says so
 
 Its last follower used to stand by it for another 450 ms. Now it asks for pre-votes at once, and a follower takes that as the news, so no new message was

@@ -77,11 +77,12 @@ impl Experience {
         }
     }
 
-    /// Whether no verifier has answered for longer than any keeps a proof in its queue. That is an
-    /// outage, which more patience does not help, and whose length says nothing about queues.
+    /// Whether verifiers that were prompt have all been silent for longer than any keeps a proof in
+    /// its queue. That is an outage, which more patience does not help, and whose length says nothing
+    /// about queues. Verifiers that were slow already may just be dropping proofs.
     pub fn is_cut_off(&self, now: Moment) -> bool {
-        let longest = Hearing::SHELF_LIFE.max(self.queueing());
-        self.unanswered_since.is_some_and(|since| now.since(since) > longest)
+        self.queueing() < Hearing::SHELF_LIFE
+            && self.unanswered_since.is_some_and(|since| now.since(since) > Hearing::SHELF_LIFE)
     }
 
     /// The patience that the verifiers' queues have lately earned.
@@ -173,7 +174,7 @@ impl Hearing {
         if let Some(&asked_at) = self.first_asked.get(&verdict.verifier)
             && self.accepted.is_empty()
         {
-            experience.first_verdict = now.since(asked_at).max(experience.first_verdict * 3 / 4);
+            experience.first_verdict = now.since(asked_at).max(experience.first_verdict * 7 / 8);
         }
         self.compare(now, verdict.verifier, experience);
         self.asked.remove(&verdict.verifier);
