@@ -231,11 +231,11 @@ impl Stretch {
     }
 }
 
-/// With two followers left, the leader proves as well.
+/// The leader stands in for the first follower that is missing.
 #[test]
 fn waits_and_costs_are_those_of_the_provers_that_are_up() -> Check {
     for (down, segments, cpu_ms, wait_ms) in
-        [(0, 4, 1450, 1000), (1, 3, 1300, 1100), (2, 3, 1300, 1100)]
+        [(0, 4, 1450, 1000), (1, 4, 1450, 1000), (2, 3, 1300, 1100)]
     {
         let mut steady = Steady::new()?;
         for &node in &steady.followers[..down] {
