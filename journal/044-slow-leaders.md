@@ -41,6 +41,9 @@ The first version ran on 46 virtual machines, with 8 shards at 25,000 payments a
 | of a shard, beside 8 busy loops | none, as it stayed within the margin | acknowledgement 16 to 26, once 42 |
 | of a shard, with a capped disk | none; see below | acknowledgement 92 to 123 |
 
+The capped disk was mended, and tried twice more: the lead moved each time, and acknowledgements had a p99 of 120, 96, 21 and then of 88, 93, 11. Both runs are in
+[slow-machines.jsonl](../docs/results/slow-machines.jsonl).
+
 ## Wrong guesses
 
 - That a disk could be judged by time alone. One sync in four taking up to 700 ms keeps a disk slow for most of the time, and an existing scenario says that such a

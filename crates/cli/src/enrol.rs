@@ -39,7 +39,7 @@ pub(crate) struct PrepareArgs {
     /// The ledger's folder, as `kedge init` made it
     #[arg(long, default_value = "ledger")]
     dir: PathBuf,
-    /// A new shard's five machines, each as HOST[:PORT][@ZONE]. It can be given many times
+    /// A new shard's five machines, each as `HOST[:PORT][@ZONE]`. It can be given many times
     #[arg(long, value_name = "A,B,C,D,E", value_parser = committee, required_unless_present = "verifier")]
     committee: Vec<[Address; SEATS]>,
     /// A new verifier's machine. It can be given many times

@@ -16,7 +16,7 @@ use crate::{
 pub(crate) struct Args {
     #[command(flatten)]
     place: Placement,
-    /// The new machine, as HOST[:PORT][@ZONE], if it does not take over the old address
+    /// The new machine, as `HOST[:PORT][@ZONE]`, if it does not take over the old address
     #[arg(long)]
     address: Option<Address>,
     /// Confirm that the old machine is powered off or destroyed, and will never run this node again
