@@ -47,6 +47,8 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(60);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 /// How long a member that the operator has named goes on asking for the lead.
 const CLAIM_LIFE: Duration = Duration::from_secs(5);
+/// The most that the factor may add to a cost. Where zones are far apart, it would hide a long delay.
+const MAX_ALLOWANCE: Duration = Duration::from_millis(40);
 
 pub(crate) struct Succession {
     seat: Seat,
@@ -453,7 +455,8 @@ impl Succession {
     }
 
     fn bar(&self, cost: Duration, margin: Duration) -> Duration {
-        cost.saturating_mul(self.settings.slow_factor.get().into()).saturating_add(margin)
+        let multiple = cost.saturating_mul(self.settings.slow_factor.get().into());
+        multiple.min(cost.saturating_add(MAX_ALLOWANCE)).saturating_add(margin)
     }
 
     fn margin(&self) -> Duration {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_ledger::{NodeId, testing::account};
 use kedge_service::Counter;
 
-use super::{Check, Committee, Plan, Run, committee};
+use super::{Check, Committee, Plan, Run, committee, traffic::Traffic};
 use crate::sim::agenda::{millis, seconds};
 
 fn both_kinds() -> [Committee; 2] {
@@ -101,7 +101,7 @@ impl Run {
 #[test]
 fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown() -> Check {
     for (stricken, ailment) in both_kinds().into_iter().flat_map(|it| AILMENTS.map(|a| (it, a))) {
-        // The main shard's few syncs wait too little for a rate limiter to exceed the margin.
+        // Its few syncs may wait too little to move the lead, so the next test goes by the credits.
         if matches!((stricken, ailment), (Committee::Main, Ailment::Throttle)) {
             continue;
         }
@@ -113,6 +113,22 @@ fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown() -> 
         assert_ne!(run.leader(stricken)?, leader);
         assert_eq!(run.count(Counter::SubmissionsUnknown), 0, "{leader} with {ailment:?}");
         run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_main_leader_with_a_throttled_disk_leaves_credits_within_a_twentieth_of_calm() -> Check {
+    for segments in [1, 4] {
+        let mut traffic = Traffic::new(segments, |_| ())?;
+        let calm = traffic.measure()?;
+        let leader = traffic.run.leader(Committee::Main)?;
+        traffic.run.afflict(leader, Ailment::Throttle);
+        traffic.go_on(seconds(3))?;
+        let later = traffic.measure()?;
+        println!("{segments}: {later:?} against {calm:?}");
+        assert!(later.p99 <= calm.p99 * 105 / 100);
+        traffic.finish()?;
     }
     Ok(())
 }
@@ -204,8 +220,7 @@ fn distant_zones_move_no_lead_and_hide_no_slow_leader() -> Check {
         run.spread(committee(0), leader, round_trips_ms);
         run.spread(Committee::Main, follower, round_trips_ms);
         assert_eq!(run.elections_within(seconds(20))?, 0, "{round_trips_ms:?}");
-        // A delay must double the followers' round trip, which takes more where that is 60 ms.
-        (0..round_trips_ms[0] / 30).for_each(|_| run.afflict(leader, Ailment::Delay));
+        run.afflict(leader, Ailment::Delay);
         assert_eq!(run.elections_within(seconds(10))?, 1, "{round_trips_ms:?}");
         run.finish()?;
     }
