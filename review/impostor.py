@@ -17,7 +17,10 @@ from .ledger import committee_of
 
 HELLO_BYTES = 2 + 32 + 8 + 1
 #: A frame is its length, a version, and the index of one of these.
-KINDS = ["committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor"]
+KINDS = [
+    "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
+    "probe",
+]  # fmt: skip
 REPLICATION = KINDS[:2]
 #: In a frame for a shard, the next byte is the index of one of these.
 SHARD_KINDS = [
