@@ -54,7 +54,8 @@ The capped disk was mended, and tried twice more: the lead moved each time, and 
 - That an idle committee's one probe a second was enough to give the lead back. A member that lost 5% of its packets looked sound for five seconds, and there were three
   elections where one was due. Everybody now probes 40 times a second while a follower is being considered.
 - That a factor alone would do. Where zones are 60 ms apart, a delay of 100 ms does not double the round trip, and the lead stayed. The scenario was first given
-  200 ms instead, which an independent review rightly refused. It has 100 ms again, and the factor now allows at most 40 ms.
+  200 ms instead, which an independent review rightly refused. It has 100 ms again, and 40 ms more than the followers now suffice. That must leave the
+  disk out: when it did not, the lead moved among four equally slow disks, and an older scenario failed.
 - That probing a disk is free. A member that is short of disk must write nothing, and three scenarios said so.
 
 ## Not done

@@ -47,8 +47,8 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(60);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 /// How long a member that the operator has named goes on asking for the lead.
 const CLAIM_LIFE: Duration = Duration::from_secs(5);
-/// The most that the factor may add to a cost. Where zones are far apart, it would hide a long delay.
-const MAX_ALLOWANCE: Duration = Duration::from_millis(40);
+/// How much further away than its followers a leader may be, besides the margin.
+const MAX_DETOUR: Duration = Duration::from_millis(40);
 
 pub(crate) struct Succession {
     seat: Seat,
@@ -384,7 +384,10 @@ impl Succession {
             own_lowest_without_disk: without_disk,
             highest: costs,
         };
-        let holds = |it: &Suspicion| self.is_slow(it.own_lowest, typical(&it.highest));
+        let holds = |it: &Suspicion| {
+            let other = typical(&it.highest);
+            self.is_slow(it.own_lowest, other) || self.is_far(it.own_lowest_without_disk, other)
+        };
         extended.into_iter().chain([fresh]).find(holds)
     }
 
@@ -403,7 +406,8 @@ impl Succession {
         }
         self.best_ranked(now, committee, |seat, _| {
             let cost = highest[seat.index()];
-            self.is_slow(own_lowest, cost) && self.is_fast(cost, typical(&highest))
+            (self.is_slow(own_lowest, cost) || self.is_far(own_lowest_without_disk, cost))
+                && self.is_fast(cost, typical(&highest))
         })
     }
 
@@ -448,6 +452,11 @@ impl Succession {
         other.is_some_and(|other| cost > self.bar(other, self.margin()))
     }
 
+    /// Where zones are far apart, the factor would hide a long delay. Disks are too uneven for this rule.
+    fn is_far(&self, without_disk: Duration, other: Option<Duration>) -> bool {
+        other.is_some_and(|other| without_disk.saturating_sub(other) > MAX_DETOUR + self.margin())
+    }
+
     /// Half of the margin keeps a successor clear of being found slow.
     fn is_fast(&self, cost: Option<Duration>, other: Option<Duration>) -> bool {
         let is_under = |(cost, other)| cost < self.bar(other, self.margin() / 2);
@@ -455,8 +464,7 @@ impl Succession {
     }
 
     fn bar(&self, cost: Duration, margin: Duration) -> Duration {
-        let multiple = cost.saturating_mul(self.settings.slow_factor.get().into());
-        multiple.min(cost.saturating_add(MAX_ALLOWANCE)).saturating_add(margin)
+        cost.saturating_mul(self.settings.slow_factor.get().into()).saturating_add(margin)
     }
 
     fn margin(&self) -> Duration {
