@@ -48,7 +48,7 @@ Cutting spends CPU to save time. The first rule was to prove whole for 4 s after
   to guard against a liar. In the simulator, a member that always sends bad segments spoils 8 blocks of 598.
 
 The price of cutting for longer shows on one machine that is short of CPU: there the [hot merchant's tail](../docs/overload.md#with-and-without-segments) is mostly longer than with whole proofs.
-On separate machines, segments were ahead at every rate up to an overload, in which a quarter of the blocks were proved whole.
+On separate machines, segments were ahead at every rate up to an overload, in which a fifth of the blocks were proved whole.
 
 ## The rest of the wait
 
