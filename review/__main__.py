@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from pathlib import Path
 
-from . import doctor, report, runbook, subjects
+from . import disks, doctor, provers, report, runbook, subjects
 from .api import Api, Record, load, until
 from .attacks import Attacks
 from .checker import Checker
@@ -92,6 +92,9 @@ def torment(flags, faults):
         event()
     moves.back_and_forth(1, 1 if flags.quick else 4)
     runbook.vouch(faults, random.randrange(2))
+    if not flags.quick:
+        with ThreadPoolExecutor(2) as threads:
+            list(threads.map(lambda shard: provers.torment(faults, shard, 2), range(2)))
     if not (flags.quick or flags.pruned):
         runbook.vouch(faults, "main")
         for committee in (random.randrange(2), "main"):
@@ -99,6 +102,11 @@ def torment(flags, faults):
             # The rounds leave it to chance which kind of committee meets the liars.
             faults.strike(faults.liars, committee, ledger.status()[committee])
             faults.heal()
+            if not flags.dev:
+                with faults.operating():
+                    disks.gone_back(faults, committee, is_empty=True)
+                    disks.gone_back(faults, committee, is_empty=False)
+                disks.full(faults, committee)
 
 
 def exercise(flags, ledger):
@@ -112,10 +120,13 @@ def exercise(flags, ledger):
     until((flags.dir / "started").exists, "the clients")
     with ThreadPoolExecutor(3) as threads:
         shipped = [threads.submit(it, ledger, api.record, over)
-                   for it in (subjects.python_client, payouts)]  # fmt: skip
+                   for it in (subjects.python_client, subjects.identical_commands, payouts)]  # fmt: skip
         try:
             if not flags.pruned:
-                Attacks(faults).run(forgeries=30 if flags.quick else 2000)
+                attacks = Attacks(faults)
+                attacks.run(forgeries=30 if flags.quick else 2000)
+                if not flags.quick:
+                    attacks.crowd_of_readers()
             torment(flags, faults)
         finally:
             over.set()
@@ -133,7 +144,7 @@ def run(flags):
     flags.dev, flags.doctor = flags.dev or flags.quick, flags.doctor or flags.quick
     if not flags.dev and "REVIEW_NAMESPACE" not in os.environ:
         os.environ["REVIEW_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
     is_sound = run_ledger(copy(flags))
     if not (flags.quick or flags.pruned):
         # Pruning would hide what the first run looks at, so it has a ledger of its own.
@@ -151,6 +162,7 @@ def run_ledger(flags):
     ledger = (DevLedger if flags.dev else NetworkedLedger)(flags.kedge, folder)
     if flags.pruned:
         ledger.settings["store"], flags.doctor = {"archive_segment_heights": 8}, False
+        ledger.settings["proof"] = ledger.settings["proof"] | {"segments": 1}
     try:
         ledger.open(2)
         exercise(flags, ledger)

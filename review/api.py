@@ -164,11 +164,11 @@ class Api:
 
         return until(attempt, path)
 
-    def pay(self, key, orders, wait_for="acknowledged", timeout_ms=2000, **options):
+    def pay(self, key, orders, wait_for="acknowledged", timeout_ms=2000, call="pay", **options):
         body = sign(self.ledger_id, key, "orders", orders)
         body |= {"wait_for": wait_for, "timeout_ms": timeout_ms}
         options = {"timeout": timeout_ms / 1000 + 1, **options}
-        return self.call("pay", "/payments", body, orders=orders, **options)
+        return self.call(call, "/payments", body, orders=orders, **options)
 
     def cancel(self, key, order):
         body = sign(self.ledger_id, key, "orders", [order])

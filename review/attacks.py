@@ -9,7 +9,7 @@ import socket
 import ssl
 import struct
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from copy import copy
 
 from . import impostor
@@ -246,6 +246,35 @@ class Attacks:
         }.items():
             heard = until(lambda: hello_to(member, then), "a hello")
             self.expect(ledger_id in heard, "attack", f"{what} must end a link")
+
+    def crowd_of_readers(self):
+        """Tokens that can only read take every stream of a member, and a payer misses nothing.
+
+        The limit is lowered, since unread streams are closed before 1,024 can be opened.
+        """
+        self.ledger.stop(node := "shard-0-0")
+        self.ledger.start(node, "--set", "gateway.streams=64")
+        self.ledger.wait(node)
+        path = f"/v1/shards/0/feed/events?from={self.ledger.status()[0]['sealed']}.0"
+        tokens = [self.token("read", it) for it in range(1000, 1008)]
+
+        def follow(token):
+            connection = streams.enter_context(closing(self.api.connect(node, 60)))
+            connection.request("GET", path, headers=self.api.headers(token))
+            return streams.enter_context(connection.getresponse()).status == 200
+
+        with ExitStack() as streams:
+            for nonce in range(1, 6):
+                for token in tokens:
+                    is_full = not all(follow(token) for _ in range(256))
+                    self.expect(is_full, "readers", "their streams must have a limit")
+                self.expect(follow(None), "readers", "a payer must still get a stream")
+                orders = [transfer(ATTACKED, nonce, BANK, 1)]
+                read = self.api.call("account", "/accounts/0", account=0, node=node)
+                for it in (read, self.api.pay(self.key, orders, node=node)):
+                    is_served = (it["reply"] or {}).get("reason") != "queue_full"
+                    self.expect(is_served, "readers", "a payer must still have room", it["reply"])
+                self.api.settle(self.key, orders, node=node)
 
     def large_and_slow(self):
         """Each is turned away or hung up on, and meanwhile the node answers others."""

@@ -22,6 +22,12 @@ EXCUSES = {
 MAX_VERIFIED = 300
 #: The fields of a record that are not in its claim.
 UNPROVED = ("shard", "place", "time_us", "anchored_height")
+#: The states that do not say that the order took its nonce.
+UNSETTLED = {"conflict", "not_kept", "unknown"}
+
+
+def unsalted(entry):
+    return entry["orders"][:1] if entry["call"] == "salted" else entry["orders"]
 
 
 def state_of(fact):
@@ -65,10 +71,12 @@ class Checker:
         self.check_orders()
         self.pruning = Pruning(self)
         self.check_refusals()
+        self.check_replays()
+        self.check_salts()
         self.check_outages()
         self.check_revocations()
-        notes = [it for call in ("audit", "restored", "claim") for it in self.calls[call]]
-        for it in self.answers + notes:
+        notes = ("audit", "restored", "claim", "commands")
+        for it in self.answers + [it for call in notes for it in self.calls[call]]:
             getattr(self, "on_" + it["call"].replace(" ", "_"))(it, it["reply"])
         return self
 
@@ -136,11 +144,11 @@ class Checker:
     def check_orders(self):
         """All that took effect was signed, and was sent by a call that was not refused."""
         self.first_sent = {}
-        for entry in self.calls["pay"] + self.calls["cancel"]:
+        for entry in self.writes():
             if entry["outcome"] in ("answered", "unknown"):
-                for it in map(encode, entry["orders"]):
+                for it in map(encode, unsalted(entry)):
                     self.first_sent[it] = min(self.first_sent.get(it, inf), entry["began"])
-        others = {0, *(it["payer"] for it in self.calls["claim"])}
+        others = {0, *(it["payer"] for it in self.calls["claim"] + self.calls["commands"])}
         self.by_reference = defaultdict(list)
         for (payer, _), fact in self.books.orders.items():
             if payer in others:
@@ -148,6 +156,36 @@ class Checker:
             else:
                 is_due = self.sent_at(fact) < fact.known
                 self.require(is_due, "refusal", "refused or never sent, yet applied", fact.record)
+
+    def writes(self):
+        return self.calls["pay"] + self.calls["cancel"] + self.calls["salted"]
+
+    def check_replays(self):
+        """One answer at most says that it made an order take its nonce, and not after the fact."""
+        firsts = set()
+        for entry in self.writes():
+            for order, payment in zip(unsalted(entry), payments(entry)):
+                fact = self.books.orders.get((order["payer"], order["nonce"]))
+                if payment["state"] in UNSETTLED:
+                    self.require(not payment.get("replayed"), "replay", "of nothing", entry)
+                elif fact and order_of(fact.record) == order and not payment["replayed"]:
+                    is_first = fact not in firsts and entry["began"] < fact.known
+                    self.require(is_first, "replay", "a replay was called the first", entry)
+                    firsts.add(fact)
+
+    def check_salts(self):
+        """Of the batches that salt one transfer, exactly one is told that it is theirs."""
+        told = defaultdict(lambda: defaultdict(set))
+        for entry in self.calls["salted"]:
+            order, salt = entry["orders"]
+            states = {it["state"] for it in payments(entry)[:1]} - {"unknown"}
+            told[order["payer"], order["nonce"]][salt["reference"]] |= states
+        for order, batches in told.items():
+            winners = [it for it in batches.values() if it - UNSETTLED]
+            losers = [it for it in batches.values() if "conflict" in it]
+            is_right = len(winners) <= 1 and len(losers) < len(batches)
+            is_right &= not any("conflict" in it for it in winners)
+            self.require(is_right, "salt", "not exactly one batch paid", order, dict(batches))
 
     def sent_at(self, fact):
         return self.first_sent.get(encode(order_of(fact.record)), inf)
@@ -204,6 +242,14 @@ class Checker:
                 self.require(not is_poor, "spendable", "money could not be spent", fact.record)
 
     on_cancel = on_pay
+
+    def on_salted(self, entry, reply):
+        order, payment = entry["orders"][0], reply["payments"][0]
+        if payment["state"] == "not_kept":
+            self.pruning.judge_outcome(entry, order)
+        elif payment["state"] != "unknown":
+            fact = self.books.orders.get((order["payer"], order["nonce"]))
+            self.judge_payment(entry, payment, fact, payment["state"] != "conflict")
 
     def judge_payment(self, entry, payment, fact, is_its_own):
         about = entry["call"], entry["node"], entry["ended"], payment
@@ -333,6 +379,13 @@ class Checker:
         got = {account: rest for account, *rest in reply}
         wrong = {it: (due.get(it), got.get(it)) for it in due | got if due.get(it) != got.get(it)}
         self.require(not wrong, "restore", "accounts differ: (due, restored)", wrong)
+
+    def on_commands(self, entry, codes):
+        """Exit code 0 is a payment of its own, and 3 (not paid) and 4 (refused) are none."""
+        found = [state_of(it) for it in self.by_reference[entry["payer"], entry["reference"]]]
+        most = sum(it not in (3, 4) for it in codes)
+        is_right = codes.count(0) <= found.count("credited") <= most
+        self.require(is_right, "commands", f"they ended with {codes}, for {found}", entry)
 
     def on_claim(self, entry, told):
         """What a shipped client said of a payment, which it made under a reference of its own."""

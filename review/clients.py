@@ -18,7 +18,7 @@ from .api import cancellation, key_of, public, sign, states, transfer, until
 from .books import BUCKETS
 from .rpc import Rpc
 
-TREASURY, BANK, ATTACKED, LIBRARY, PAYROLL = range(5)
+TREASURY, BANK, ATTACKED, LIBRARY, PAYROLL, SALTED, TILL = range(7)
 MERCHANT, FLOODERS = 7, [8, 9]
 WALLETS = [*range(100, 112), 4196, 4197]
 #: One owner signs for all these at once. They start on one shard, and moves part them.
@@ -32,7 +32,7 @@ NEWCOMERS, NOBODY = 5000, 1_000_000
 CROWD = 4000
 #: These pay over gRPC, and trade with the crowd.
 CALLERS, STREAMER = [120, 121, 122], 123
-RICH = [STREAMER, CROWD, ATTACKED, LIBRARY, PAYROLL, *FLOODERS]
+RICH = [STREAMER, CROWD, ATTACKED, LIBRARY, PAYROLL, SALTED, TILL, *FLOODERS]
 FUNDS = {
     **dict.fromkeys(RICH, 10**7),
     **dict.fromkeys(WALLETS + CUSTODY + CALLERS, 3000),
@@ -86,7 +86,7 @@ class Clients:
     def roles(self):
         api, rpc, payees = self.api, self.rpc, WALLETS + CUSTODY
         roles = [partial(self.payer, api, it, payees) for it in [CUSTODY, *zip(WALLETS)]]
-        roles += [self.opener, self.haunter, partial(self.follower, api)]
+        roles += [self.opener, self.haunter, self.salter, partial(self.follower, api)]
         roles += [partial(self.flooder, it) for it in FLOODERS]
         roles += [partial(self.ring, it) for it in RINGS] + [self.reader] * 4
         payees = self.busy + CALLERS * 10
@@ -185,6 +185,26 @@ class Clients:
             self.rpc.pay_stream(key_of(STREAMER), orders)
             self.rpc.settle(key_of(STREAMER), orders)
             self.nonces[STREAMER] = nonces.stop
+
+    def salter(self):
+        """Three callers sign one transfer, each with a salt of its own, and ask until they know."""
+
+        def insist(batch):
+            api, key = random.choice([self.api, self.rpc]), key_of(SALTED)
+
+            def attempt():
+                entry = api.pay(key, batch, timeout_ms=random.choice([1, 2000]), call="salted")
+                return states(entry)[:1] not in ([], ["unknown"])
+
+            for _ in range(2):
+                until(attempt, "a salted batch")
+
+        with ThreadPoolExecutor(3) as threads:
+            while self.going(0.05):
+                order = transfer(SALTED, self.nonces[SALTED], random.choice(WALLETS), 1)
+                salts = [transfer(SALTED, order["nonce"], SALTED, 1) for _ in range(3)]
+                list(threads.map(insist, [[order, it] for it in salts]))
+                self.nonces[SALTED] += 1
 
     def ring(self, ring):
         holder = ring[0]

@@ -182,6 +182,24 @@ def a_client_calls_a_payment_refused(entries):
     )
 
 
+@breaks("commands")
+def two_commands_claim_one_payment(entries):
+    reference = funding(entries)["orders"][0]["reference"]
+    entries.append({"call": "commands", "payer": BANK, "reference": reference, "reply": [0, 0]})
+
+
+@breaks("replay")
+def two_answers_are_the_first(entries):
+    funding(entries)["reply"]["payments"][0]["replayed"] = False
+    entries.append(funding(entries))
+
+
+@breaks("salt")
+def two_salted_batches_win(entries):
+    order, *salts = (entry := funding(entries))["orders"][:3]
+    entries += [entry | {"call": "salted", "orders": [order, it]} for it in salts]
+
+
 @breaks("P4")
 def another_supply_is_described(entries):
     answers(entries, "ledger")[0]["reply"]["supply"] = "1"

@@ -16,7 +16,13 @@ from contextlib import contextmanager
 from . import clients, impostor
 from .api import until
 from .books import BUCKETS
-from .ledger import NetworkedLedger, committee_of, is_running, shell
+from .ledger import NetworkedLedger, committee_of, counters, is_running, shell
+
+#: These show which ways of proving and of recovering a run has reached.
+COUNTERS = [
+    "blocks_cut", "proofs_made", "proofs_rejected", "provers_silent", "provers_slow",
+    "gather_timeouts", "rollbacks_found", "leads_passed_for_disk",
+]  # fmt: skip
 
 
 def a_while():
@@ -76,6 +82,20 @@ class Faults:
                 status = [it.poll() for it in self.ledger.children if it.pid == pid]
                 raise RuntimeError(f"{node} ended by itself, with the status {status}")
         self.ledger.wait()
+        self.count()
+
+    def see_progress(self, committee):
+        """Waits until blocks that are yet to be sealed are anchored, which needs this committee."""
+        status, shard = self.ledger.status, 0 if committee == "main" else committee
+        sealed = until(lambda: status()[shard]["sealed"], "a shard's height")
+        until(lambda: (status()[shard]["anchored"] or 0) > sealed + 8, f"{committee} to go on")
+
+    def count(self):
+        """Counters start again with each process, so the report adds up each one's last."""
+        for committee in self.ledger.status().values():
+            for node, counts in counters(committee).items():
+                kept = {it: counts[it] for it in COUNTERS}
+                self.record.write("counters", process=self.ledger.pids[node], counts=kept)
 
     def start(self, *nodes):
         """A node must turn a revoked token away from its first answer on."""

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -33,6 +34,16 @@ def committee_of(node):
     """A shard's number, `main`, or `verifier`."""
     kind, number, *_ = node.split("-")
     return int(number) if kind == "shard" else kind
+
+
+def statuses(committee):
+    """What each member that answered `kedge status` said."""
+    return {it["name"]: it["status"] for it in committee["members"] if it["status"]}
+
+
+def counters(committee):
+    found = {node: Counter(it["counters"]) for node, it in statuses(committee).items()}
+    return defaultdict(Counter, found)
 
 
 def is_running(pid):
@@ -162,6 +173,8 @@ class NetworkedLedger(Ledger):
         self.subnet, self.bridge = f"10.99.{subnet}", f"bridge{subnet}"
         #: The process that holds each address's namespace, and each node's address.
         self.machines, self.hosts = {}, {}
+        #: The operator's folder as it was before the ledger first started.
+        self.unused_copy = folder.with_name(f"{folder.name}-unused")
         shell("ip", "link", "set", "lo", "up")
         shell("ip", "link", "add", "name", self.bridge, "up", "type", "bridge")
         shell("ip", "address", "add", f"{self.subnet}.254/24", "dev", self.bridge)
@@ -194,6 +207,7 @@ class NetworkedLedger(Ledger):
         path = self.folder.with_suffix(".toml")
         path.write_text(topology(committees, self.settings))
         shell(self.kedge, *make, path, "--dir", self.folder)
+        shutil.copytree(self.folder, self.unused_copy)
         names = ["main", *(f"shard-{it}" for it in range(shards))]
         for name, hosts in zip(names, committees):
             for seat, host in enumerate(hosts):

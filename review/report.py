@@ -11,21 +11,34 @@ FLOORS = {
         "P1",
         "bytes",
         "clients",
+        "commands",
         "evidence",
         "feed",
+        "replay",
+        "salt",
         "spendable",
         "statement",
         "token",
     ],
     "over_grpc": ["account", "balances", "cancel", "events", "open", "pay", "payment"],
     "operator": ["audit", "revoked", "large bucket adopted"],
+    "counters": ["blocks_cut", "provers_silent"],
+    "faults": [
+        f"{who} {what} in a segment"
+        for who in ("gatherer", "prover")
+        for what in ("killed", "paused")
+    ],
     "forged": [
         *(f"{it}, altered" for it in ("endorsement", "prove", "pulse", "segment", "receipts")),
         *(f"{it}, altered" for it in ("main", "verifier", "newest anchor")),
         "committee, from outside",
     ],
 }
-PRUNED_FLOORS = {"records": ["adopted"], "reasons": ["not_kept", "pruned"]}
+PRUNED_FLOORS = {
+    "records": ["adopted"],
+    "reasons": ["not_kept", "pruned"],
+    "faults": ["prover killed in a whole proof", "prover paused in a whole proof"],
+}
 
 
 def summary(checker):
@@ -36,6 +49,7 @@ def summary(checker):
         it["reply"].get("reason") for it in calls if it["outcome"] != "answered" and it["reply"]
     )
     adoptions = (it for feed in feeds for it in feed if it["kind"] == "adopted")
+    last_counts = {it["process"]: it["counts"] for it in checker.calls["counters"]}
     return {
         "calls": len(calls),
         "by_kind": Counter(it["call"] for it in calls),
@@ -51,6 +65,8 @@ def summary(checker):
             {it: len(checker.calls[it]) for it in ("audit", "revoked")}
             | {"large bucket adopted": sum(it.get("bucket") == CROWD for it in adoptions)}
         ),
+        "counters": sum(map(Counter, last_counts.values()), Counter()),
+        "exit_codes": Counter(str(it) for run in checker.calls["commands"] for it in run["reply"]),
         "forged": sum((Counter(it["counts"]) for it in checker.calls["forged"]), Counter()),
         "comparisons": checker.counts,
         "violations": Counter(f"{it[0]}: {it[1][:60]}" for it in checker.violations),

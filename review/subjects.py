@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .api import Api, Record, key_of, sign, transfer
-from .clients import BANK, LIBRARY, MERCHANT, NOBODY, PAYROLL, WALLETS
+from .clients import BANK, LIBRARY, MERCHANT, NOBODY, PAYROLL, TILL, WALLETS
 from .ledger import NetworkedLedger
 
 
@@ -38,6 +38,27 @@ def python_client(ledger, record, over):
             except kedge.ReadFailed:
                 told = "refused"
             record.write("claim", payer=LIBRARY, reference=reference.hex(), reply=str(told))
+
+
+def identical_commands(ledger, record, over):
+    """Three at once, with one reference. Each that says that it paid has paid by itself."""
+    key = key_file(ledger, TILL)
+    while not over.wait(0.3):
+        reference, payee = random.randbytes(16).hex(), random.choice([*WALLETS, NOBODY])
+        words = [
+            "pay",
+            TILL,
+            payee,
+            1,
+            "--reference",
+            reference,
+            "--key",
+            key,
+            "--wait",
+            "credited",
+        ]
+        runs = [ledger.begin(*words, "--timeout", random.choice([1, 5])) for _ in range(3)]
+        record.write("commands", payer=TILL, reference=reference, reply=[it.wait() for it in runs])
 
 
 def new_payouts(ledger):

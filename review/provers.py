@@ -1,0 +1,68 @@
+"""Provers and gatherers that are killed or paused while they burn a proof's cost."""
+
+import random
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from .ledger import SETTINGS, counters
+
+#: Long enough to aim at, and short enough that a leader still finds cutting worth while.
+COST_MS = 300
+
+
+def is_proving(pid):
+    with suppress(OSError):
+        return any("(prove) R" in it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/stat"))
+    return False
+
+
+def watch(ledger, shard):
+    """Whether blocks are being cut, and the followers, with the one that gathers most first."""
+    before = counters(ledger.status()[shard])
+    time.sleep(1)
+    after = counters(status := ledger.status()[shard])
+
+    def rise(node, name):
+        return after[node][name] - before[node][name]
+
+    followers = [it for it in ledger.members(shard) if it != status["leader"]]
+    followers.sort(key=lambda it: -rise(it, "proofs_made"))
+    return any(rise(it, "blocks_cut") > 0 for it in ledger.members(shard)), followers
+
+
+def interrupt(faults, shard, is_gatherer, is_killed):
+    """The fault's name says what it was seen to hit, so that a run of misses does not count."""
+    ledger = faults.ledger
+    for _ in range(10 if ledger.settings["proof"]["segments"] > 1 else 1):
+        is_cut, followers = watch(ledger, shard)
+        if is_cut:
+            break
+    victim = followers[0] if is_gatherer else random.choice(followers[1:])
+    end = time.monotonic() + 3
+    while not (is_hit := is_proving(ledger.pids[victim])) and time.monotonic() < end:
+        time.sleep(0.005)
+    if is_killed:
+        ledger.stop(victim)
+    else:
+        ledger.send(victim, signal.SIGSTOP)
+    who = "gatherer" if is_gatherer and is_cut else "prover"
+    when = "while idle" if not is_hit else "in a segment" if is_cut else "in a whole proof"
+    faults.note(f"{who} {'killed' if is_killed else 'paused'} {when}", victim)
+    time.sleep(random.uniform(0.2, 2))
+    if is_killed:
+        faults.start(victim)
+    else:
+        ledger.send(victim, signal.SIGCONT)
+    ledger.wait(victim)
+
+
+def torment(faults, shard, rounds):
+    for _ in range(rounds):
+        for is_gatherer in (True, False):
+            for is_killed in (False, True):
+                faults.ledger.insist("proof-cost", COST_MS, "--shard", shard)
+                interrupt(faults, shard, is_gatherer, is_killed)
+    faults.ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"], "--shard", shard)
+    faults.heal()
