@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from pathlib import Path
 
-from . import disks, doctor, provers, report, runbook, subjects
+from . import disks, doctor, provers, report, runbook, seats, subjects
 from .api import Api, Record, load, until
 from .attacks import Attacks
 from .checker import Checker
@@ -106,6 +106,8 @@ def torment(flags, faults):
                 with faults.operating():
                     disks.gone_back(faults, committee, is_empty=True)
                     disks.gone_back(faults, committee, is_empty=False)
+                    for story in (seats.three_go_on, seats.old_excuses, seats.the_price):
+                        story(faults, committee)
                 disks.full(faults, committee)
 
 

@@ -21,7 +21,7 @@ from .ledger import NetworkedLedger, committee_of, counters, is_running, shell
 #: These show which ways of proving and of recovering a run has reached.
 COUNTERS = [
     "blocks_cut", "proofs_made", "proofs_rejected", "provers_silent", "provers_slow",
-    "gather_timeouts", "rollbacks_found", "leads_passed_for_disk",
+    "gather_timeouts", "rollbacks_found", "leads_passed_for_disk", "seatings",
 ]  # fmt: skip
 
 
