@@ -102,6 +102,7 @@ def torment(flags, faults):
             # The rounds leave it to chance which kind of committee meets the liars.
             faults.strike(faults.liars, committee, ledger.status()[committee])
             faults.heal()
+            runbook.drain(faults, committee)
             if not flags.dev:
                 with faults.operating():
                     disks.gone_back(faults, committee, is_empty=True)

@@ -21,7 +21,8 @@ from .ledger import NetworkedLedger, committee_of, counters, is_running, shell
 #: These show which ways of proving and of recovering a run has reached.
 COUNTERS = [
     "blocks_cut", "proofs_made", "proofs_rejected", "provers_silent", "provers_slow",
-    "gather_timeouts", "rollbacks_found", "leads_passed_for_disk", "seatings",
+    "gather_timeouts", "rollbacks_found", "seatings", "leads_passed_for_disk",
+    "leads_passed_for_speed", "leads_passed_for_placement",
 ]  # fmt: skip
 
 
@@ -57,10 +58,11 @@ class Faults:
 
     @contextmanager
     def operating(self):
-        """Meanwhile one operator makes small moves, revokes and audits. Another moves the crowd."""
+        """One operator makes small moves, revokes and audits. Others move the crowd, and leads."""
         shards, over = len(self.ledger.status()) - 1, threading.Event()
-        with ThreadPoolExecutor(2) as threads:
+        with ThreadPoolExecutor(3) as threads:
             operators = [threads.submit(it, shards, over) for it in (self.operate, self.herd)]
+            operators.append(threads.submit(self.move_leads, over))
             try:
                 yield
             finally:
@@ -134,6 +136,12 @@ class Faults:
                 while command.poll() is None:
                     if over.wait(0.1):
                         command.kill()
+
+    def move_leads(self, over):
+        while not over.wait(random.uniform(1, 4)):
+            node = random.choice([it for it in self.ledger.argv if committee_of(it) != "verifier"])
+            self.note("lead", node)
+            self.ledger.cli("lead", node, "--timeout", 2)
 
     def home(self, account):
         return self.api.read(None, "/ledger")["bucket_shards"][account % BUCKETS]

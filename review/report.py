@@ -22,7 +22,7 @@ FLOORS = {
     ],
     "over_grpc": ["account", "balances", "cancel", "events", "open", "pay", "payment"],
     "operator": ["audit", "revoked", "large bucket adopted"],
-    "counters": ["blocks_cut", "provers_silent"],
+    "counters": ["blocks_cut", "provers_silent", "seatings", "leads_passed_for_placement"],
     "faults": [
         f"{who} {what} in a segment"
         for who in ("gatherer", "prover")
@@ -30,7 +30,7 @@ FLOORS = {
     ],
     "forged": [
         *(f"{it}, altered" for it in ("endorsement", "prove", "pulse", "segment", "receipts")),
-        *(f"{it}, altered" for it in ("main", "verifier", "newest anchor")),
+        *(f"{it}, altered" for it in ("main", "verifier", "newest anchor", "probe")),
         "committee, from outside",
     ],
 }

@@ -84,6 +84,20 @@ def vouch(faults, committee):
     faults.heal()
 
 
+def drain(faults, committee):
+    """The lead goes to each member in turn, and then two leaders in a row are drained."""
+    faults.note("lead and drain", committee)
+    ledger, drained = faults.ledger, []
+    for it in ledger.members(committee):
+        ledger.insist("lead", it)
+    for _ in range(2):
+        drained.append(until(lambda: ledger.status()[committee]["leader"], "a leader"))
+        ledger.insist("drain", drained[-1])
+        faults.see_progress(committee)
+    for it in drained:
+        ledger.insist("drain", it, "--undo")
+
+
 def retain(faults, blocks):
     """Gives every shard's members a retention, and restarts them in turn."""
     faults.note("retention", blocks)
