@@ -4,7 +4,8 @@ The simulator and the fault runner were written beside the ledger, share its cli
 misunderstandings. Neither had put the HTTP API through faults. So a reviewer who had written none of the code
 listed what the documents promise, and wrote [a client and a checker](../review/README.md) from them, the
 schemas and `--help`. Of the code, only the messages between nodes and their framing were read first, to forge them.
-A second such reviewer made the list again, and added the rows from `retention` on.
+A second such reviewer made the list again, and added the rows from `retention` to `bytes`. A third added those from `replay` on, and read the code
+of the messages, of the check for old disks, of cutting blocks and of `kedge bootstrap` to aim them.
 
 ## What is promised, and how each is tried
 
@@ -37,8 +38,17 @@ The first column is the name that a violation is reported under. "The books" are
 | replace | Two lost machines can be replaced, also in the main shard, and three current disks can be vouched for. Until then nothing is done. `kedge replace` refuses a node that answers. | The runbook's steps, under P1 to P3. The three must go on by themselves. |
 | owner | A large bucket arrives whole, though it is in use while it is copied. | One of 70,000 accounts is moved, also to an idle shard. At a chosen parcel, members of both sides are killed, paused, or given empty or old disks, and the operator may give up. Owners must stay, and in the end every account is read, under P8. |
 | bytes | [Evidence](../docs/evidence.md) can be checked without Kedge's code. | A checker written from that page must find the books' record or balance in each piece, at its place and height, and reject each forgery. |
+| replay | At most one answer says that it made an order take its nonce. | No order has two such answers, nor one to a call that began after anybody had seen the order. |
+| salt | A salted transfer is acknowledged only to the batch that took the nonce. | Three callers salt one transfer, and each asks until it has been answered twice. One wins, and no salt executes. |
+| commands | Each `kedge pay` that picks its nonce is a payment of its own, and exits 0 only if it was made. | Three identical commands run at once, and their exit codes are held against the books. |
+| bootstrap | Five empty or old disks serve nobody, even after a restart or a second `kedge bootstrap`. | All five must raise the alarm, under P1 to P3 and P7. Then the true disks are put back. |
+| readers | `read` tokens cannot take what a payment needs. | Eight of them take all of a member's streams. A payer must still get a stream, a read and a payment there. |
+| P1, heals | A full disk refuses orders, and the committee resumes by itself. | On file systems of their own, two disks fill to the last byte, and then three go below their reserve. |
+| P3, heals | A lost prover or gatherer costs only time, in segments or in whole proofs. | Each is killed or paused while its proving thread runs. The gatherer is taken to be the follower that has just gathered most. |
+| P3, heals | Three members go on without two that are excused, and excusing loses nothing. | The three restart, two of them empty. Two disks go back to when seats were excused. A third dies before the excused return. |
+| P3, heals | Moving a lead or draining a member loses nothing. | Leads are moved all through the rounds of faults, and leaders are drained. |
 
-All of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address. Some clients
+Most of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address. Some clients
 use gRPC, with its two streams, and their answers are held to the same rules.
 
 **The attacks.** Every call with no token, a short one, another ledger's and a revoked one; each write with too
@@ -54,7 +64,7 @@ A general checker searches for an order that explains the answers. That is expon
 heights, tickets or cursors. Kedge publishes its order, so this checker takes the feeds as a claim, holds them to
 the rules and to what was signed, and then holds every answer to them. It was not built both ways.
 
-**It can fail.** `--doctor` falsifies a sound record in 36 ways (22 in the runs up to 5fb9e67, and 35 at 0eb0138), and each must be caught by the rule that it is
+**It can fail.** `--doctor` falsifies a sound record in 39 ways (22 in the runs up to 5fb9e67, and 35 at 0eb0138), and each must be caught by the rule that it is
 meant for. Once, by a temporary edit, all five members of a shard were given disks that were 0.15 s old, which no
 promise covers. It reported 50 records taken back, and four other rules broken.
 
