@@ -171,6 +171,15 @@ Both are now closed in `review/pruning.py`, the first with a falsified record of
 The simulator's tests are no weaker for f985dfb, 589e4e9 or c45829d. The first still forges every record that a liar
 sends whole, though most often in its accounts if it has any. The second makes a scenario stricter, and the third adds one.
 
+### With segments and excused seats
+
+[These runs](../docs/fault-testing.md#the-latest-check) found no broken promise. Three of the new checks were wrong when first tried, and were mended:
+
+- Readers never reached the limit of 1,024 streams, because unread ones are closed sooner than that many can be opened. The member now has a limit of 64.
+- `kedge excuse` refuses a member that is cut off from its colleagues and still answers the operator. It is now paused meanwhile.
+- `kedge bootstrap` twice exited 0 beside a wiped main shard, which stayed down. It had written to the old copy of the operator's folder in an
+  earlier attempt. Each attempt now has a fresh copy. But the command can still say that all is well in the moment before empty members have held their roll call.
+
 ## What was found
 
 **No wrong answer from the ledger, and no attack that worked.**
