@@ -50,7 +50,8 @@ def encode(item):
 
 def sign(ledger_id, key, name, items):
     """The request for `items`, whose name is `orders` or `openings`."""
-    head = f"kedge/{name}\0".encode() + bytes.fromhex(ledger_id) + struct.pack("<BI", 1, len(items))
+    kind = f"kedge/{name}".encode()
+    head = bytes([len(kind)]) + kind + bytes.fromhex(ledger_id) + struct.pack("<BI", 1, len(items))
     signature = key.sign(head + b"".join(map(encode, items)))
     return {name: items, "signer": public(key), "signature": signature.hex()}
 

@@ -132,7 +132,7 @@ def shown(genesis, evidence, is_balance):
     for _ in range(3):
         require(last < (last := reader.number(1, 5)))
         key = Ed25519PublicKey.from_public_bytes(genesis[65 + 32 * last :][:32])
-        key.verify(reader.take(64), b"kedge/main-block\0" + ledger_id + VERSION + main)
+        key.verify(reader.take(64), b"\x10kedge/main-block" + ledger_id + VERSION + main)
     require(reader.offset == len(evidence))
     state = Reader(header[64:])
     return {

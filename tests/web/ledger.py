@@ -99,7 +99,8 @@ class Ledger:
         return self.call("POST", path, json=body, **options)
 
     def sign(self, key, name, items):
-        head = b"kedge/" + name + b"\0" + self.id + struct.pack("<BI", 1, len(items))
+        kind = b"kedge/" + name
+        head = bytes([len(kind)]) + kind + self.id + struct.pack("<BI", 1, len(items))
         signature = key.sign(head + b"".join(items))
         return {"signer": key.public_key().public_bytes_raw().hex(), "signature": signature.hex()}
 

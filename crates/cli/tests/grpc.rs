@@ -46,7 +46,8 @@ impl Integrator {
     }
 
     fn sign(&self, key: &SigningKey, name: &str, item: &[u8]) -> Vec<u8> {
-        let bytes = [name.as_bytes(), &[0], &self.ledger_id, &[1], &1u32.to_le_bytes(), item];
+        let name = [&[name.len() as u8], name.as_bytes()].concat();
+        let bytes = [&name[..], &self.ledger_id, &[1], &1u32.to_le_bytes(), item];
         key.sign(&bytes.concat()).to_bytes().into()
     }
 

@@ -59,7 +59,7 @@ fn a_signature_covers_these_bytes() {
         &[8, 0, 0, 0, 0, 0, 0, 0], // nonce
     ];
     assert_eq!(orders.encode(), encoding.concat());
-    let signed = [b"kedge/orders\0", &ledger.0.0[..], &encoding.concat()].concat();
+    let signed = [b"\x0ckedge/orders", &ledger.0.0[..], &encoding.concat()].concat();
     assert_eq!(signing_bytes(ledger, &orders), signed);
 }
 

@@ -1,19 +1,15 @@
-//! Ed25519 keys and signatures, by the ZIP-215 rules on every path.
-//!
-//! Under those rules a signature is valid alone exactly when it is valid in a batch, so members
-//! and verifiers agree however each of them happens to group its work.
+//! Ed25519 keys and signatures.
 
-use std::{collections::BTreeSet, str::FromStr};
+use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt, FixedSize};
+use commonware_cryptography_curve25519::signing::SigningKey;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use derive_more::{Debug, Display};
-use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use kedge_merkle::Tag;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 
-use crate::{AccountId, Format, LedgerId, format};
+use crate::{AccountId, Format, LedgerId, SignatureBatch, format};
 
 /// Who may sign.
 #[derive(
@@ -68,7 +64,7 @@ pub struct SecretKey(SigningKey);
 impl SecretKey {
     /// The key with this RFC 8032 seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        Self(from_bytes(&seed))
     }
 
     /// The key of `account` in a ledger for trials, whose keys all follow from one seed.
@@ -79,22 +75,44 @@ impl SecretKey {
 
     /// The key that checks this one's signatures.
     pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.0).into())
+        PublicKey(to_bytes(&self.0.verifying_key()))
     }
 
     /// Signs `value`, for one ledger only.
-    pub fn sign(&self, ledger: LedgerId, value: &impl Format) -> Signature {
-        Signature(self.0.sign(&signing_bytes(ledger, value)).to_bytes())
+    pub fn sign<T: Format>(&self, ledger: LedgerId, value: &T) -> Signature {
+        let message = write_message(Vec::with_capacity(128), ledger, value);
+        Signature(to_bytes(&self.0.sign(T::NAME.as_bytes(), &message)))
     }
 }
 
-/// What a signature covers: the format's name, a zero, the ledger's id, and the encoding.
+/// What a signature covers: the length of the format's name in one byte, that name, the ledger's
+/// id, and the encoding.
 pub fn signing_bytes<T: Format>(ledger: LedgerId, value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
-    bytes.extend_from_slice(T::NAME.as_bytes());
-    bytes.push(0);
+    write_message(write_name(Vec::new(), T::NAME), ledger, value)
+}
+
+/// Appends the first part of the [`signing_bytes`], which the signing library calls a namespace.
+pub(crate) fn write_name(mut bytes: Vec<u8>, name: &str) -> Vec<u8> {
+    bytes.push(name.len() as u8);
+    bytes.extend_from_slice(name.as_bytes());
+    bytes
+}
+
+/// Appends the rest of the [`signing_bytes`].
+pub(crate) fn write_message(mut bytes: Vec<u8>, ledger: LedgerId, value: &impl Format) -> Vec<u8> {
     bytes.extend_from_slice(&ledger.0.0);
     format::write(bytes, value)
+}
+
+/// A key or a signature as the signing library's type, which takes any bytes of the right length.
+pub(crate) fn from_bytes<T: DecodeExt<()> + FixedSize, const N: usize>(bytes: &[u8; N]) -> T {
+    const { assert!(T::SIZE == N) };
+    T::decode(Copying(bytes)).expect("points are checked only when they are used")
+}
+
+fn to_bytes<T: AsRef<[u8]> + FixedSize, const N: usize>(value: &T) -> [u8; N] {
+    const { assert!(T::SIZE == N) };
+    value.as_ref().try_into().expect("the sizes are equal")
 }
 
 /// A value and somebody's signature over it. Nothing has been checked.
@@ -112,55 +130,5 @@ impl<T: Format> Signed<T> {
     /// Signs `body` with `key`.
     pub fn new(ledger: LedgerId, body: T, key: &SecretKey) -> Self {
         Self { signer: key.public(), signature: key.sign(ledger, &body), body }
-    }
-}
-
-/// Signatures waiting to be checked together, which costs a third of checking them apart.
-pub struct SignatureBatch {
-    ledger: LedgerId,
-    items: Vec<(usize, batch::Item)>,
-    group: usize,
-    transcript: blake3::Hasher,
-}
-
-impl SignatureBatch {
-    /// An empty batch.
-    pub fn new(ledger: LedgerId) -> Self {
-        let transcript = blake3::Hasher::new_derive_key("kedge/signature-batch");
-        Self { ledger, items: Vec::new(), group: 0, transcript }
-    }
-
-    /// Names the group that the signatures added from now on belong to.
-    pub fn start_group(&mut self, group: usize) {
-        self.group = group;
-    }
-
-    /// Adds the claim that `key` signed `value`.
-    pub fn add(&mut self, key: PublicKey, value: &impl Format, signature: Signature) {
-        let message = signing_bytes(self.ledger, value);
-        self.transcript.update(&key.0).update(&signature.0);
-        self.transcript.update(&(message.len() as u64).to_le_bytes()).update(&message);
-        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-        self.items.push((self.group, (key.0.into(), signature, &message).into()));
-    }
-
-    /// Whether every signature is valid.
-    pub fn all_valid(&self) -> bool {
-        if self.items.len() <= 1 {
-            return self.items.iter().all(|(_, item)| item.clone().verify_single().is_ok());
-        }
-        let mut verifier = batch::Verifier::new();
-        self.items.iter().for_each(|(_, item)| verifier.queue(item.clone()));
-        // The weights follow from everything in the batch, so a forger cannot aim at them.
-        verifier.verify(ChaCha20Rng::from_seed(self.transcript.finalize().into())).is_ok()
-    }
-
-    /// The groups that hold an invalid signature.
-    pub fn invalid_groups(self) -> BTreeSet<usize> {
-        if self.all_valid() {
-            return BTreeSet::new();
-        }
-        let items = self.items.into_iter();
-        items.filter_map(|(group, item)| item.verify_single().is_err().then_some(group)).collect()
     }
 }

@@ -38,6 +38,7 @@ mod record;
 mod registry;
 mod residents;
 mod roster;
+mod signature_batch;
 mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
@@ -69,6 +70,7 @@ pub use record::*;
 pub use registry::*;
 pub use residents::*;
 pub use roster::*;
+pub use signature_batch::{Backend, SignatureBatch};
 pub use snapshot::*;
 pub use state::*;
 pub use threads::*;

@@ -59,7 +59,8 @@ class Key:
 def signing_bytes(ledger_id: bytes, name: Name, items: Items) -> bytes:
     if not 1 <= len(items) <= MAX_BATCH:
         raise InvalidArgument(f"one signature covers 1 to {MAX_BATCH} items, not {len(items)}")
-    head = f"kedge/{name}\0".encode() + ledger_id + struct.pack("<BI", 1, len(items))
+    kind = f"kedge/{name}".encode()
+    head = bytes([len(kind)]) + kind + ledger_id + struct.pack("<BI", 1, len(items))
     return head + b"".join(_encode(item) for item in items)
 
 

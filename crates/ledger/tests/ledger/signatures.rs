@@ -1,20 +1,24 @@
-//! A signature is valid alone exactly when it is valid in a batch, however it was crafted.
+//! A signature is valid alone exactly when it is valid in a batch, however it was crafted and
+//! whichever library checks it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
 };
 use kedge_ledger::{
-    Finding, Flaw, Hash, Input, LedgerId, Opening, Openings, PublicKey, SecretKey, Signature,
-    SignatureBatch, Verdict, check_inputs, signing_bytes,
+    Backend, Finding, Flaw, Hash, Input, LedgerId, Opening, Openings, PublicKey, SecretKey,
+    Signature, SignatureBatch, Verdict, check_inputs, signing_bytes,
     testing::{Setup, account, transfer},
 };
 use sha2::{Digest, Sha512};
 
 const LEDGER: LedgerId = LedgerId(Hash([1; 32]));
 const MESSAGE: Finding = Finding { header: Hash([2; 32]), accepted: true };
+const BACKENDS: [Backend; 2] = [Backend::Commonware, Backend::Zebra];
 const NO_POINT: [u8; 32] = [2; 32];
+
+static HONEST: LazyLock<Vec<Claim>> = LazyLock::new(|| (0..100).map(honest).collect());
 
 type Claim = (PublicKey, Signature);
 
@@ -62,8 +66,8 @@ fn with_response(claim: Claim, change: impl Fn(Scalar) -> [u8; 32]) -> Claim {
     (claim.0, signature(commitment.try_into().unwrap(), change(response)))
 }
 
-fn batch(claims: impl IntoIterator<Item = Claim>) -> SignatureBatch {
-    let mut batch = SignatureBatch::new(LEDGER);
+fn batch(backend: Backend, claims: impl IntoIterator<Item = Claim>) -> SignatureBatch {
+    let mut batch = SignatureBatch::with_backend(LEDGER, backend);
     for (group, (key, signature)) in claims.into_iter().enumerate() {
         batch.start_group(group);
         batch.add(key, &MESSAGE, signature);
@@ -73,11 +77,41 @@ fn batch(claims: impl IntoIterator<Item = Claim>) -> SignatureBatch {
 
 /// Each batch draws other weights, and a rule that depended on them would show in a few.
 fn assert_judged(claim: Claim, valid: bool) {
-    assert_eq!(batch([claim]).all_valid(), valid, "alone: {claim:?}");
-    for seed in 0..4 {
-        let batch = batch([honest(seed), claim, honest(9)]);
-        assert_eq!(batch.all_valid(), valid, "in a batch: {claim:?}");
-        assert_eq!(batch.invalid_groups(), BTreeSet::from_iter((!valid).then_some(1)));
+    for backend in BACKENDS {
+        assert_eq!(batch(backend, [claim]).all_valid(), valid, "alone, {backend:?}: {claim:?}");
+        for (before, after) in [(1, 1), (0, 4), (7, 0), (8, 3), (13, 20)] {
+            let claims = HONEST[..before].iter().chain([&claim]).chain(&HONEST[before..][..after]);
+            let batch = batch(backend, claims.copied());
+            assert_eq!(batch.all_valid(), valid, "in a batch, {backend:?}: {claim:?}");
+            assert_eq!(batch.invalid_groups(), BTreeSet::from_iter((!valid).then_some(before)));
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_found_by_both_backends() {
+    for bit in 0..(32 + 64) * 8 {
+        let (mut key, mut signature) = honest(200);
+        let mut bytes = key.0.iter_mut().chain(&mut signature.0);
+        *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        for backend in BACKENDS {
+            let batch = batch(backend, HONEST[..5].iter().copied().chain([(key, signature)]));
+            assert_eq!(batch.invalid_groups(), BTreeSet::from([5]), "bit {bit}, {backend:?}");
+        }
+    }
+}
+
+/// A large batch is summed in another way than a small one, and a key that recurs is summed once.
+#[test]
+fn one_forgery_is_found_in_a_batch_of_any_size() {
+    let forgery = with_response(HONEST[0], |response| (response + Scalar::ONE).to_bytes());
+    for backend in BACKENDS {
+        for size in [2, 5, 8, 9, 64, 200, 1000, 5000] {
+            let mut claims = Vec::from_iter(HONEST.iter().copied().cycle().take(size));
+            assert!(batch(backend, claims.clone()).all_valid(), "{size}, {backend:?}");
+            claims[size / 2] = forgery;
+            assert!(!batch(backend, claims).all_valid(), "{size}, {backend:?}");
+        }
     }
 }
 
@@ -126,7 +160,10 @@ fn bytes_that_are_no_point_never_verify() {
 fn two_errors_that_cancel_out_do_not_pass_as_a_batch() {
     let more = with_response(honest(1), |response| (response + Scalar::ONE).to_bytes());
     let less = with_response(honest(2), |response| (response - Scalar::ONE).to_bytes());
-    assert_eq!(batch([more, honest(3), less]).invalid_groups(), BTreeSet::from([0, 2]));
+    for backend in BACKENDS {
+        let claims = [more, less].into_iter().chain(HONEST[..6].iter().copied());
+        assert_eq!(batch(backend, claims).invalid_groups(), BTreeSet::from([0, 1]));
+    }
 }
 
 #[test]
