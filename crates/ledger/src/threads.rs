@@ -1,5 +1,7 @@
 //! Sharing the hashing of a large block among threads, so that it is final sooner.
 
+use crate::BucketId;
+
 /// Hashing fewer accounts or records than this is not worth waking a thread for.
 const WORTH_SHARING: usize = 16_384;
 
@@ -51,6 +53,20 @@ impl dyn Threads + '_ {
         results.extend(rest);
         results
     }
+}
+
+/// Cuts a list of accounts, in tree order, into runs of whole buckets. Each run has enough to keep
+/// the hash function's lanes full, and few enough for their trees to stay in the processor's cache.
+pub fn runs_of_buckets<T>(mut rest: &[T], bucket: impl Fn(&T) -> BucketId) -> Vec<&[T]> {
+    const RUN_ACCOUNTS: usize = 256;
+    let mut runs = Vec::new();
+    while let Some(last) = rest.get(RUN_ACCOUNTS).or(rest.last()).map(&bucket) {
+        let beyond = rest.iter().skip(RUN_ACCOUNTS).take_while(|it| bucket(it) == last).count();
+        let (run, later) = rest.split_at(rest.len().min(RUN_ACCOUNTS).saturating_add(beyond));
+        runs.push(run);
+        rest = later;
+    }
+    runs
 }
 
 #[cfg(test)]

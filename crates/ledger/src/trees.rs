@@ -3,8 +3,9 @@
 use kedge_merkle::{Hash, Tree};
 
 use crate::{
-    Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Genesis,
-    HandOver, Header, Snapshot, Summary, Threads, Touched, Witness, hand_overs,
+    Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Format,
+    Genesis, HandOver, Header, Snapshot, Summary, Threads, Touched, Witness, hand_overs,
+    runs_of_buckets,
 };
 
 /// The trees as of the last block that was hashed.
@@ -81,14 +82,15 @@ impl Trees {
     /// The summary that [`commit`](Self::commit) will give a bucket that was here before the block,
     /// given all that the block changed in it.
     pub(crate) fn foresee(&self, group: &[Touched]) -> Option<BucketSummary> {
-        update_bucket(self.held[group[0].id.bucket().index()].clone(), group).map(|held| held.1)
+        let mut held = [self.held[group[0].id.bucket().index()].clone()];
+        update_run(&mut held, group);
+        held[0].as_ref().map(|held| held.1)
     }
 
     fn update(&mut self, threads: &dyn Threads, closed: &Closed) -> Update {
         let Closed { block, prior, adopted, .. } = closed;
         let touched = block.touched();
-        let groups: Vec<_> = Touched::by_bucket(&touched).collect();
-        let ids = groups.iter().map(|group| group[0].id.bucket());
+        let ids = Touched::by_bucket(&touched).map(|group| group[0].id.bucket());
         let prior_buckets: Vec<_> = ids.map(|id| (id, self.summary_of(id))).collect();
         for staged in adopted {
             let HandOver { bucket, summary, .. } = staged.hand_over;
@@ -97,7 +99,7 @@ impl Trees {
         let proof = self.buckets.multiproof(prior_buckets.iter().map(|(id, _)| id.position()));
         let (witnesses, (accounts, changes)) = threads.both(
             touched.len(),
-            || self.update_buckets(threads, touched.len(), groups),
+            || self.update_buckets(threads, &touched),
             || {
                 let accounts = touched.iter().map(|it| (it.id, it.before)).collect();
                 (accounts, touched.iter().filter_map(change).collect())
@@ -108,31 +110,31 @@ impl Trees {
         }
         let changed = prior_buckets.iter().filter(|&&(id, before)| self.summary_of(id) != before);
         let buckets: Vec<_> = changed.map(|&(id, _)| (id, self.summary_of(id))).collect();
-        let leaf =
-            |&(id, summary): &(BucketId, _)| (id.position(), BucketSummary::leaf_of(summary));
-        self.buckets.update(buckets.iter().map(leaf));
+        let leaves = BucketSummary::leaves(buckets.iter().map(|&(_, summary)| summary));
+        self.buckets.update(buckets.iter().map(|(id, _)| id.position()).zip(leaves));
         let witness = Witness { books: prior.clone(), accounts, buckets: witnesses, proof };
         Update { witness, changes, prior_buckets, buckets }
     }
 
-    /// Each bucket is witnessed, and then changed while its tree is still in the processor's cache.
-    fn update_buckets(
-        &mut self,
-        threads: &dyn Threads,
-        hashes: usize,
-        groups: Vec<&[Touched]>,
-    ) -> Vec<BucketWitness> {
-        let take = |group: &&[Touched]| self.held[group[0].id.bucket().index()].take();
-        let taken: Vec<_> = groups.iter().map(take).collect();
-        let done =
-            threads.map(hashes, taken.into_iter().zip(groups).collect(), &|(held, group)| {
-                (group[0].id.bucket(), witness_bucket(&held, group), update_bucket(held, group))
-            });
-        let put_back = |(id, witness, held): (BucketId, _, _)| {
-            self.held[id.index()] = held;
+    /// Each run of buckets is witnessed, and then changed while it is still in the processor's cache.
+    fn update_buckets(&mut self, threads: &dyn Threads, touched: &[Touched]) -> Vec<BucketWitness> {
+        let index = |group: &[Touched]| group[0].id.bucket().index();
+        let take = |run| {
+            let held = Touched::by_bucket(run).map(|group| self.held[index(group)].take());
+            (Vec::from_iter(held), run)
+        };
+        let runs = runs_of_buckets(touched, |it| it.id.bucket()).into_iter().map(take).collect();
+        let done = threads.map(touched.len(), runs, &|(mut held, run): (Vec<Held>, _)| {
+            let groups = held.iter().zip(Touched::by_bucket(run));
+            let witnesses = Vec::from_iter(groups.map(|(held, group)| witness_bucket(held, group)));
+            update_run(&mut held, run);
+            held.into_iter().zip(witnesses)
+        });
+        let put_back = |(group, (held, witness))| {
+            self.held[index(group)] = held;
             witness
         };
-        done.into_iter().map(put_back).collect()
+        Touched::by_bucket(touched).zip(done.into_iter().flatten()).map(put_back).collect()
     }
 
     fn summary_of(&self, id: BucketId) -> Option<BucketSummary> {
@@ -148,17 +150,24 @@ fn witness_bucket(held: &Held, group: &[Touched]) -> BucketWitness {
     }
 }
 
-/// Hashes the changed accounts of one bucket.
-fn update_bucket(held: Held, group: &[Touched]) -> Held {
-    let changed = || group.iter().filter(|account| account.before != account.after);
-    if changed().next().is_none() {
-        return held;
+/// Hashes the changed accounts of some buckets. `held` has each of those buckets in turn.
+fn update_run(held: &mut [Held], run: &[Touched]) {
+    let is_changed = |account: &&Touched| account.before != account.after;
+    let leaves =
+        Account::leaves_at(run.iter().filter(is_changed).map(|it| (it.id.slot(), it.after)));
+    let (mut rest, mut changed) = (&leaves[..], Vec::new());
+    for (held, group) in held.iter_mut().zip(Touched::by_bucket(run)) {
+        let own = rest.split_off(..group.iter().filter(is_changed).count());
+        if let Some(own) = own.filter(|own| !own.is_empty()) {
+            let (tree, summary) =
+                held.get_or_insert_with(|| (Tree::default(), BucketSummary::empty()));
+            summary.total =
+                Touched::total_after(summary.total, group).expect("a total covers its accounts");
+            changed.push((tree, summary, own));
+        }
     }
-    let (mut tree, total) = held.map(|(tree, it)| (tree, it.total)).unwrap_or_default();
-    tree.update(Account::leaves_at(changed().map(|it| (it.id.slot(), it.after))));
-    let total = Touched::total_after(total, group).expect("a total covers its accounts");
-    let summary = BucketSummary { root: tree.root(), total };
-    Some((tree, summary))
+    Tree::update_each(changed.iter_mut().map(|(tree, _, own)| (&mut **tree, own.iter().copied())));
+    changed.into_iter().for_each(|(tree, summary, _)| summary.root = tree.root());
 }
 
 fn change(touched: &Touched) -> Option<Change> {

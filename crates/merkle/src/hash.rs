@@ -66,11 +66,9 @@ pub(crate) struct Family(Block);
 impl Family {
     /// The node at `index` and its sibling.
     pub(crate) fn of(index: u32, node: Hash, sibling: Hash) -> Self {
-        let mut bytes = [0; 64];
-        let (halves, _) = bytes.as_chunks_mut();
-        halves[index as usize % 2] = node.0;
-        halves[1 - index as usize % 2] = sibling.0;
-        Self(bytes)
+        let halves =
+            if index.is_multiple_of(2) { [node.0, sibling.0] } else { [sibling.0, node.0] };
+        Self(halves.as_flattened().try_into().expect("two hashes fill a block"))
     }
 
     /// The child at `index`.
@@ -78,21 +76,16 @@ impl Family {
         Hash(self.0.as_chunks().0[index as usize % 2])
     }
 
-    /// Gives [`Hash::node`] of each family, in order, hashing sixteen side by side.
-    pub(crate) fn parents(mut families: impl Iterator<Item = Self>, mut parent: impl FnMut(Hash)) {
-        let mut blocks = [[0; 64]; LANES];
-        loop {
-            let mut count = 0;
-            for family in families.by_ref().take(LANES) {
-                blocks[count] = family.0;
-                count += 1;
-            }
-            if count == 0 {
-                return;
-            }
-            for (block, hash) in blocks[..count].iter().zip(NODE.hash_each(&blocks, count)) {
-                parent(if *block == [0; 64] { Hash::EMPTY } else { Hash(hash) });
-            }
+    /// Replaces `parents` with [`Hash::node`] of each family, hashing sixteen side by side.
+    pub(crate) fn parents(families: &[Self], parents: &mut Vec<Hash>) {
+        parents.clear();
+        for run in families.chunks(LANES) {
+            let hashes = NODE.hash_each(run.iter().map(|family| &family.0));
+            let parent = |(family, hash): (&Self, _)| match family.0 == [0; 64] {
+                true => Hash::EMPTY,
+                false => Hash(hash),
+            };
+            parents.extend(run.iter().zip(hashes).map(parent));
         }
     }
 }
@@ -123,18 +116,20 @@ impl Tag {
         Leaf(filled_out(bytes).map_or_else(|| Hash(long().into()), |block| self.hash(&block)))
     }
 
-    /// Gives [`hash`](Self::hash) of each of the first `count` blocks.
+    /// Gives [`hash`](Self::hash) of each of up to [`LANES`] blocks.
     ///
     /// `blake3` leaves `hash_many` out of its documentation, so the tests hold every root and leaf
     /// against one that is made with its ordinary functions.
-    fn hash_each(&self, blocks: &[Block; LANES], count: usize) -> [[u8; 32]; LANES] {
+    fn hash_each<'a>(&self, blocks: impl ExactSizeIterator<Item = &'a Block>) -> [[u8; 32]; LANES] {
         // BLAKE3's flags for a keyed hash whose one block both starts and ends the only chunk.
         const KEYED: u8 = 16;
         const START: u8 = 1;
         const END_AND_ROOT: u8 = 2 | 8;
 
         let (key, mut hashes) = (words_from_le_bytes_32(&self.0), [[0; 32]; LANES]);
-        let (inputs, out) = (&blocks.each_ref()[..count], hashes.as_flattened_mut());
+        let (count, mut inputs) = (blocks.len(), [&[0; 64]; LANES]);
+        inputs.iter_mut().zip(blocks).for_each(|(input, block)| *input = block);
+        let (inputs, out) = (&inputs[..count], hashes.as_flattened_mut());
         let no = IncrementCounter::No;
         Platform::detect().hash_many(inputs, &key, 0, no, KEYED, START, END_AND_ROOT, out);
         hashes
@@ -191,8 +186,8 @@ impl Leaves {
 
     fn hash_waiting(&mut self) {
         let count = std::mem::take(&mut self.waiting);
-        for (&at, hash) in self.places[..count].iter().zip(self.tag.hash_each(&self.blocks, count))
-        {
+        let hashes = self.tag.hash_each(self.blocks[..count].iter());
+        for (&at, hash) in self.places[..count].iter().zip(hashes) {
             self.leaves[at] = Leaf(Hash(hash));
         }
     }

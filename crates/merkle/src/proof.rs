@@ -1,5 +1,7 @@
 //! Checking leaves against a root, without the tree.
 
+use std::slice;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, Leaf, MAX_DEPTH, Position, at_most, depth_for, hash::Family};
@@ -71,18 +73,32 @@ pub struct Multiproof {
 impl Multiproof {
     /// The root of the tree that holds `leaves`.
     pub fn root(&self, leaves: &[(Position, Leaf)]) -> Result<Hash, ProofError> {
-        if leaves.iter().any(|&(at, leaf)| leaf != Leaf::ABSENT && !self.holds(0, at)) {
-            return Err(ProofError::OutsideTree);
-        }
-        self.root_after(leaves)
+        Ok(Self::roots(&[(self, leaves)])?[0])
     }
 
     /// The root once the proved positions hold `leaves` instead, exactly as
     /// [`Tree::update`](crate::Tree::update) would leave it. It means something only after
     /// [`root`](Self::root) has matched for the same positions.
     pub fn root_after(&self, leaves: &[(Position, Leaf)]) -> Result<Hash, ProofError> {
-        let (depth, top) = self.climb_to_top(leaves, |_, _| {})?;
-        Ok(Hash::root(depth, top))
+        Ok(Self::roots_after(&[(self, leaves)])?[0])
+    }
+
+    /// The [`root`](Self::root) of each of several trees. They are hashed side by side.
+    pub fn roots(trees: &[(&Self, &[(Position, Leaf)])]) -> Result<Vec<Hash>, ProofError> {
+        for (proof, leaves) in trees {
+            if leaves.iter().any(|&(at, leaf)| leaf != Leaf::ABSENT && !proof.holds(0, at)) {
+                return Err(ProofError::OutsideTree);
+            }
+        }
+        Self::roots_after(trees)
+    }
+
+    /// The [`root_after`](Self::root_after) of each of several trees. They are hashed side by side.
+    pub fn roots_after(trees: &[(&Self, &[(Position, Leaf)])]) -> Result<Vec<Hash>, ProofError> {
+        let climbs = trees.iter().map(|&(proof, leaves)| Climb::new(proof, leaves));
+        let mut climbs: Vec<_> = climbs.collect::<Result<_, _>>()?;
+        climb_together(&mut climbs, |_, _| {})?;
+        climbs.into_iter().map(|climb| Ok(Hash::root(climb.depth, climb.top()?))).collect()
     }
 
     /// The proof that [`Tree::multiproof`](crate::Tree::multiproof) would give for `wanted` once the
@@ -95,7 +111,8 @@ impl Multiproof {
         let depth = self.depth_with(leaves);
         let mut wanted = Vec::from_iter(wanted.into_iter().filter(|&at| depth_for(at) <= depth));
         let mut siblings = Vec::new();
-        let (_, top) = self.climb_to_top(leaves, |parents, families| {
+        let mut climbs = [Climb::new(self, leaves)?];
+        climb_together(&mut climbs, |parents, families| {
             for family in wanted.chunk_by(|left, right| left / 2 == right / 2) {
                 if let [only_child] = family {
                     // Only where the tree has deepened can a path pass through nodes that were
@@ -108,6 +125,7 @@ impl Multiproof {
             wanted.iter_mut().for_each(|index| *index /= 2);
             wanted.dedup();
         })?;
+        let top = climbs[0].top()?;
         if wanted.is_empty() {
             siblings.push(top);
         }
@@ -120,69 +138,82 @@ impl Multiproof {
         last.map_or(0, |&(at, _)| depth_for(at)).max(self.depth)
     }
 
-    /// The depth and the top of the tree once the proved positions hold `leaves`. After each level,
-    /// `visit` sees the nodes that have just been hashed, and the children of each.
-    fn climb_to_top(
-        &self,
-        leaves: &[(Position, Leaf)],
-        mut visit: impl FnMut(&[(Position, Hash)], &[Family]),
-    ) -> Result<(u8, Hash), ProofError> {
-        if self.depth > MAX_DEPTH {
-            return Err(ProofError::TooDeep);
-        }
-        if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
-            return Err(ProofError::Unordered);
-        }
-        let matters = |&&(at, leaf): &&(Position, Leaf)| leaf != Leaf::ABSENT || self.holds(0, at);
-        let mut nodes: Vec<_> = leaves.iter().filter(matters).map(|(at, it)| (*at, it.0)).collect();
-        let depth = self.depth_with(leaves);
-
-        let mut families = Vec::with_capacity(nodes.len() + 1);
-        let mut siblings = self.siblings.iter().copied();
-        let mut take = || siblings.next().ok_or(ProofError::MissingHash);
-        for level in 0..=depth {
-            if level == self.depth && nodes.first().is_none_or(|first| first.0 != 0) {
-                nodes.insert(0, (0, take()?));
-            }
-            if level < depth {
-                let sibling = |at| if self.holds(level, at) { take() } else { Ok(Hash::EMPTY) };
-                climb(&mut nodes, &mut families, sibling)?;
-                visit(&nodes, &families);
-            }
-        }
-        match siblings.next() {
-            Some(_) => Err(ProofError::UnusedHash),
-            None => Ok((depth, nodes[0].1)),
-        }
-    }
-
     /// Whether the node at `index` of `level` was part of the tree when the proof was made.
     fn holds(&self, level: u8, index: Position) -> bool {
         level + depth_for(index) <= self.depth
     }
 }
 
-/// Replaces `nodes` with their parents, asking for each sibling that is not among them. `families`
-/// is only room to work in.
-fn climb(
-    nodes: &mut Vec<(Position, Hash)>,
-    families: &mut Vec<Family>,
-    mut sibling: impl FnMut(Position) -> Result<Hash, ProofError>,
-) -> Result<(), ProofError> {
-    families.clear();
-    for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
-        let (index, node) = family[0];
-        let other = match family.get(1) {
-            Some(&(_, right)) => right,
-            None => sibling(index ^ 1)?,
-        };
-        families.push(Family::of(index, node, other));
+/// One tree on the way from its proved leaves to its top.
+struct Climb<'a> {
+    proof: &'a Multiproof,
+    /// The tree's depth with those leaves.
+    depth: u8,
+    /// What is known of the level that has been reached.
+    nodes: Vec<(Position, Hash)>,
+    unused: slice::Iter<'a, Hash>,
+}
+
+impl<'a> Climb<'a> {
+    fn new(proof: &'a Multiproof, leaves: &[(Position, Leaf)]) -> Result<Self, ProofError> {
+        if proof.depth > MAX_DEPTH {
+            return Err(ProofError::TooDeep);
+        }
+        if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(ProofError::Unordered);
+        }
+        let matters = |&&(at, leaf): &&(Position, Leaf)| leaf != Leaf::ABSENT || proof.holds(0, at);
+        let nodes = leaves.iter().filter(matters).map(|(at, it)| (*at, it.0)).collect();
+        Ok(Self { proof, depth: proof.depth_with(leaves), nodes, unused: proof.siblings.iter() })
     }
-    nodes.dedup_by_key(|node| node.0 / 2);
-    let mut at = 0;
-    Family::parents(families.iter().copied(), |parent| {
-        nodes[at] = (nodes[at].0 / 2, parent);
-        at += 1;
-    });
+
+    /// Unless `level` is the top, adds the family of each of its known nodes, and moves on to
+    /// their parents' positions. The caller fills in those parents' hashes.
+    fn step(&mut self, level: u8, families: &mut Vec<Family>) -> Result<(), ProofError> {
+        let mut take = || self.unused.next().copied().ok_or(ProofError::MissingHash);
+        if level == self.proof.depth && self.nodes.first().is_none_or(|first| first.0 != 0) {
+            self.nodes.insert(0, (0, take()?));
+        }
+        if level >= self.depth {
+            return Ok(());
+        }
+        for family in self.nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+            let (index, node) = family[0];
+            let sibling = match family.get(1) {
+                Some(&(_, right)) => right,
+                None if self.proof.holds(level, index ^ 1) => take()?,
+                None => Hash::EMPTY,
+            };
+            families.push(Family::of(index, node, sibling));
+        }
+        self.nodes.iter_mut().for_each(|node| node.0 /= 2);
+        self.nodes.dedup_by_key(|node| node.0);
+        Ok(())
+    }
+
+    fn top(&self) -> Result<Hash, ProofError> {
+        self.unused.as_slice().is_empty().then(|| self.nodes[0].1).ok_or(ProofError::UnusedHash)
+    }
+}
+
+/// Takes every tree to its top, a level of all of them at a time. After each level, `visit` sees the
+/// nodes of each tree that have just been hashed, and the children of each.
+fn climb_together(
+    climbs: &mut [Climb],
+    mut visit: impl FnMut(&[(Position, Hash)], &[Family]),
+) -> Result<(), ProofError> {
+    let (mut families, mut parents) = (Vec::new(), Vec::new());
+    for level in 0..=climbs.iter().map(|climb| climb.depth).max().unwrap_or(0) {
+        families.clear();
+        climbs.iter_mut().try_for_each(|climb| climb.step(level, &mut families))?;
+        Family::parents(&families, &mut parents);
+        let mut start = 0;
+        for Climb { nodes, .. } in climbs.iter_mut().filter(|climb| level < climb.depth) {
+            let own = start..start + nodes.len();
+            nodes.iter_mut().zip(&parents[own.clone()]).for_each(|(node, &hash)| node.1 = hash);
+            start = own.end;
+            visit(nodes, &families[own]);
+        }
+    }
     Ok(())
 }

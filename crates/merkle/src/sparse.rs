@@ -47,7 +47,7 @@ impl Sparse {
         changed.sort_unstable();
         changed.dedup();
         let mut nodes: Vec<_> = changed.into_iter().map(|at| (at, self.get(0, at))).collect();
-        let mut families = Vec::with_capacity(nodes.len());
+        let (mut families, mut parents) = (Vec::with_capacity(nodes.len()), Vec::new());
         for level in 1..=depth {
             families.clear();
             for family in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
@@ -59,15 +59,15 @@ impl Sparse {
             nodes.clear();
             let forks = &mut self.forks[usize::from(level - 1)];
             let blocks = families.iter().map(|&(at, node, sibling)| Family::of(at, node, sibling));
-            Family::parents(blocks, |parent| {
-                let (index, node, sibling) = families[nodes.len()];
+            Family::parents(&Vec::from_iter(blocks), &mut parents);
+            for (&(index, node, sibling), &parent) in families.iter().zip(&parents) {
                 if node == Hash::EMPTY || sibling == Hash::EMPTY {
                     forks.remove(&(index / 2));
                 } else {
                     forks.insert(index / 2, parent);
                 }
                 nodes.push((index / 2, parent));
-            });
+            }
         }
     }
 

@@ -37,7 +37,7 @@ impl FromIterator<Leaf> for Tree {
             let family =
                 |pair: &[Hash]| Family::of(0, pair[0], *pair.get(1).unwrap_or(&Hash::EMPTY));
             let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
-            Family::parents(nodes.chunks(2).map(family), |parent| parents.push(parent));
+            Family::parents(&Vec::from_iter(nodes.chunks(2).map(family)), &mut parents);
             near.push(mem::replace(&mut nodes, parents));
         }
         near.push(nodes);
@@ -59,6 +59,70 @@ impl Tree {
 
     /// Replaces leaves. In ascending order, each node above them is hashed only once.
     pub fn update(&mut self, leaves: impl IntoIterator<Item = (Position, Leaf)>) {
+        Self::update_each([(self, leaves)]);
+    }
+
+    /// [Updates](Self::update) several trees, a level of all of them at a time. That fills the lanes
+    /// of the hash function even if each tree has only one new leaf.
+    pub fn update_each<'a>(
+        updates: impl IntoIterator<Item = (&'a mut Self, impl IntoIterator<Item = (Position, Leaf)>)>,
+    ) {
+        let place = |(tree, leaves): (&'a mut Self, _)| (tree.place(leaves), tree);
+        let mut trees = Vec::from_iter(updates.into_iter().map(place));
+        let (mut families, mut parents) = (Vec::new(), Vec::new());
+        for level in 0.. {
+            trees.retain(|(_, tree)| level < tree.depth());
+            if trees.is_empty() {
+                return;
+            }
+            families.clear();
+            for (dirty, tree) in &mut trees {
+                dirty.iter_mut().for_each(|index| *index /= 2);
+                dirty.dedup();
+                let child = tree.level(level);
+                let family = |at: &Position| Family::of(0, child(2 * at), child(2 * at + 1));
+                families.extend(dirty.iter().map(family));
+            }
+            Family::parents(&families, &mut parents);
+            let mut parents = parents.iter();
+            for (dirty, tree) in &mut trees {
+                let [below, nodes, ..] = &mut tree.near[level.into()..] else {
+                    unreachable!("two")
+                };
+                lengthen(nodes, below.len().div_ceil(2));
+                dirty.iter().zip(&mut parents).for_each(|(&at, &node)| nodes[at as usize] = node);
+            }
+        }
+    }
+
+    /// Proves the leaf at `position`, which must be within the tree's depth.
+    pub fn path(&self, position: Position) -> Path {
+        let sibling = |level| self.level(level)((position >> level) ^ 1);
+        Path { position, siblings: (0..self.depth()).map(sibling).collect() }
+    }
+
+    /// Proves the leaves at `positions`, which must ascend strictly. Any of them may be absent.
+    pub fn multiproof(&self, positions: impl IntoIterator<Item = Position>) -> Multiproof {
+        let mut known: Vec<_> = positions.into_iter().filter(|&at| self.holds(at)).collect();
+        let mut siblings = Vec::with_capacity(known.len() + usize::from(self.depth()));
+        for level in 0..self.depth() {
+            let node = self.level(level);
+            for family in known.chunk_by(|left, right| left / 2 == right / 2) {
+                if let [only_child] = family {
+                    siblings.push(node(only_child ^ 1));
+                }
+            }
+            known.iter_mut().for_each(|index| *index /= 2);
+            known.dedup();
+        }
+        if known.is_empty() {
+            siblings.push(self.top());
+        }
+        Multiproof { depth: self.depth(), siblings }
+    }
+
+    /// Puts leaves in place, and gives the positions above which the arrays are now out of date.
+    fn place(&mut self, leaves: impl IntoIterator<Item = (Position, Leaf)>) -> Vec<Position> {
         let (mut near, mut far, depth) = (Vec::new(), Vec::new(), self.depth());
         for (position, leaf) in leaves {
             if !self.holds(position) {
@@ -93,49 +157,7 @@ impl Tree {
                 near.extend([0, last as Position]);
             }
         }
-        self.rehash(near);
-    }
-
-    /// Proves the leaf at `position`, which must be within the tree's depth.
-    pub fn path(&self, position: Position) -> Path {
-        let sibling = |level| self.level(level)((position >> level) ^ 1);
-        Path { position, siblings: (0..self.depth()).map(sibling).collect() }
-    }
-
-    /// Proves the leaves at `positions`, which must ascend strictly. Any of them may be absent.
-    pub fn multiproof(&self, positions: impl IntoIterator<Item = Position>) -> Multiproof {
-        let mut known: Vec<_> = positions.into_iter().filter(|&at| self.holds(at)).collect();
-        let mut siblings = Vec::new();
-        for level in 0..self.depth() {
-            let node = self.level(level);
-            for family in known.chunk_by(|left, right| left / 2 == right / 2) {
-                if let [only_child] = family {
-                    siblings.push(node(only_child ^ 1));
-                }
-            }
-            known.iter_mut().for_each(|index| *index /= 2);
-            known.dedup();
-        }
-        if known.is_empty() {
-            siblings.push(self.top());
-        }
-        Multiproof { depth: self.depth(), siblings }
-    }
-
-    /// Brings the arrays up to date above the leaves at `dirty`.
-    fn rehash(&mut self, mut dirty: Vec<Position>) {
-        for level in 0..self.depth() {
-            dirty.iter_mut().for_each(|index| *index /= 2);
-            dirty.dedup();
-            let [below, nodes, ..] = &mut self.near[level.into()..] else { unreachable!("two") };
-            lengthen(nodes, below.len().div_ceil(2));
-            let child = reader(below, &self.far, level);
-            let family = |at: &Position| Family::of(0, child(2 * at), child(2 * at + 1));
-            let mut indexes = dirty.iter();
-            Family::parents(dirty.iter().map(family), |node| {
-                nodes[*indexes.next().expect("one for each family") as usize] = node;
-            });
-        }
+        near
     }
 
     fn depth(&self) -> u8 {

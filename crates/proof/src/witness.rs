@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, Channel,
-    Genesis, Hash, OpenBlock, PriorState, Tally, Threads, Touched, Witness,
+    Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, BucketWitness,
+    Channel, Format, Genesis, Hash, OpenBlock, PriorState, Tally, Threads, Touched, Witness,
+    runs_of_buckets,
 };
-use kedge_merkle::Leaf;
+use kedge_merkle::{Leaf, Multiproof, ProofError};
 
 use crate::Rejection;
 
@@ -15,7 +16,7 @@ const COUNTER_END: u64 = 1 << 63;
 
 /// A verifier has cores to spare, and every payment waits for it. So it shares its hashing out among
 /// threads as eagerly as a member would for a block of so many times the size.
-pub(crate) const EAGERNESS: usize = 32;
+pub(crate) const EAGERNESS: usize = 8;
 
 /// A witness that is known to be part of the state with the prior root.
 pub(crate) struct Prior<'a> {
@@ -37,19 +38,16 @@ impl<'a> Prior<'a> {
         prior_root: Hash,
         witness: &'a Witness,
     ) -> Result<Self, Rejection> {
-        let groups =
-            || witness.accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket());
+        let groups = || by_bucket(&witness.accounts);
         if groups().count() != witness.buckets.len() {
             return Err(Rejection::BucketCount);
         }
-        let pairs = groups().zip(&witness.buckets).collect();
-        let buckets = threads.map(EAGERNESS * witness.accounts.len(), pairs, &|(group, bucket)| {
-            let leaves = Account::leaves_at(group.iter().map(|&(id, it)| (id.slot(), it)));
-            let summary = BucketSummary { root: bucket.proof.root(&leaves)?, total: bucket.total };
-            Ok((group[0].0.bucket(), summary))
-        });
-        let buckets: Vec<_> = buckets.into_iter().collect::<Result<_, Rejection>>()?;
-        let leaves: Vec<_> = buckets.iter().map(|&it| bucket_leaf(&witness.books, it)).collect();
+        let roots = bucket_roots(threads, &witness.accounts, &witness.buckets, Multiproof::roots)?;
+        let summary = |((group, bucket), root): ((&[(AccountId, _)], &BucketWitness), _)| {
+            (group[0].0.bucket(), BucketSummary { root, total: bucket.total })
+        };
+        let buckets: Vec<_> = groups().zip(&witness.buckets).zip(roots).map(summary).collect();
+        let leaves = bucket_leaves(&witness.books, &buckets);
         if witness.books.summary(witness.proof.root(&leaves)?).root() != prior_root {
             return Err(Rejection::PriorRoot);
         }
@@ -91,15 +89,18 @@ impl<'a> Prior<'a> {
                 missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
             );
         }
-        let pairs = Touched::by_bucket(&touched).zip(&self.witness.buckets).collect();
-        let buckets = threads.map(EAGERNESS * touched.len(), pairs, &|(group, bucket)| {
-            let leaves = Account::leaves_at(group.iter().map(|it| (it.id.slot(), it.after)));
+        let after = Vec::from_iter(touched.iter().map(|it| (it.id, it.after)));
+        let roots = bucket_roots(threads, &after, &self.witness.buckets, Multiproof::roots_after)?;
+        let summary = |((group, bucket), root): ((&[Touched], &BucketWitness), _)| {
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
-            let summary = BucketSummary { root: bucket.proof.root_after(&leaves)?, total };
-            Ok(bucket_leaf(block.books(), (group[0].id.bucket(), summary)))
-        });
-        let buckets: Vec<_> = buckets.into_iter().collect::<Result<_, Rejection>>()?;
-        Ok(self.witness.proof.root_after(&buckets)?)
+            (group[0].id.bucket(), BucketSummary { root, total })
+        };
+        let buckets =
+            Touched::by_bucket(&touched).zip(&self.witness.buckets).zip(roots).map(summary);
+        Ok(self
+            .witness
+            .proof
+            .root_after(&bucket_leaves(block.books(), &Vec::from_iter(buckets)))?)
     }
 
     fn find(&self, id: AccountId) -> Option<Option<Account>> {
@@ -125,10 +126,34 @@ impl PriorState for Prior<'_> {
     }
 }
 
+/// The root of each bucket that has some of `accounts`, as `roots` finds them. There must be one of
+/// `buckets` for each.
+fn bucket_roots(
+    threads: &dyn Threads,
+    accounts: &[(AccountId, Option<Account>)],
+    mut buckets: &[BucketWitness],
+    roots: impl Fn(&[(&Multiproof, &[(u32, Leaf)])]) -> Result<Vec<Hash>, ProofError> + Sync,
+) -> Result<Vec<Hash>, ProofError> {
+    let with_buckets = |run| (run, buckets.split_off(..by_bucket(run).count()).expect("one each"));
+    let runs = runs_of_buckets(accounts, |it| it.0.bucket()).into_iter().map(with_buckets);
+    let roots = threads.map(EAGERNESS * accounts.len(), runs.collect(), &|(run, buckets)| {
+        let leaves = Account::leaves_at(run.iter().map(|&(id, it)| (id.slot(), it)));
+        let mut rest = &leaves[..];
+        let own = by_bucket(run).map(|group| rest.split_off(..group.len()).expect("one each"));
+        roots(&Vec::from_iter(buckets.iter().map(|bucket| &bucket.proof).zip(own)))
+    });
+    Ok(roots.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn by_bucket<T>(accounts: &[(AccountId, T)]) -> impl Iterator<Item = &[(AccountId, T)]> {
+    accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket())
+}
+
 /// A bucket that is empty, or lives elsewhere, has no leaf. So the prior root says nothing of the
 /// accounts of one that is yet to be adopted: it is the hand-over that they must match.
-fn bucket_leaf(books: &Books, (id, summary): (BucketId, BucketSummary)) -> (u32, Leaf) {
-    (id.position(), BucketSummary::leaf_of(summary.occupied().filter(|_| books.holds(id))))
+fn bucket_leaves(books: &Books, buckets: &[(BucketId, BucketSummary)]) -> Vec<(u32, Leaf)> {
+    let held = buckets.iter().map(|&(id, summary)| summary.occupied().filter(|_| books.holds(id)));
+    buckets.iter().map(|(id, _)| id.position()).zip(BucketSummary::leaves(held)).collect()
 }
 
 fn is_possible(channel: &Channel) -> bool {
