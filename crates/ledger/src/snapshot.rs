@@ -147,8 +147,13 @@ impl Accounts for Snapshot {
 /// a [`State`](crate::State) computes them all afresh.
 impl BorshSerialize for Snapshot {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.books, self.accounts().count() as u64).serialize(writer)?;
-        self.accounts().try_for_each(|entry| entry.serialize(writer))
+        const BUFFER_BYTES: usize = 32 << 10;
+        let count: u64 = self.held().map(|(_, it)| u64::from(it.accounts.count())).sum();
+        // The writer may cost a dynamic call for each field.
+        let mut buffer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
+        (&self.books, count).serialize(&mut buffer)?;
+        self.accounts().try_for_each(|entry| entry.serialize(&mut buffer))?;
+        buffer.into_inner().map(drop).map_err(io::IntoInnerError::into_error)
     }
 }
 

@@ -162,14 +162,18 @@ struct Draft<'a> {
 
 impl Draft<'_> {
     fn push_chunk(&mut self, last: bool) -> Result<()> {
-        let chunk = std::mem::take(&mut self.chunk);
-        self.push_frame(&[&chunk, &[last.into()]])
+        let mut chunk = std::mem::take(&mut self.chunk);
+        let pushed = self.push_frame(&[&chunk, &[last.into()]]);
+        chunk.clear();
+        self.chunk = chunk;
+        pushed
     }
 
     fn push_frame(&mut self, parts: &[&[u8]]) -> Result<()> {
         let mut bytes = Vec::new();
         frame::write(&mut bytes, seed(self.position, self.frames), |out| {
-            out.extend(parts.concat())
+            out.reserve(parts.iter().map(|part| part.len()).sum());
+            parts.iter().for_each(|part| out.extend_from_slice(part));
         });
         self.frames += 1;
 
@@ -182,6 +186,7 @@ impl Draft<'_> {
             self.offset += piece.len() as u64;
             if piece.len() == room {
                 self.file.sync().about(&self.name)?;
+                self.file.release_cache(self.offset - step_bytes..self.offset);
             }
             rest = later;
         }

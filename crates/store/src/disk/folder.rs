@@ -185,4 +185,13 @@ impl DiskFile for FolderFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+
+    #[cfg(target_os = "linux")]
+    fn release_cache(&self, range: std::ops::Range<u64>) {
+        if let Some(length) = std::num::NonZeroU64::new(range.end - range.start) {
+            // Advice that is not taken costs only memory.
+            let advice = rustix::fs::Advice::DontNeed;
+            let _ = rustix::fs::fadvise(&self.0, range.start, Some(length), advice);
+        }
+    }
 }

@@ -49,6 +49,8 @@ pub trait DiskFile: Send + Sync {
     /// Makes the contents and length durable. After a failure, what was unsynced may never become
     /// durable, even if it can still be read and a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Advises that the synced bytes in `range` will not be read soon, so their memory can be reused.
+    fn release_cache(&self, _range: Range<u64>) {}
 }
 
 impl dyn DiskFile {
