@@ -38,6 +38,11 @@ use std::{process::ExitCode, sync::LazyLock};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
 
+/// Most memory is freed by another thread than took it, and the accounts are read at random. This
+/// allocator makes the first cheap, and the second too, by asking for huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// What this was built from. A build outside a git checkout can be told with `KEDGE_COMMIT`.
 const COMMIT: &str = match option_env!("KEDGE_COMMIT") {
     Some(commit) => commit,
