@@ -33,6 +33,9 @@ use crate::{Backend, Call, Responder, Strain, limits::CROWDED};
 const BATCH: usize = 512;
 /// The most that one turn takes from a token under suspicion.
 const SUSPECT_TURN: usize = 16;
+/// After a batch that left nothing waiting, the thread pauses for this many times as long as it took.
+/// That is next to nothing while orders are few, and lets batches grow before a core is used up.
+const PAUSE: u32 = 3;
 /// How many sound submissions in a row clear a token of suspicion.
 const PROBATION: usize = 1024;
 /// A token sits out this many times what a batch with its flaws took to check.
@@ -58,10 +61,13 @@ impl Checker {
         genesis: Arc<Genesis>,
         backend: Arc<dyn Backend>,
         strain: Arc<Strain>,
+        max_wait: Duration,
     ) -> io::Result<Self> {
         let (sender, parcels) = channel();
         let desk = Desk { genesis, backend, strain, queues: BTreeMap::new(), echo: Arc::default() };
-        thread::Builder::new().name("signatures".into()).spawn(move || desk.run(&parcels))?;
+        thread::Builder::new()
+            .name("signatures".into())
+            .spawn(move || desk.run(&parcels, max_wait))?;
         Ok(Self(sender))
     }
 
@@ -109,7 +115,7 @@ struct Queue {
 }
 
 impl Desk {
-    fn run(mut self, parcels: &Receiver<(u64, Vec<Submission>)>) {
+    fn run(mut self, parcels: &Receiver<(u64, Vec<Submission>)>, max_wait: Duration) {
         loop {
             let first = match parcels.recv_timeout(self.idle_time()) {
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -118,7 +124,9 @@ impl Desk {
             for (token, submissions) in first.into_iter().chain(parcels.try_iter()) {
                 self.queues.entry(token).or_default().add(Instant::now(), submissions);
             }
+            let began = Instant::now();
             self.round();
+            thread::sleep((began.elapsed() * PAUSE).min(max_wait).min(self.idle_time()));
         }
     }
 

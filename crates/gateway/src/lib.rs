@@ -106,7 +106,8 @@ pub async fn serve(
     let tiers = Tiers::new(settings, &strain);
     let tokens = Tokens::new(genesis.clone(), network.clone(), tiers.clone());
     let ready = backend.ready();
-    let checker = Checker::start(genesis.clone(), backend.clone(), strain)?;
+    let max_wait = Duration::from_micros(settings.batch_wait_us.into());
+    let checker = Checker::start(genesis.clone(), backend.clone(), strain, max_wait)?;
     let gateway = Arc::new(Gateway { genesis, network, backend, checker, tiers });
 
     let web = http::routes(gateway.clone(), tokens.clone());

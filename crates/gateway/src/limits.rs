@@ -66,6 +66,9 @@ pub struct Settings {
     pub orders: u32,
     /// The most orders unanswered on one stream. It must be at least 4,096 too.
     pub orders_per_stream: u32,
+    /// The longest that orders wait for their batch of signatures to grow. They do so only from about
+    /// 15,000 a second on, where a larger batch halves the cost of each.
+    pub batch_wait_us: u32,
     /// The most receipts being waited for.
     pub deliveries: u32,
     /// The most receipts being waited for on one stream.
@@ -99,6 +102,7 @@ impl Default for Settings {
             streams: 1024,
             orders: 65_536,
             orders_per_stream: 49_152,
+            batch_wait_us: 4000,
             deliveries: 262_144,
             deliveries_per_stream: 65_536,
             reads: 4096,

@@ -246,6 +246,7 @@ impl Shape {
         let committee = || array::from_fn(|_| Address::loopback(0));
         let mut settings = toml::Table::new();
         Assignment::new("block.group_commit_us", SHARED_GROUP_COMMIT_US).apply(&mut settings);
+        Assignment::new("gateway.batch_wait_us", SHARED_GROUP_COMMIT_US).apply(&mut settings);
         Assignment::new("gateway.plain_on_loopback", true).apply(&mut settings);
         // Dialling over loopback takes no time, and 64 shards would need 100,000 connections.
         Assignment::new("links.standby", false).apply(&mut settings);
