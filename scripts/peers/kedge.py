@@ -28,7 +28,6 @@ MEMORY = {"GLIBC_TUNABLES": ":".join(f"glibc.malloc.{setting}" for setting in MA
 def add_arguments(add):
     add("--kedge", default="target/release/kedge", help="its binary")
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
-    add("--warm-seconds", type=int, default=10, help="of the same load first, which are not timed")
     add("--signed-rate", type=int, default=42_000, help="transfers a second, signed one by one")
     add("--bulk-rate", type=int, default=400_000, help="transfers a second, signed in batches")
 
@@ -66,7 +65,6 @@ def run(options, folder, workload, rate, flags):
         "counts": is_complete and p99_ms <= FINAL_P99_MS,
         "settings": SETTINGS + options.kedge_set,
         "tunables": environment["GLIBC_TUNABLES"],
-        "warm_seconds": options.warm_seconds,
         "memory_bytes": peak_bytes,
         "disk_bytes": disk_bytes(folder / "data/shard-0-0"),
         "raw": report,

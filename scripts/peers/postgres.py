@@ -76,7 +76,10 @@ def run(options, folder):
         wait_until(lambda: int(sql(quorum)) == COPIES - 1)
 
         shutil.copy(HERE / "pay.pgbench", folder)
-        printed = program("pgbench", *at(0), *load(options), "postgres")
+        pgbench = ["pgbench", *at(0), *load(options)]
+        if options.warm_seconds:
+            program(*pgbench, f"--time={options.warm_seconds}", "postgres")
+        printed = program(*pgbench, f"--time={options.seconds}", "--log", "postgres")
         wrong, version = int(sql(f"SELECT wrong_balances({BALANCE})")), sql("SELECT version()")
 
     logs = folder.glob("pgbench_log.*")
@@ -95,9 +98,8 @@ def run(options, folder):
 
 def load(options):
     return [
-        *("--file=pay.pgbench", "--protocol=prepared", "--no-vacuum", "--log", "--jobs=4"),
+        *("--file=pay.pgbench", "--protocol=prepared", "--no-vacuum", "--jobs=4"),
         f"--client={options.postgres_clients}",
-        f"--time={options.seconds}",
         f"--define=accounts={options.accounts}",
         f"--define=unlock_early={int(options.postgres_unlock_early)}",
     ]

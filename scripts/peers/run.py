@@ -38,6 +38,7 @@ def parse():
     add("--cores", type=int, default=12, help="for servers and load together")
     add("--accounts", type=int, default=625_000, help="drawn by Zipf's law, at 0.99")
     add("--seconds", type=int, default=60, help="of load in each run")
+    add("--warm-seconds", type=int, default=10, help="of the same load first, which are not timed")
     add("--results", type=Path, help="a file of JSON lines, which is added to")
     for module in (kedge, postgres, tigerbeetle):
         module.add_arguments(add)
@@ -62,15 +63,20 @@ def main():
             shutil.rmtree(folder)
             # The next run must not pay for this one's writes.
             os.sync()
-        print(
-            f"{name:12}{record['per_s']:9,.0f} a second for {record['seconds']:.0f} s,",
-            f"p99 {record['p99_ms']} ms{'' if record['counts'] else ', DOES NOT COUNT'}",
-            flush=True,
-        )
+        print(summary(name, record), flush=True)
         if options.results:
             about = {"run": name, "began": began, "commit": commit, "cores": len(cores)}
+            about |= {"accounts": options.accounts, "warm_seconds": options.warm_seconds}
             with options.results.open("a") as results:
-                print(json.dumps(about | {"accounts": options.accounts} | record), file=results)
+                print(json.dumps(about | record), file=results)
+
+
+def summary(name, record):
+    line = f"{name:12}{record['per_s']:9,.0f} a second for {record['seconds']:.0f} s"
+    line += f", p99 {record['p99_ms']} ms"
+    if "best_per_s" in record:
+        line += f", {record['best_per_s']:,.0f} in its best {tigerbeetle.BEST_SECONDS} s"
+    return line if record["counts"] else f"{line}, DOES NOT COUNT"
 
 
 if __name__ == "__main__":
