@@ -315,3 +315,38 @@ proptest! {
         Error::in_status(&tonic::Status::with_details(Code::Internal, "", bytes.into()));
     }
 }
+
+/// The answers to a batch that has just taken its nonces.
+fn fresh_answers() -> Vec<Answer> {
+    records().into_iter().map(|it| Answer::Recorded(Recorded { anchored: None, ..it })).collect()
+}
+
+#[test]
+fn a_run_of_records_reads_back_only_as_so_many_answers() {
+    let answers = fresh_answers();
+    let run = proto::RecordRun::of(&answers).unwrap();
+    assert_eq!(run.answers(answers.len()), Ok(answers.clone()));
+    assert!(run.answers(answers.len() - 1).is_err());
+    assert!(run.answers(answers.len() + 1).is_err());
+
+    let place = Some(proto::Place { index: u32::MAX, ..Default::default() });
+    assert!(proto::RecordRun { place, ..run }.answers(answers.len()).is_err());
+}
+
+#[test]
+fn answers_that_a_run_would_misreport_have_no_short_form() {
+    let Answer::Recorded(it) = fresh_answers()[1] else { unreachable!() };
+    let odd_records = [
+        Recorded { shard: shard(3), ..it },
+        Recorded { place: Place { index: 5, ..it.place }, ..it },
+        Recorded { place: Place { height: Height(9), ..it.place }, ..it },
+        Recorded { time: Timestamp(100), ..it },
+        Recorded { anchored: Some(MainHeight(1)), ..it },
+    ];
+    let odd_kinds = [Answer::Replayed(it), Answer::Conflict(it), Answer::Used];
+    for odd in odd_records.map(Answer::Recorded).into_iter().chain(odd_kinds) {
+        let mut answers = fresh_answers();
+        answers[1] = odd;
+        assert_eq!(proto::RecordRun::of(&answers), None, "{odd:?}");
+    }
+}

@@ -64,6 +64,8 @@ struct Open {
     id: u64,
     orders: usize,
     deliveries: usize,
+    /// Whether its sender reads the ledger's own encoding.
+    is_encoded: bool,
 }
 
 impl<'a> Exchange<'a> {
@@ -142,13 +144,17 @@ impl<'a> Exchange<'a> {
     }
 
     fn admit(&mut self, asks: proto::Asks) -> Result<(), Malformed> {
-        if asks.submissions.len() + asks.deliveries.len() > MAX_ASKS {
+        let count = asks.submissions.len() + asks.encoded_submissions.len() + asks.deliveries.len();
+        if count > MAX_ASKS {
             return Err(Malformed(format!("a message can ask at most {MAX_ASKS} things")));
         }
         self.await_height = self.await_height.max(Height(asks.await_height));
         let mut submissions = Vec::new();
-        for proto::asks::Submit { id, orders } in asks.submissions {
-            match self.admit_orders(id, orders) {
+        let plain = asks.submissions.into_iter();
+        let plain = plain.map(|it| (it.id, required(it.orders, "orders"), false));
+        let encoded = asks.encoded_submissions.iter().map(|it| (it.id, it.orders(), true));
+        for (id, orders, is_encoded) in plain.chain(encoded) {
+            match self.admit_orders(id, orders, is_encoded) {
                 Ok(submission) => submissions.push(submission),
                 Err(error) => self.reply(id, Kind::Failure(error.into())),
             }
@@ -172,9 +178,10 @@ impl<'a> Exchange<'a> {
     fn admit_orders(
         &mut self,
         id: u64,
-        orders: Option<proto::SignedOrders>,
+        signed: Result<Signed<Orders>, Malformed>,
+        is_encoded: bool,
     ) -> Result<(Input, Responder), Error> {
-        let signed: Signed<Orders> = required(orders, "orders")?;
+        let signed = signed?;
         let (limits, orders) = (&self.caller.limits, signed.body.0.len().max(1));
         if self.orders + orders > limits.settings.orders_per_stream as usize {
             return Err(FULL);
@@ -182,7 +189,7 @@ impl<'a> Exchange<'a> {
         let room = limits.orders.take(&self.caller.usage.holdings, orders)?;
         Ok((
             Input::Orders(signed),
-            self.responder(Open { id, orders, deliveries: 0 }).holding(room),
+            self.responder(Open { id, orders, deliveries: 0, is_encoded }).holding(room),
         ))
     }
 
@@ -193,7 +200,8 @@ impl<'a> Exchange<'a> {
             return Err(FULL);
         }
         let room = limits.deliveries.take(&self.caller.usage.holdings, 1)?;
-        let responder = self.responder(Open { id, orders: 0, deliveries: 1 }).holding(room);
+        let open = Open { id, orders: 0, deliveries: 1, is_encoded: false };
+        let responder = self.responder(open).holding(room);
         Ok(Call { request, responder })
     }
 
@@ -215,7 +223,10 @@ impl<'a> Exchange<'a> {
         self.deliveries -= open.deliveries;
         self.debt += fault_cost(&mut self.excuses, &answer, open.orders);
         let kind = match answer {
-            Ok(Reply::Orders(answers)) => Kind::Orders(answers.into()),
+            Ok(Reply::Orders(answers)) => {
+                let run = open.is_encoded.then(|| proto::RecordRun::of(&answers)).flatten();
+                run.map_or_else(|| Kind::Orders(answers.into()), Kind::Run)
+            }
             Ok(Reply::Record(it)) => {
                 Kind::Delivery(proto::MaybeRecord { record: it.map(Into::into) })
             }

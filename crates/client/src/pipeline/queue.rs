@@ -115,7 +115,7 @@ impl Queue {
     }
 
     /// One message's worth of the oldest submissions that may be sent.
-    pub(super) fn send(&mut self, now: Instant) -> Vec<asks::Submit> {
+    pub(super) fn send(&mut self, now: Instant) -> Vec<asks::SubmitEncoded> {
         let (mut message, sent_before) = (Vec::new(), self.orders_sent);
         while self.can_send(now)
             && message.len() < MESSAGE_SUBMISSIONS
@@ -126,7 +126,7 @@ impl Queue {
             entry.is_sent = true;
             self.submissions_sent += 1;
             self.orders_sent += entry.job.orders();
-            message.push(asks::Submit { id, orders: Some((&entry.job.submission.orders).into()) });
+            message.push(asks::SubmitEncoded::new(id, entry.job.submission.orders.clone()));
         }
         message
     }

@@ -165,6 +165,7 @@ impl Route {
             Some(Kind::Orders(it)) if it.answers.len() == orders => {
                 Vec::try_from(it).map_err(|_| Error::Unknown)
             }
+            Some(Kind::Run(run)) => run.answers(orders).map_err(|_| Error::Unknown),
             Some(Kind::Failure(failure)) => Err(failure.into()),
             _ => Err(Error::Unknown),
         };
@@ -304,7 +305,12 @@ impl Route {
                 return;
             }
             (self.linger_until, self.watches_until) = (now + LINGER, now + WATCH_LINGER);
-            self.leader.send(proto::Asks { submissions, deliveries, await_height: awaited.0 });
+            self.leader.send(proto::Asks {
+                submissions: Vec::new(),
+                encoded_submissions: submissions,
+                deliveries,
+                await_height: awaited.0,
+            });
         }
     }
 

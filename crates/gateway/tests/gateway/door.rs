@@ -138,6 +138,28 @@ async fn bad_submissions_are_refused_one_by_one_and_the_rest_keep_their_order() 
 }
 
 #[tokio::test]
+async fn encoded_submissions_meet_the_same_checks_and_limits() {
+    use proto::asks::SubmitEncoded;
+    let rig = Rig::new();
+    let good = |nonce| rig.signed(transfer(0, nonce, 2, 1));
+    let mut forged = good(0);
+    forged.signature = good(1).signature;
+    let cut_short =
+        SubmitEncoded { id: 1, input: SubmitEncoded::new(1, good(0)).input.slice(..50) };
+    let ask = |encoded_submissions| proto::Asks { encoded_submissions, ..Default::default() };
+
+    let mut exchange = Exchange::open(&rig).await.unwrap();
+    let three = vec![SubmitEncoded::new(0, forged), cut_short, SubmitEncoded::new(2, good(0))];
+    exchange.asks.send(ask(three)).await.unwrap();
+    let errors = exchange.errors(3).await;
+    assert_eq!(errors[0], Some(Refusal::Flawed(Flaw::Signature).into()));
+    assert!(matches!(errors[1..], [Some(Error::Malformed(_)), None]));
+
+    exchange.asks.send(ask(vec![SubmitEncoded::default(); 5000])).await.unwrap();
+    assert_eq!(exchange.answers.message().await.unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[tokio::test]
 async fn an_oversized_message_ends_its_call_and_nothing_else() {
     let rig = Rig::new();
     let huge =
