@@ -1,7 +1,9 @@
 //! Orders whose nonces are used, from then until their last events.
 
 use std::{
+    borrow::Borrow,
     collections::BTreeMap,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -34,13 +36,22 @@ pub(super) struct Following {
 #[derive(Default)]
 struct Unfinal {
     /// Those that wait for nothing else. They can be millions, and are never looked for singly.
-    last_stage: Vec<Followed>,
+    last_stage: Vec<Run>,
     /// Those that also wait for a delivery.
     ids: Vec<u64>,
 }
 
-struct Followed {
+/// Neighbouring orders of one submission.
+struct Run {
     sink: Sink,
+    tag: u64,
+    indices: Range<u32>,
+    deadline: Instant,
+}
+
+/// One order. It borrows its sink until it has to be kept, which most are not.
+struct Followed<S = Sink> {
+    sink: S,
     tag: u64,
     index: u32,
     until: Stage,
@@ -50,9 +61,35 @@ struct Followed {
     final_at: Option<Instant>,
 }
 
-impl Followed {
+impl Unfinal {
+    fn push_last_stage(&mut self, order: &Followed<impl Borrow<Sink>>) {
+        let &Followed { tag, index, deadline, .. } = order;
+        let sink = order.sink.borrow();
+        let is_before = |run: &&mut Run| {
+            (run.tag, run.indices.end, run.deadline) == (tag, index, deadline)
+                && run.sink.same_channel(sink)
+        };
+        match self.last_stage.last_mut().filter(is_before) {
+            Some(run) => run.indices.end += 1,
+            None => {
+                let indices = index..index + 1;
+                self.last_stage.push(Run { sink: sink.clone(), tag, indices, deadline });
+            }
+        }
+    }
+}
+
+impl<S: Borrow<Sink>> Followed<S> {
     fn report(&self, kind: EventKind, at: Instant, last: bool, reports: &mut Reports) {
-        reports.push(&self.sink, Event { tag: self.tag, index: self.index, at, last, kind });
+        let event = Event { tag: self.tag, index: self.index, at, last, kind };
+        reports.push(self.sink.borrow(), event);
+    }
+
+    fn into_owned(self) -> Followed {
+        let Self { sink, tag, index, until, deadline, is_acknowledged, awaits_delivery, final_at } =
+            self;
+        let sink = sink.borrow().clone();
+        Followed { sink, tag, index, until, deadline, is_acknowledged, awaits_delivery, final_at }
     }
 
     /// Reports it final, unless that has been done. Gives whether more is to come.
@@ -99,7 +136,7 @@ impl Following {
         let salted = submission.orders.body.is_salted().then_some(submission.orders.signature);
         for (index, &order) in job.open() {
             let followed = Followed {
-                sink: sink.clone(),
+                sink,
                 tag: submission.tag,
                 index: index as u32,
                 until: submission.until,
@@ -147,7 +184,9 @@ impl Following {
         self.final_height = height;
         while let Some(block) = self.unfinal.first_entry().filter(|it| *it.key() <= height) {
             let Unfinal { last_stage, ids } = block.remove();
-            last_stage.iter().for_each(|it| it.report(EventKind::Final, at, true, out));
+            for Run { sink, tag, indices, .. } in last_stage {
+                out.push_finals(&sink, (tag, indices), at);
+            }
             for id in ids {
                 if self.orders.get_mut(&id).is_some_and(|it| !it.finalize(at, out)) {
                     self.orders.remove(&id);
@@ -175,15 +214,20 @@ impl Following {
 
     pub(super) fn tick(&mut self, now: Instant, out: &mut Reports) {
         if self.sweep_at.is_some_and(|sweep_at| sweep_at <= now) {
-            let is_late = |it: &mut Followed| it.deadline <= now;
-            let by_id = self.orders.extract_if(|_, it| is_late(it)).map(|(_, it)| it);
-            let blocks = self.unfinal.values_mut();
-            for it in by_id.chain(blocks.flat_map(|it| it.last_stage.extract_if(.., is_late))) {
+            for (_, it) in self.orders.extract_if(|_, it| it.deadline <= now) {
                 let kind = if it.is_acknowledged { EventKind::Expired } else { EventKind::Unknown };
                 it.report(kind, now, true, out);
             }
-            let last_stage = self.unfinal.values().flat_map(|block| &block.last_stage);
-            let earliest = self.orders.values().chain(last_stage).map(|it| it.deadline).min();
+            let blocks = self.unfinal.values_mut();
+            let late = blocks.flat_map(|it| it.last_stage.extract_if(.., |it| it.deadline <= now));
+            for Run { sink, tag, indices, .. } in late {
+                let kind = || EventKind::Expired;
+                let event = |index| Event { tag, index, at: now, last: true, kind: kind() };
+                indices.for_each(|index| out.push(&sink, event(index)));
+            }
+            let runs = self.unfinal.values().flat_map(|block| &block.last_stage);
+            let by_id = self.orders.values().map(|it| it.deadline);
+            let earliest = by_id.chain(runs.map(|run| run.deadline)).min();
             self.sweep_at = earliest.map(|deadline| deadline.max(now + SWEEP));
         }
         if self.is_empty() {
@@ -191,7 +235,7 @@ impl Following {
         }
     }
 
-    fn taken(&mut self, id: u64, mut it: Followed, answer: Answer, at: Instant, out: &mut Reports) {
+    fn taken(&mut self, id: u64, mut it: Followed<impl Borrow<Sink>>, answer: Answer, at: Instant, out: &mut Reports) {
         let (recorded, replayed) = match answer {
             Answer::Recorded(recorded) => (recorded, false),
             Answer::Replayed(recorded) => (recorded, true),
@@ -218,7 +262,7 @@ impl Following {
             self.sweep_by(it.deadline);
             let block = self.unfinal.entry(recorded.place.height).or_default();
             if !it.awaits_delivery {
-                return block.last_stage.push(it);
+                return block.push_last_stage(&it);
             }
             block.ids.push(id);
         } else if !it.finalize(at, out) {
@@ -227,9 +271,9 @@ impl Following {
         self.keep(id, it);
     }
 
-    fn keep(&mut self, id: u64, followed: Followed) {
+    fn keep(&mut self, id: u64, followed: Followed<impl Borrow<Sink>>) {
         self.sweep_by(followed.deadline);
-        self.orders.insert(id, followed);
+        self.orders.insert(id, followed.into_owned());
     }
 
     fn sweep_by(&mut self, deadline: Instant) {

@@ -14,6 +14,7 @@
 //! move, and if they have parted it visits the shard of each in turn. If one of those is silent, or
 //! waits for its bucket, the other orders go on without it.
 
+mod events;
 mod following;
 mod leader;
 mod lookup;
@@ -37,7 +38,11 @@ use kedge_ledger::{
 use kedge_service::{Answer, Recorded, Refusal};
 use tokio::{runtime::Handle, sync::mpsc};
 
-use self::route::{Message, Route};
+pub use self::events::Events;
+use self::{
+    events::{Reports, Sink},
+    route::{Message, Route},
+};
 use crate::access::Access;
 
 /// Signed orders, and how long to pursue them.
@@ -112,16 +117,6 @@ pub struct Pipeline {
     sink: Sink,
 }
 
-/// The events of one [`Pipeline`]. They pile up until they are received.
-#[derive(Debug)]
-pub struct Events {
-    batches: mpsc::UnboundedReceiver<Vec<Event>>,
-    /// The routes stop when the last handle on them goes.
-    _router: Arc<Router>,
-}
-
-type Sink = mpsc::UnboundedSender<Vec<Event>>;
-
 impl Pipeline {
     /// Queues a submission, and never blocks.
     pub fn submit(&self, submission: Submission) {
@@ -160,24 +155,6 @@ impl Pipeline {
     }
 }
 
-impl Events {
-    /// The next events. It gives `None` once every handle on the pipeline is gone and every order
-    /// has had its last event.
-    pub async fn recv(&mut self) -> Option<Vec<Event>> {
-        self.batches.recv().await
-    }
-
-    /// As [`recv`](Self::recv), for a thread outside the runtime.
-    pub fn blocking_recv(&mut self) -> Option<Vec<Event>> {
-        self.batches.blocking_recv()
-    }
-
-    /// The next events, if some are waiting.
-    pub fn try_recv(&mut self) -> Option<Vec<Event>> {
-        self.batches.try_recv().ok()
-    }
-}
-
 /// The way to each shard's route, which starts when it is first needed.
 #[derive(Debug)]
 pub(crate) struct Router {
@@ -195,7 +172,7 @@ impl Router {
 
     pub(crate) fn pipeline(self: &Arc<Self>) -> (Pipeline, Events) {
         let (sink, batches) = mpsc::unbounded_channel();
-        (Pipeline { router: self.clone(), sink }, Events { batches, _router: self.clone() })
+        (Pipeline { router: self.clone(), sink }, Events::new(batches, self.clone()))
     }
 
     fn route(self: &Arc<Self>, job: Job) {
@@ -295,25 +272,5 @@ impl Job {
     /// The name by which it can be recalled, if it can.
     fn recall_name(&self) -> Option<OrderId> {
         self.submission.give_up.and(self.submission.orders.body.0.first()).map(Order::id)
-    }
-}
-
-/// Events on their way out, so that a listener is woken once for many.
-#[derive(Default)]
-struct Reports(Vec<(Sink, Vec<Event>)>);
-
-impl Reports {
-    fn push(&mut self, sink: &Sink, event: Event) {
-        match self.0.last_mut() {
-            Some((last, events)) if last.same_channel(sink) => events.push(event),
-            _ => self.0.push((sink.clone(), vec![event])),
-        }
-    }
-
-    fn flush(&mut self) {
-        for (sink, events) in self.0.drain(..) {
-            // A listener that has gone needs no events.
-            let _ = sink.send(events);
-        }
     }
 }

@@ -37,6 +37,8 @@ const LINGER: Duration = Duration::from_millis(2);
 /// How long after one message watches wait for the next, if no submission gives them a lift. Their
 /// receipts are still a proof away.
 const WATCH_LINGER: Duration = Duration::from_millis(50);
+/// How long watches gather before they go to other routes, each of which has to be woken.
+const WATCH_GATHERING: Duration = Duration::from_millis(20);
 /// How long a stream that is not needed is kept.
 const IDLE: Duration = Duration::from_secs(10);
 /// The most messages taken from the inbox at a time.
@@ -49,7 +51,7 @@ pub(super) enum Message {
     Submit(Job),
     Recall(OrderId),
     /// From the route of a payer's shard.
-    Watch(Watch),
+    Watches(Vec<Watch>),
     /// Back to it, with the id that it follows the order by.
     Delivered(u64, Recorded, Instant),
     LookedUp(u64, Answer),
@@ -76,6 +78,7 @@ pub(super) struct Route {
     tick_at: Instant,
     linger_until: Instant,
     watches_until: Instant,
+    gathering_until: Instant,
     idle_since: Option<Instant>,
 }
 
@@ -98,6 +101,7 @@ impl Route {
             tick_at: now,
             linger_until: now,
             watches_until: now,
+            gathering_until: now,
             idle_since: None,
         }
     }
@@ -129,7 +133,7 @@ impl Route {
         match message {
             Message::Submit(job) => self.queue.push(job, now, reports),
             Message::Recall(first) => self.queue.recall(first, now),
-            Message::Watch(watch) => self.watches.push(watch),
+            Message::Watches(watches) => watches.into_iter().for_each(|it| self.watches.push(it)),
             Message::Delivered(id, it, at) => self.following.delivered(id, it, at, reports),
             Message::LookedUp(id, answer) => self.following.looked_up(id, answer, now, reports),
             Message::NotKept(id) => self.following.not_kept(id, now, reports),
@@ -270,7 +274,7 @@ impl Route {
             self.send(now);
         }
         self.reports.flush();
-        self.delegate();
+        self.delegate(now);
 
         if self.waits().for_anything {
             self.idle_since = None;
@@ -332,17 +336,21 @@ impl Route {
     }
 
     /// Hands out the work that is done elsewhere.
-    fn delegate(&mut self) {
-        if self.strays.is_empty()
-            && self.following.watches.is_empty()
-            && self.following.lookups.is_empty()
-        {
+    fn delegate(&mut self, now: Instant) {
+        let are_watches_due = !self.following.watches.is_empty() && self.gathering_until <= now;
+        if self.strays.is_empty() && !are_watches_due && self.following.lookups.is_empty() {
             return;
         }
         let Some(router) = self.router.upgrade() else { return };
         self.strays.drain(..).for_each(|job| router.route(job));
-        for watch in self.following.watches.drain(..) {
-            router.send(watch.ticket.destination, Message::Watch(watch));
+        if are_watches_due {
+            self.gathering_until = now + WATCH_GATHERING;
+            let watches = &mut self.following.watches;
+            watches.sort_by_key(|watch| watch.ticket.destination);
+            for group in watches.chunk_by(|a, b| a.ticket.destination == b.ticket.destination) {
+                router.send(group[0].ticket.destination, Message::Watches(group.to_vec()));
+            }
+            watches.clear();
         }
         for lookup in self.following.lookups.drain(..) {
             let (shard, router) = (self.shard, self.router.clone());

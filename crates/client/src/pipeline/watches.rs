@@ -20,7 +20,7 @@ const MESSAGE_WATCHES: usize = 2048;
 pub(super) const FIRST_ID: u64 = 1 << 48;
 
 /// The order that `route` follows as `id` needs to know what becomes of `ticket`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Watch {
     pub(super) ticket: Ticket,
     pub(super) route: ShardId,
