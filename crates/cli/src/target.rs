@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kedge_client::{Client, Cluster, Cut, Error, Trial, read_seed};
 use kedge_ledger::{AccountId, MainHeight, SecretKey};
 use kedge_service::Refusal;
+use tokio::runtime::Runtime;
 
 /// The file that `kedge dev` writes in its default folder.
 const DEFAULT_CLUSTER: &str = ".kedge/dev/cluster.toml";
@@ -61,8 +62,17 @@ impl Target {
         default: Duration,
         work: impl AsyncFnOnce(Connection) -> Result<()>,
     ) -> Result<()> {
+        self.run_on(Runtime::new()?, default, work)
+    }
+
+    /// The same, for a command that also chooses its own threads.
+    pub(crate) fn run_on(
+        &self,
+        runtime: Runtime,
+        default: Duration,
+        work: impl AsyncFnOnce(Connection) -> Result<()>,
+    ) -> Result<()> {
         let (cluster, timeout) = (self.load()?, self.timeout.unwrap_or(default));
-        let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(async {
             let client = Client::connect(&cluster)?.with_timeout(timeout);
             work(Connection { cluster, client, timeout }).await

@@ -66,9 +66,13 @@ pub struct Trial {
 impl Trial {
     /// The key of `account`. One that is opened later gets a key of its own.
     pub fn key(&self, account: AccountId) -> SecretKey {
+        SecretKey::derive(&self.seed, self.key_holder(account))
+    }
+
+    /// The account whose key `account` has: itself, or the custodian's.
+    pub fn key_holder(&self, account: AccountId) -> AccountId {
         let in_custody = self.custodial && (1..=self.accounts).contains(&account.get());
-        let custodian = AccountId::new(1).ok().filter(|_| in_custody);
-        SecretKey::derive(&self.seed, custodian.unwrap_or(account))
+        AccountId::new(1).ok().filter(|_| in_custody).unwrap_or(account)
     }
 }
 

@@ -79,15 +79,31 @@ impl Row {
             Outcome::Unknown => self.acked_us.is_some(),
         }
     }
+
+    /// Appends its line, without the newline. `write!` would take longer than all the rest of a
+    /// payment's bookkeeping.
+    pub(crate) fn append_to(&self, line: &mut String) {
+        let mut digits = itoa::Buffer::new();
+        let Payment { due_us, payer, payee, amount } = self.payment;
+        for number in [due_us, payer.get(), payee.get(), amount.0] {
+            line.push_str(digits.format(number));
+            line.push(',');
+        }
+        match self.outcome {
+            Outcome::Credited => line.push_str("credited"),
+            rare => line.push_str(&rare.to_string()),
+        }
+        for time in [self.acked_us, self.final_us, self.credited_us] {
+            line.push(',');
+            line.push_str(time.map_or("", |time| digits.format(time)));
+        }
+    }
 }
 
 impl fmt::Display for Row {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Payment { due_us, payer, payee, amount } = self.payment;
-        write!(out, "{due_us},{payer},{payee},{amount},{}", self.outcome)?;
-        [self.acked_us, self.final_us, self.credited_us].iter().try_for_each(|time| match time {
-            Some(time) => write!(out, ",{time}"),
-            None => out.write_str(","),
-        })
+        let mut line = String::new();
+        self.append_to(&mut line);
+        out.write_str(&line)
     }
 }

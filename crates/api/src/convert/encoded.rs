@@ -35,7 +35,8 @@ impl RecordRun {
         for (offset, answer) in (0..).zip(answers) {
             let Answer::Recorded(it) = answer else { return None };
             let place = Place { index: first.place.index.checked_add(offset)?, ..first.place };
-            if (it.shard, it.place, it.time, it.anchored) != (first.shard, place, first.time, None) {
+            if (it.shard, it.place, it.time, it.anchored) != (first.shard, place, first.time, None)
+            {
                 return None;
             }
             (Record::VERSION, &it.record).serialize(&mut records).ok()?;

@@ -17,6 +17,7 @@ use kedge_load::{
 };
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
+use tokio::runtime;
 
 use self::record::{Audits, Check, Results, SettingsFile};
 use crate::{
@@ -100,12 +101,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
     // The ledger may be on this machine.
     kedge_node::keep_off_provers()?;
     let settings = args.settings.read()?;
-    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+    let (plan, shards) = (args.plan()?, args.target.load()?.genesis.map().shards());
+    let workers = plan.workers(args.part.unwrap_or(Part::WHOLE), shards);
+    let runtime =
+        runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
         let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
         let before = if args.check { Some(at_rest(&connection.client).await?) } else { None };
-        let report = args.measure(&connection, outcomes).await?.report();
+        let report = args.measure(&connection, plan, outcomes).await?.report();
         let check = match before.zip(outcomes) {
             Some((before, outcomes)) => Some(check(&connection.client, before, outcomes).await),
             None => None,
@@ -140,7 +145,12 @@ fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
 }
 
 impl Args {
-    async fn measure(&self, to: &Connection, outcomes: Option<&Path>) -> Result<Measurements> {
+    async fn measure(
+        &self,
+        to: &Connection,
+        plan: Plan,
+        outcomes: Option<&Path>,
+    ) -> Result<Measurements> {
         let options = Options {
             part: self.part.unwrap_or(Part::WHOLE),
             start_at: self.start_at.map(|time| UNIX_EPOCH + time),
@@ -148,7 +158,7 @@ impl Args {
             drain: self.drain_seconds,
             step: Duration::from_millis(self.timeline_ms.into()),
         };
-        let bench = Bench::prepare(&to.client, to.trial()?, self.plan()?, options).await?;
+        let bench = Bench::prepare(&to.client, to.trial()?, plan, options).await?;
         for shard in bench.shards_down() {
             output::remark!(
                 "warning: shard {shard} does not answer; its payments are held until it does"

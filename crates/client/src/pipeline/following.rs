@@ -235,7 +235,14 @@ impl Following {
         }
     }
 
-    fn taken(&mut self, id: u64, mut it: Followed<impl Borrow<Sink>>, answer: Answer, at: Instant, out: &mut Reports) {
+    fn taken(
+        &mut self,
+        id: u64,
+        mut it: Followed<impl Borrow<Sink>>,
+        answer: Answer,
+        at: Instant,
+        out: &mut Reports,
+    ) {
         let (recorded, replayed) = match answer {
             Answer::Recorded(recorded) => (recorded, false),
             Answer::Replayed(recorded) => (recorded, true),

@@ -5,12 +5,11 @@ use std::{collections::VecDeque, mem};
 
 use kedge_client::{Event, EventKind};
 use kedge_ledger::{
-    BucketMap, Decline, Height, MAX_BATCH, Nonce, Order, OrderId, Record, Reference, ShardId,
-    Transfer,
+    AccountId, BucketMap, Decline, Height, MAX_BATCH, Nonce, Order, OrderId, Record, Reference,
+    ShardId, Transfer,
 };
 use kedge_service::Recorded;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::{
     BenchError,
@@ -18,6 +17,7 @@ use super::{
     nonces::{Nonces, Number, Step, Turn},
     payers::Learned,
     sender::Draft,
+    submissions::Submissions,
 };
 use crate::{Measurements, Outcome, Payment, Row};
 
@@ -47,8 +47,7 @@ pub(super) struct Book {
     /// In the order that they were due. The front is payment number `closed`.
     open: VecDeque<Entry>,
     closed: Number,
-    submissions: FxHashMap<u64, Submitted>,
-    next_tag: u64,
+    submissions: Submissions,
     /// For each shard, the last block in which this run had an effect.
     pub(super) heights: Vec<Height>,
     pub(super) measurements: Measurements,
@@ -67,14 +66,6 @@ struct Entry {
     finished: bool,
 }
 
-#[derive(Default)]
-struct Submitted {
-    /// The name by which it is recalled.
-    first: Option<OrderId>,
-    payments: SmallVec<[Number; 1]>,
-    unanswered: usize,
-}
-
 impl Book {
     pub(super) fn new(
         rules: Rules,
@@ -88,8 +79,7 @@ impl Book {
             held: down.iter().map(|&shard| (shard, VecDeque::new())).collect(),
             open: VecDeque::new(),
             closed: 0,
-            submissions: FxHashMap::default(),
-            next_tag: 0,
+            submissions: Submissions::default(),
             heights: vec![Height(0); measurements.run.shards],
             measurements,
         }
@@ -109,7 +99,7 @@ impl Book {
         let number = self.closed + self.open.len() as u64;
         match self.held.get_mut(&self.rules.map.shard_of(payment.payer)) {
             Some(held) => held.push_back(number),
-            None => self.nonces.place(payment.payer, number),
+            None => self.place(payment.payer, number),
         }
         let row = Row::unsent(payment);
         self.open.push_back(Entry {
@@ -130,7 +120,7 @@ impl Book {
             let entry = self.entry(number);
             entry.is_paced = entry.row.payment.due_us > now_us;
             let payer = entry.row.payment.payer;
-            self.nonces.place(payer, number);
+            self.place(payer, number);
         }
     }
 
@@ -153,7 +143,9 @@ impl Book {
 
     /// Takes in what the client says of one order.
     pub(super) fn hear(&mut self, event: Event) -> Result<(), BenchError> {
-        let Some(number) = self.payment_of(&event) else { return Ok(()) };
+        let Some(number) = self.submissions.hear(event.tag, event.index, event.last) else {
+            return Ok(());
+        };
         let at_us = self.rules.clock.at_us(event.at);
         let entry = &mut self.open[(number - self.closed) as usize];
         let (row, nonce) = (&mut entry.row, entry.nonce);
@@ -186,13 +178,17 @@ impl Book {
                 (row.outcome, entry.finished) = (Outcome::Refused, false);
                 self.measurements.counts.conflicts += 1;
                 self.nonces.used(payer, nonce);
-                self.nonces.place(payer, number);
+                self.place(payer, number);
             }
             EventKind::Refused(error) if error.retry_after().is_none() => return Err(error.into()),
             EventKind::Refused(_) => {
                 (row.outcome, entry.finished) = (Outcome::Refused, false);
-                let lapses_us = self.rules.give_up_us.map(|wait| row.payment.due_us + wait);
-                self.nonces.refuse(payer, nonce, lapses_us.is_some_and(|lapse| at_us >= lapse));
+                match self.rules.give_up_us {
+                    Some(wait) => {
+                        self.nonces.refuse(payer, nonce, at_us >= row.payment.due_us + wait)
+                    }
+                    None => self.nonces.repeat(payer, nonce, number),
+                }
             }
             EventKind::InDoubt | EventKind::Unknown | EventKind::NotKept => {
                 self.nonces.doubt(payer, nonce)
@@ -216,7 +212,7 @@ impl Book {
                     let joins = self.rules.bulk && turn == Turn::Last;
                     let has_room = |&at: &usize| joins && Draft::has_room(&drafts[at]);
                     let at = growing.get(&shard).copied().filter(has_room).unwrap_or_else(|| {
-                        drafts.push(self.start_draft());
+                        drafts.push(self.start_draft(OrderId { payer, nonce }));
                         drafts.len() - 1
                     });
                     if joins {
@@ -236,10 +232,10 @@ impl Book {
         (drafts, recalls)
     }
 
-    /// The rows that are finished and have none unfinished before them, or else `all` as they
-    /// stand.
-    pub(super) fn take_rows(&mut self, all: bool) -> Vec<Row> {
-        let count = self.open.iter().take_while(|entry| all || entry.finished).count();
+    /// At `most` so many of the rows that are finished and have none unfinished before them, or
+    /// else of `all` as they stand.
+    pub(super) fn take_rows(&mut self, all: bool, most: usize) -> Vec<Row> {
+        let count = self.open.iter().take(most).take_while(|entry| all || entry.finished).count();
         let record = |Entry { row, crosses, .. }| {
             self.measurements.record(&row, self.rules.map.shard_of(row.payment.payer), crosses);
             row
@@ -249,10 +245,16 @@ impl Book {
         rows
     }
 
-    fn start_draft(&mut self) -> Draft {
-        self.next_tag += 1;
-        self.submissions.insert(self.next_tag, Submitted::default());
-        Draft { tag: self.next_tag, orders: Vec::with_capacity(1), due_us: None, give_up_us: None }
+    fn place(&mut self, payer: AccountId, number: Number) {
+        match self.rules.give_up_us {
+            Some(_) => self.nonces.place(payer, number),
+            None => self.nonces.place_for_good(payer, number),
+        }
+    }
+
+    fn start_draft(&mut self, first: OrderId) -> Draft {
+        let tag = self.submissions.start(first);
+        Draft { tag, orders: Vec::with_capacity(1), due_us: None, give_up_us: None }
     }
 
     fn enter(&mut self, number: Number, nonce: Nonce, turn: Turn, draft: &mut Draft) {
@@ -267,27 +269,13 @@ impl Book {
         draft.orders.push(Order::Pay(Transfer { payer, nonce, payee, amount, reference }));
         draft.due_us = draft.due_us.max(is_paced.then_some(due_us));
         draft.give_up_us = draft.give_up_us.max(patience_us.map(|wait| due_us + wait));
-        self.submissions.entry(draft.tag).and_modify(|submitted| {
-            submitted.first.get_or_insert(OrderId { payer, nonce });
-            submitted.payments.push(number);
-            submitted.unanswered += 1;
-        });
+        self.submissions.add(draft.tag, number);
     }
 
     /// The first order of the submission that holds `payment`, unless that has ended.
     fn first_order_with(&self, payment: Number) -> Option<OrderId> {
         let entry = self.open.get(payment.checked_sub(self.closed)? as usize)?;
-        self.submissions.get(&entry.tag?)?.first
-    }
-
-    fn payment_of(&mut self, event: &Event) -> Option<Number> {
-        let submitted = self.submissions.get_mut(&event.tag)?;
-        let number = *submitted.payments.get(event.index as usize)?;
-        submitted.unanswered -= usize::from(event.last);
-        if submitted.unanswered == 0 {
-            self.submissions.remove(&event.tag);
-        }
-        Some(number)
+        self.submissions.first_order(entry.tag?)
     }
 
     /// A record is written on the payer's `shard`, unless it is a receipt's arrival.

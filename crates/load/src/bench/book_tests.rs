@@ -15,11 +15,15 @@ const REFUSED: EventKind = EventKind::Refused(Error::Refused(Refusal::NoMajority
 
 /// Two shards, with these payments of `(due_us, payer, payee)` taken in.
 fn book(bulk: bool, payments: &[(u64, u64, u64)]) -> Book {
+    book_with(Some(GIVE_UP_US), bulk, payments)
+}
+
+fn book_with(give_up_us: Option<u64>, bulk: bool, payments: &[(u64, u64, u64)]) -> Book {
     let rules = Rules {
         map: BucketMap::dealt(2),
         clock: Clock { start: Instant::now() },
         bulk,
-        give_up_us: Some(GIVE_UP_US),
+        give_up_us,
         deadline_us: 1000,
         salt: 0,
     };
@@ -63,7 +67,7 @@ fn ids(drafts: &[Draft]) -> Vec<String> {
 }
 
 fn lines(book: &mut Book, all: bool) -> Vec<String> {
-    book.take_rows(all).iter().map(Row::to_string).collect()
+    book.take_rows(all, usize::MAX).iter().map(Row::to_string).collect()
 }
 
 #[test]
@@ -124,4 +128,31 @@ fn a_custodian_signs_once_for_each_shard_and_no_payment_leaves_early() {
     let (drafts, _) = book(true, &[(1, 2, 3), (2, 1, 2), (3, 4, 3), (4, 2, 3)]).take_work(0);
     assert_eq!(ids(&drafts), ["1/0", "2/0 4/0 2/1"]);
     assert_eq!([drafts[0].due_us, drafts[1].due_us], [Some(2), Some(4)]);
+}
+
+#[test]
+fn without_giving_up_a_refused_payment_keeps_its_nonce_and_a_displaced_one_gets_the_next() {
+    let mut book = book_with(None, false, &[(1, 2, 4), (2, 4, 2), (3, 2, 4)]);
+    let (drafts, _) = book.take_work(0);
+    assert_eq!(ids(&drafts), ["2/0", "4/0", "2/1"]);
+
+    let other = at_height(1, Record::Paid(transfer(2, 1, 8, 9)));
+    tell(&mut book, &drafts[2], 500, EventKind::Conflict(other), true);
+    tell(&mut book, &drafts[0], 500, REFUSED, true);
+    let (again, recalls) = book.take_work(500);
+    assert_eq!(ids(&again), ["2/0", "2/2"]);
+    assert_eq!((&again[0].orders, recalls), (&drafts[0].orders, Vec::new()));
+}
+
+#[test]
+fn the_book_is_idle_only_once_every_submission_has_ended_in_whatever_order() {
+    let mut book = book_with(None, false, &[(1, 2, 4), (2, 4, 2), (3, 6, 4)]);
+    let (drafts, _) = book.take_work(0);
+    for index in [2, 0, 1] {
+        assert!(!book.is_idle());
+        tell(&mut book, &drafts[index], 1000, EventKind::Unknown, true);
+    }
+    assert!(book.is_idle());
+    assert_eq!(book.take_rows(false, 2).len(), 2);
+    assert_eq!(lines(&mut book, false), ["3,6,4,1,unknown,,,"]);
 }

@@ -1,5 +1,8 @@
 //! The bench's loop. It moves payments from the plan to the book, work from there to the sender,
 //! and the client's events back.
+//!
+//! It works in passes, and sleeps between them whatever happens. Events carry their own times, and
+//! payments are taken in well before they are due, so its sleep is in no payment's wait.
 
 use std::{
     io,
@@ -8,7 +11,7 @@ use std::{
 };
 
 use kedge_client::{Error, Events};
-use tokio::{task::JoinSet, time::timeout_at};
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     BenchError, book::Book, clock::Clock, payers::Learned, plan::Payments, sender::Sender,
@@ -17,8 +20,10 @@ use crate::{Counts, Row};
 
 /// The plan is taken in, and a custodian's batches are made, this much at a time.
 const ROUND_US: u64 = 5_000;
-/// The longest that the loop sleeps, and so how late it may notice a shard that is back.
-const NAP: Duration = Duration::from_millis(20);
+/// How many passes the loop makes between a payment's being taken in and its falling due.
+const PASSES_IN_LEAD: u32 = 8;
+/// The most rows that go to the outcomes file together.
+const GROUP_ROWS: usize = 16_384;
 /// How long after the drain the client may take to say how its last orders ended.
 pub(super) const LAST_WORDS: Duration = Duration::from_secs(2);
 
@@ -41,29 +46,27 @@ impl Driver {
     ) -> Result<(), BenchError> {
         let last_moment = self.deadline + LAST_WORDS;
         while Instant::now() < last_moment {
+            while let Some(heard) = events.try_recv() {
+                heard.into_iter().try_for_each(|event| self.book.hear(event))?;
+            }
             self.book.give_up_held(self.clock.now_us());
             if let Some(ended) = self.late_shards.try_join_next() {
                 self.book.release(ended.expect("learning does not panic")?, self.clock.now_us());
             }
-            let next_round = self.take_in_rounds()?;
             self.pass_on_work();
-            let rows = self.book.take_rows(false);
-            if !rows.is_empty() {
-                self.write(rows).await?;
+            self.take_in_rounds()?;
+            self.sender.flush();
+            if self.write_rows(false).await? {
                 progress(&self.book.measurements.counts);
             }
             if self.book.is_idle() && self.payments.peek().is_none() {
                 break;
             }
-            let wake = next_round.unwrap_or(last_moment).min(Instant::now() + NAP);
-            if let Ok(heard) = timeout_at(wake.into(), events.recv()).await {
-                heard.into_iter().flatten().try_for_each(|event| self.book.hear(event))?;
-            }
+            sleep(self.lead / PASSES_IN_LEAD).await;
         }
         // Payments that the generator never got to were offered all the same.
         loop {
-            let rows = self.book.take_rows(true);
-            self.write(rows).await?;
+            self.write_rows(true).await?;
             if self.payments.peek().is_none() {
                 return Ok(());
             }
@@ -73,13 +76,13 @@ impl Driver {
         }
     }
 
-    /// Takes in every round that is near enough, and tells when the next will be, if there is room.
-    fn take_in_rounds(&mut self) -> Result<Option<Instant>, BenchError> {
+    /// Takes in every round that is near enough, while there is room.
+    fn take_in_rounds(&mut self) -> Result<(), BenchError> {
+        let horizon = Instant::now() + self.lead;
         while let Some(next) = self.payments.peek().filter(|_| !self.book.is_full()) {
             let round = next.as_ref().map_or(0, |payment| payment.due_us / ROUND_US);
-            let time = self.clock.instant(round * ROUND_US) - self.lead;
-            if time > Instant::now() {
-                return Ok(Some(time));
+            if self.clock.instant(round * ROUND_US) > horizon {
+                break;
             }
             let in_round = |due_us| due_us / ROUND_US == round;
             while let Some(payment) = self.payments.next_if(|next| {
@@ -89,18 +92,27 @@ impl Driver {
             }
             self.pass_on_work();
         }
-        Ok(None)
+        Ok(())
     }
 
     fn pass_on_work(&mut self) {
         let (drafts, recalls) = self.book.take_work(self.clock.now_us());
-        self.sender.send(drafts);
+        drafts.into_iter().for_each(|draft| self.sender.send(draft));
         recalls.into_iter().for_each(|first| self.sender.recall(first));
     }
 
-    /// It fails only if the writer has, whose own error is the one that is reported.
-    async fn write(&self, rows: Vec<Row>) -> Result<(), BenchError> {
-        let stopped = |_| BenchError::Outcomes(io::ErrorKind::BrokenPipe.into());
-        self.rows.send_async(rows).await.map_err(stopped)
+    /// Closes the payments that are finished, or else `all`, and tells whether there were any. It
+    /// fails only if the writer has, whose own error is the one that is reported.
+    async fn write_rows(&mut self, all: bool) -> Result<bool, BenchError> {
+        let mut has_written = false;
+        loop {
+            let rows = self.book.take_rows(all, GROUP_ROWS);
+            if rows.is_empty() {
+                return Ok(has_written);
+            }
+            let stopped = |_| BenchError::Outcomes(io::ErrorKind::BrokenPipe.into());
+            self.rows.send_async(rows).await.map_err(stopped)?;
+            has_written = true;
+        }
     }
 }

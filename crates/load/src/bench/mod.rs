@@ -11,14 +11,16 @@
 mod book;
 mod clock;
 mod driver;
+mod keys;
 mod nonces;
 mod payers;
 mod plan;
 mod sender;
+mod submissions;
 mod watch;
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, Write},
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -42,7 +44,7 @@ const SHORT_LEAD: Duration = Duration::from_millis(40);
 /// The shortest drain, in which the last payments can at least be sent.
 const MIN_DRAIN: Duration = Duration::from_millis(100);
 /// The most groups of rows that wait for the outcomes file. Beyond that, the generator waits.
-const MAX_UNWRITTEN: usize = 4096;
+const MAX_UNWRITTEN: usize = 1024;
 
 /// How to run a plan.
 #[derive(Clone, Debug)]
@@ -152,8 +154,8 @@ impl Bench {
         );
         let (pipeline, events) = client.pipeline();
         let (rows, unwritten) = flume::bounded(MAX_UNWRITTEN);
-        let writer = thread::spawn(move || write_rows(&unwritten, BufWriter::new(outcomes)));
-        let terms = Terms { ledger: client.genesis().id(), trial, clock, deadline };
+        let writer = thread::spawn(move || write_rows(&unwritten, outcomes));
+        let terms = Terms { ledger: client.genesis().id(), keys: prepared.keys, clock, deadline };
         let mut driver = Driver {
             payments: prepared.payments.peekable(),
             book: Book::new(rules, prepared.learning.nonces, &prepared.learning.down, measurements),
@@ -170,7 +172,7 @@ impl Bench {
         drop(rows);
         writer.join().expect("the writer does not panic").map_err(BenchError::Outcomes)?;
         driven?;
-        measurements.lag = sender.finish();
+        measurements.lag = sender.finish().await;
         measurements.counts.refusals = pipeline.refusals();
         let patience = deadline.max(Instant::now() + LAST_WORDS).into();
         measurements.settled = settle::await_anchoring(&client, &heights, patience).await;
@@ -219,6 +221,14 @@ fn describe(
 
 fn write_rows(groups: &flume::Receiver<Vec<Row>>, mut file: impl Write) -> io::Result<()> {
     writeln!(file, "{}", Row::HEADER)?;
-    groups.iter().flatten().try_for_each(|row| writeln!(file, "{row}"))?;
+    let mut lines = String::new();
+    for rows in groups {
+        lines.clear();
+        for row in rows {
+            row.append_to(&mut lines);
+            lines.push('\n');
+        }
+        file.write_all(lines.as_bytes())?;
+    }
     file.flush()
 }

@@ -32,14 +32,14 @@ pub(super) struct Learning {
     pub(super) late: JoinSet<Result<Learned, Error>>,
 }
 
-/// Learns the nonce of each account that `pays`, by account number.
+/// Learns the nonce of each account that pays, given how often each does, by account number.
 pub(super) async fn learn(
     client: &Client,
     map: &BucketMap,
-    pays: &[bool],
+    times_paid: &[u8],
 ) -> Result<Learning, Error> {
     let mut payers = vec![Vec::new(); map.shards()];
-    for payer in AccountId::first(pays.len()).filter(|payer| pays[payer.index()]) {
+    for payer in AccountId::first(times_paid.len()).filter(|payer| times_paid[payer.index()] > 0) {
         payers[map.shard_of(payer).index()].push(payer);
     }
     let shards = ShardId::first(payers.len()).zip(payers).filter(|(_, it)| !it.is_empty());
@@ -57,7 +57,7 @@ pub(super) async fn learn(
             down.push(shard);
         }
     }
-    let mut nonces = vec![0; pays.len()];
+    let mut nonces = vec![0; times_paid.len()];
     while let Some(ended) = prompt.join_next().await {
         let (_, learned) = ended.expect("learning does not panic")?;
         learned.into_iter().for_each(|next| nonces[next.payer.index()] = next.nonce.0);

@@ -4,12 +4,19 @@ use std::{iter, path::PathBuf, thread};
 
 use kedge_client::{Client, Trial};
 use kedge_ledger::{AccountId, Amount, BucketMap};
+use tokio::task::spawn_blocking;
 
 use super::{
     BenchError,
+    keys::Keys,
     payers::{self, Learning},
 };
 use crate::{FileError, Part, Payment, Recipe, Trace, Traffic, Workload};
+
+/// What one of the runtime's threads is given: so many payments a second, or streams to so many
+/// leaders. Either takes under half of its time.
+const WORKER_RATE: f64 = 150_000.0;
+const WORKER_SHARDS: f64 = 8.0;
 
 /// Where the payments come from.
 #[derive(Clone, Debug)]
@@ -29,6 +36,7 @@ pub(super) struct Prepared {
     /// How long the whole plan goes on sending.
     pub(super) length_us: u64,
     pub(super) learning: Learning,
+    pub(super) keys: Keys,
     /// Where the buckets were. Payments are drawn by it, and reported by its shards, to the end.
     pub(super) map: BucketMap,
 }
@@ -40,6 +48,15 @@ impl Plan {
             Self::Workload(recipe) => Some(*recipe),
             Self::Trace(_) => None,
         }
+    }
+
+    /// How many threads the runtime needs for one part of this plan, on a ledger of so many
+    /// `shards`. A thread too many is not free: it is woken whenever another has two things to do.
+    pub fn workers(&self, part: Part, shards: usize) -> usize {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let Some(recipe) = self.recipe() else { return cores };
+        let whole = recipe.rate / WORKER_RATE + shards as f64 / WORKER_SHARDS;
+        ((whole / part.siblings().count() as f64).ceil() as usize).clamp(1, cores)
     }
 
     pub(super) fn is_bulk(&self) -> bool {
@@ -67,23 +84,31 @@ impl Plan {
         let homes = map.clone();
         let is_ours = move |it: &Payment| part.owns(it.payer, homes.shard_of(it.payer), shards);
 
-        let mut pays = vec![false; trial.accounts as usize + 1];
+        let mut times_paid = vec![0_u8; trial.accounts as usize + 1];
+        // In the order of their second payments, which puts the busy ones first.
+        let mut regulars = Vec::new();
         let (mut count, mut last_due_us) = (0, 0);
         for payment in survey {
             let payment = payment?;
             last_due_us = payment.due_us;
             if is_ours(&payment) {
-                pays[payment.payer.index()] = true;
+                let times = &mut times_paid[payment.payer.index()];
+                *times = times.saturating_add(1);
+                if *times == 2 {
+                    regulars.push(payment.payer);
+                }
                 count += 1;
             }
         }
+        let keys = spawn_blocking(move || Keys::derive(trial, &regulars));
         Ok(Prepared {
             payments: drawn_ahead(Box::new(
                 payments.filter(move |it| it.as_ref().map_or(true, &is_ours)),
             )),
             count,
             length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
-            learning: payers::learn(client, &map, &pays).await?,
+            learning: payers::learn(client, &map, &times_paid).await?,
+            keys: keys.await.expect("deriving keys does not panic"),
             map,
         })
     }
@@ -91,8 +116,8 @@ impl Plan {
 
 /// The same payments, drawn or read on a thread of their own. The bench's loop has enough to do.
 fn drawn_ahead(mut payments: Payments) -> Payments {
-    const GROUP: usize = 1024;
-    const GROUPS_AHEAD: usize = 64;
+    const GROUP: usize = 16_384;
+    const GROUPS_AHEAD: usize = 16;
     let (ready, groups) = flume::bounded(GROUPS_AHEAD);
     let draw =
         move || Some(Vec::from_iter(payments.by_ref().take(GROUP))).filter(|it| !it.is_empty());

@@ -10,6 +10,8 @@
 //!
 //! A payment changes its nonce only once it is certainly not in the ledger under the old one, so
 //! none applies twice. It is dropped only once its hole is gone, so no nonce is ever left unused.
+//!
+//! A run that gives nothing up has no holes. Its payments are placed for good, which only counts.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -47,6 +49,8 @@ pub(crate) struct Nonces {
     next: Vec<u64>,
     /// Only payers with an order that is still to be answered.
     lines: FxHashMap<AccountId, Line>,
+    /// Payments placed for good. Most nonces miss the cache, and in a short loop the misses overlap.
+    uncounted: Vec<(AccountId, Number)>,
     steps: VecDeque<Step>,
 }
 
@@ -72,7 +76,7 @@ struct Held {
 impl Nonces {
     /// Starts from each account's next nonce, by account number.
     pub(crate) fn new(next: Vec<u64>) -> Self {
-        Self { next, lines: FxHashMap::default(), steps: VecDeque::new() }
+        Self { next, lines: FxHashMap::default(), uncounted: Vec::new(), steps: VecDeque::new() }
     }
 
     /// Sets the next nonce of a payer none of whose payments has been placed.
@@ -91,6 +95,18 @@ impl Nonces {
             self.steps.extend(line.lapsed.pop_front().map(Step::Drop));
         }
         self.steps.push_back(line.hold(nonce, payment));
+    }
+
+    /// The same in a run that gives no payment up. No line is kept for such payments.
+    pub(crate) fn place_for_good(&mut self, payer: AccountId, payment: Number) {
+        self.uncounted.push((payer, payment));
+    }
+
+    /// A payment that was placed for good has been refused, and is sent again as it was.
+    pub(crate) fn repeat(&mut self, payer: AccountId, nonce: Nonce, payment: Number) {
+        let is_last = nonce.next().0 == self.next[payer.index()];
+        let turn = if is_last { Turn::Last } else { Turn::Filling };
+        self.steps.push_back(Step::Send { payment, nonce, turn });
     }
 
     /// The ledger has used `nonce`, for the payment that held it or for someone else's.
@@ -127,6 +143,13 @@ impl Nonces {
 
     /// The next thing to do.
     pub(crate) fn poll(&mut self) -> Option<Step> {
+        if self.steps.is_empty() {
+            self.steps.extend(self.uncounted.drain(..).map(|(payer, payment)| {
+                let nonce = Nonce(self.next[payer.index()]);
+                self.next[payer.index()] += 1;
+                Step::Send { payment, nonce, turn: Turn::Last }
+            }));
+        }
         self.steps.pop_front()
     }
 
