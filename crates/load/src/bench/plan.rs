@@ -14,8 +14,8 @@ use super::{
 use crate::{FileError, Part, Payment, Recipe, Trace, Traffic, Workload};
 
 /// What one of the runtime's threads is given: so many payments a second, or streams to so many
-/// leaders. Either takes under half of its time.
-const WORKER_RATE: f64 = 150_000.0;
+/// leaders. Each leaves it time to spare for bursts.
+const WORKER_RATE: f64 = 100_000.0;
 const WORKER_SHARDS: f64 = 8.0;
 
 /// Where the payments come from.
