@@ -236,7 +236,7 @@ impl<'a> Attacker<'a> {
         };
         let committee = match request {
             Request::Cut(_) | Request::Roster | Request::Amend(_) => Committee::Main,
-            Request::HandOver if self.choices.one_in(3) => Committee::Main,
+            Request::HandOver | Request::TakeLead | Request::Drain(_) | Request::Excuse(_) if self.choices.one_in(3) => Committee::Main,
             _ => Committee::Shard(home),
         };
         let mut question = proto::Question::try_from(&request).expect("it is no submission");
@@ -246,7 +246,12 @@ impl<'a> Attacker<'a> {
             bytes[at] = self.choices.byte();
             question = proto::Question::decode(&bytes[..]).unwrap_or(question);
         }
-        (self.node(world, committee), Call::Ask(question))
+        let node = match request {
+            // A leader has no use for it.
+            Request::TakeLead => self.choices.pick(&committee.members()),
+            _ => self.node(world, committee),
+        };
+        (node, Call::Ask(question))
     }
 
     fn request(&mut self, world: &mut World, id: AccountId, home: ShardId) -> Request {
@@ -267,6 +272,8 @@ impl<'a> Attacker<'a> {
                 cpu_ms: self.choices.byte().into(),
                 cpu_us_per_transfer: self.choices.byte().into(),
             },
+            23 => self.choices.pick(&[Request::TakeLead, Request::Drain(true), Request::Drain(false)]),
+            24 => Request::Excuse(self.choices.pick(&Seat::ALL)),
             _ => Request::Query(self.query(world, id, home)),
         }
     }

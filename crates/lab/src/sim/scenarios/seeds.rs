@@ -29,7 +29,9 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
     let options = Options { seeds: 0..36, trace: false, hostile: true, threads: None };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
-    assert!(report.faults.contains_key("hostile_included"), "{report}");
+    for request in ["included", "take_lead", "drain", "excuse"].map(|it| format!("hostile_{it}")) {
+        assert!(report.faults.contains_key(&request), "there is no {request}:\n{report}");
+    }
     // Requests that were all refused would show nothing.
     let records = ["paid", "credited", "returned", "no_funds", "cancelled", "opened", "adopted"];
     for path in records.map(|it| format!("records_{it}")) {
