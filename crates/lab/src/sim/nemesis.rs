@@ -6,6 +6,7 @@
 
 mod faults;
 mod plots;
+mod steering;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +16,7 @@ use kedge_service::Request;
 use kedge_store::{MemoryDisk, MemoryIndex};
 
 pub(super) use self::faults::Fault;
+use self::steering::Steering;
 use super::{
     agenda::{Agenda, Time, millis},
     coverage::{Injected, Path},
@@ -30,6 +32,7 @@ const MAX_AMBUSHES: usize = 4;
 
 enum Due {
     Strike,
+    Steer,
     Start(NodeId),
     /// A restart, at which a member finds out what has happened to its disk.
     Reveal(NodeId),
@@ -51,16 +54,34 @@ pub(super) struct Nemesis {
     ambushes: Vec<(Cue, Fault)>,
     /// Earlier copies of disks.
     backups: BTreeMap<NodeId, Vec<(MemoryDisk, MemoryIndex)>>,
+    steering: Option<Steering>,
     dice: Dice,
 }
 
 impl Nemesis {
     pub(super) fn new(plan: &Plan, dice: Dice) -> Self {
         let (agenda, ambushes, backups) = Default::default();
-        Self { faults: plan.faults.clone(), gap: plan.fault_gap, agenda, ambushes, backups, dice }
+        let own_dice = Dice::new(plan.setup.seed.rotate_right(9));
+        let steering = plan.steering_gap.map(|gap| Steering::new(gap, own_dice));
+        Self {
+            faults: plan.faults.clone(),
+            gap: plan.fault_gap,
+            agenda,
+            ambushes,
+            backups,
+            steering,
+            dice,
+        }
     }
 
     pub(super) fn begin(&mut self, now: Time) {
+        self.plan_strike(now);
+        if let Some(steering) = &mut self.steering {
+            self.agenda.add(now + steering.gap(), Due::Steer);
+        }
+    }
+
+    fn plan_strike(&mut self, now: Time) {
         if !self.faults.is_empty() {
             self.agenda.add(now + self.dice.up_to(2 * self.gap), Due::Strike);
         }
@@ -89,6 +110,11 @@ impl Nemesis {
         match self.agenda.pop_due(world.now) {
             None => {}
             Some(Due::Strike) => self.choose(world)?,
+            Some(Due::Steer) => {
+                let steering = self.steering.as_mut().expect("only it is ever due to steer");
+                steering.act(world);
+                self.agenda.add(world.now + steering.gap(), Due::Steer);
+            }
             Some(Due::Start(node)) => {
                 if !world.is_up(node) && self.dice.percent(15) {
                     world.faults.count(Injected::PowerLossWhileStarting);
@@ -124,7 +150,7 @@ impl Nemesis {
     }
 
     fn choose(&mut self, world: &mut World) -> Check {
-        self.begin(world.now);
+        self.plan_strike(world.now);
         let (fault, mut node) = (self.dice.pick(&self.faults), self.dice.pick(&world.nodes()));
         if self.faults.contains(&Fault::OldDisk) {
             world.nodes().into_iter().for_each(|node| self.back_up(world, node));

@@ -43,6 +43,10 @@ pub(super) struct Plan {
     pub(super) move_gap: Option<Duration>,
     /// The amendments that the operator makes, from some time in the storm on.
     pub(super) growth: Vec<Growth>,
+    /// Each seat's priority as a leader, in the committees that the ledger starts with.
+    pub(super) priorities: [u8; SEATS],
+    /// The mean time between two requests in the storm to move a lead or to drain, if there are any.
+    pub(super) steering_gap: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +100,8 @@ impl Plan {
             divergence: false,
             growth: Vec::new(),
             move_gap: None,
+            priorities: [0; SEATS],
+            steering_gap: None,
         }
     }
 
@@ -128,7 +134,7 @@ impl Plan {
         if move_gap.is_some() {
             settings.disk.answer_bytes = moves.pick(&[0, 2000, settings.disk.answer_bytes]);
         }
-        Self {
+        let plan = Self {
             setup,
             settings,
             keepers: SEATS,
@@ -144,7 +150,23 @@ impl Plan {
             attrition: dice.percent(15),
             growth: growth(dice),
             move_gap,
+            priorities: [0; SEATS],
+            steering_gap: None,
+        };
+        plan.with_placement(&mut Dice::new(seed.rotate_right(7)))
+    }
+
+    fn with_placement(mut self, dice: &mut Dice) -> Self {
+        // A member with a false entry must not come to lead, since it would pass the entry on.
+        if self.divergence {
+            return self;
         }
+        if dice.percent(25) {
+            self.priorities = [(); SEATS].map(|()| dice.pick(&[0, 0, 1, 2]));
+            self.settings.leadership.return_after_ms = dice.pick(&[200, 1000, 5000]);
+        }
+        self.steering_gap = dice.percent(25).then(|| millis(dice.pick(&[30, 150, 600])));
+        self
     }
 }
 

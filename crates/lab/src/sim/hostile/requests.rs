@@ -236,7 +236,11 @@ impl<'a> Attacker<'a> {
         };
         let committee = match request {
             Request::Cut(_) | Request::Roster | Request::Amend(_) => Committee::Main,
-            Request::HandOver | Request::TakeLead | Request::Drain(_) | Request::Excuse(_) if self.choices.one_in(3) => Committee::Main,
+            Request::HandOver | Request::TakeLead | Request::Drain(_) | Request::Excuse(_)
+                if self.choices.one_in(3) =>
+            {
+                Committee::Main
+            }
             _ => Committee::Shard(home),
         };
         let mut question = proto::Question::try_from(&request).expect("it is no submission");
@@ -272,7 +276,9 @@ impl<'a> Attacker<'a> {
                 cpu_ms: self.choices.byte().into(),
                 cpu_us_per_transfer: self.choices.byte().into(),
             },
-            23 => self.choices.pick(&[Request::TakeLead, Request::Drain(true), Request::Drain(false)]),
+            23 => {
+                self.choices.pick(&[Request::TakeLead, Request::Drain(true), Request::Drain(false)])
+            }
             24 => Request::Excuse(self.choices.pick(&Seat::ALL)),
             _ => Request::Query(self.query(world, id, home)),
         }

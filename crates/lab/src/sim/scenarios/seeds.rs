@@ -15,6 +15,7 @@ fn every_promise_holds_in_a_few_dozen_storms() {
     let options = Options { seeds: 0..36, trace: false, hostile: false, threads: None };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
+    assert!(report.paths.contains_key("leads_passed_for_placement"), "{report}");
 }
 
 #[test]

@@ -111,7 +111,9 @@ impl World {
         let genesis = Arc::new(fixture.genesis.clone());
         let (mut machines, mut agenda) = (BTreeMap::new(), Agenda::default());
         for node in genesis.registry.nodes() {
-            machines.insert(node, Machine::new(plan.disk_time, &mut dice));
+            let mut machine = Machine::new(plan.disk_time, &mut dice);
+            machine.priority = node.seat().map_or(0, |seat| plan.priorities[seat.index()]);
+            machines.insert(node, machine);
             agenda.add(dice.millis(0..20), Due::Restart(node));
         }
         Self {
