@@ -81,6 +81,8 @@ pub enum Counter {
     LeadsPassedForPlacement,
     /// Leadership transfers from a member whose disk, network or processor is slow.
     LeadsPassedForSpeed,
+    /// Bytes of log that this member found after its checkpoint when it started, and so had to replay.
+    LogBytesReplayed,
     /// Main blocks made.
     MainBlocks,
     /// Messages dropped for want of room.

@@ -153,13 +153,14 @@ impl Replica {
         let rollback_wait = Duration::from_millis(settings.disk.rollback_wait_ms.into());
         let rollback = RollbackCheck::open(&kind, disk.clone(), rollback_wait);
         let checked = CheckedNote::open(disk.clone(), &durable.entries);
+        let log_bytes = durable.entries.iter().map(|entry| entry.payload.len() as u64).sum();
         let stores = (history.clone(), disk, log.spares());
         let committee =
             Committee::start(seat, boot, settings.committee, durable, seating, now.moment);
         let replica = Self {
             rollback,
             checked,
-            replay: Replay::new(&committee),
+            replay: Replay::new(&committee, log_bytes),
             committee,
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
             succession: Succession::new(seat, settings.leadership),

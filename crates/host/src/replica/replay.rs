@@ -4,17 +4,19 @@
 //! then it would keep every client waiting, and sit on any block that it was given to prove.
 
 use kedge_committee::{Committee, LogIndex};
-use kedge_service::{Readiness, Status};
+use kedge_service::{Counter, Readiness, Status};
 
 pub(super) struct Replay {
     /// Where the log ended when the member started. `None` once the replay is over.
     end: Option<LogIndex>,
     applied: LogIndex,
+    bytes: u64,
 }
 
 impl Replay {
-    pub(super) fn new(committee: &Committee) -> Self {
-        Self { end: Some(committee.last()), applied: committee.committed() }
+    /// `bytes` is the size of the entries after the checkpoint.
+    pub(super) fn new(committee: &Committee, bytes: u64) -> Self {
+        Self { end: Some(committee.last()), applied: committee.committed(), bytes }
     }
 
     pub(super) fn is_over(&self) -> bool {
@@ -31,6 +33,7 @@ impl Replay {
     }
 
     pub(super) fn report(&self, last: LogIndex, status: &mut Status) {
+        status.counters.add(Counter::LogBytesReplayed, self.bytes);
         if !self.is_over() && status.readiness > Readiness::CatchingUp {
             let applied = self.applied;
             status.readiness = Readiness::CatchingUp;

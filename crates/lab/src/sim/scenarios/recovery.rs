@@ -42,6 +42,8 @@ fn replay_does_not_grow_however_often_a_member_restarts() -> Check {
         }
         println!("{segments}: blocks replayed {replayed:?}");
         assert!(replayed.iter().all(|&blocks| blocks <= 20), "{replayed:?}");
+        let mean_bytes = traffic.run.count(Counter::LogBytesReplayed) / replayed.len() as u64;
+        assert!((10_000..85_000).contains(&mean_bytes), "the counter says {mean_bytes}");
         traffic.finish()?;
     }
     Ok(())
