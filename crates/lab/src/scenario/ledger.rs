@@ -138,7 +138,8 @@ impl Ledger {
 }
 
 fn shape(size: &Size) -> Shape {
-    let (accounts, proof) = (size.accounts, format!("proof.cpu_ms={}", size.proof_ms));
+    let Size { accounts, proof_ms, segments, .. } = size;
+    let proof = [format!("proof.cpu_ms={proof_ms}"), format!("proof.segments={segments}")];
     let most = size.block_operations.unwrap_or(Limits::default().block_operations);
     // Sources take turns by the bundle, so a block must hold many.
     let bundle = (most / 32).clamp(1, Limits::default().bundle_receipts);
@@ -149,7 +150,7 @@ fn shape(size: &Size) -> Shape {
             "trial = {{ accounts = {accounts}, balance = {BALANCE} }}\n\
              limits = {{ block_operations = {most}, bundle_receipts = {bundle} }}"
         ),
-        settings: [proof].into_iter().chain(size.settings.clone()).collect(),
+        settings: proof.into_iter().chain(size.settings.clone()).collect(),
     }
 }
 

@@ -1,9 +1,13 @@
 //! How large a scenario is. Each has its own defaults, which any flag overrides.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, thread};
 
 use kedge_ledger::{BucketMap, ShardId};
+use kedge_proof::Cost;
 use serde::Serialize;
+
+/// Segments keep four provers of a shard busy at once, and its other work needs a core too.
+const CORES_PER_SHARD_FOR_SEGMENTS: usize = 5;
 
 /// The flags that every scenario takes.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -23,6 +27,10 @@ pub struct Flags {
     /// What a proof costs when all is well, in milliseconds of CPU time.
     #[arg(long, global = true)]
     proof_ms: Option<u32>,
+    /// The most segments that a block is proved in; 1 proves blocks whole [default: 4 if there are
+    /// five cores for each shard, and otherwise 1].
+    #[arg(long, global = true)]
+    segments: Option<u8>,
     /// Payments a second.
     #[arg(long, global = true)]
     rate: Option<f64>,
@@ -55,6 +63,7 @@ pub struct Size {
     pub block_operations: Option<u64>,
     pub cores: Option<usize>,
     pub proof_ms: u32,
+    pub segments: u8,
     pub rate: f64,
     pub seconds: f64,
     pub seed: u64,
@@ -73,6 +82,7 @@ impl Size {
             block_operations: None,
             cores: None,
             proof_ms: 1000,
+            segments: 1,
             rate: 5000.0,
             seconds,
             seed: 1,
@@ -101,13 +111,15 @@ impl Flags {
     /// The `full` size or the `quick` one, with whatever the flags change.
     pub fn size(&self, full: Size, quick: Size) -> Size {
         let size = if self.quick { quick } else { full };
+        let (shards, cores) = (self.shards.unwrap_or(size.shards), self.cores.or(size.cores));
         Size {
-            shards: self.shards.unwrap_or(size.shards),
+            shards,
             verifiers: self.verifiers.unwrap_or(size.verifiers),
             accounts: self.accounts.unwrap_or(size.accounts),
             block_operations: size.block_operations,
-            cores: self.cores.or(size.cores),
+            cores,
             proof_ms: self.proof_ms.unwrap_or(size.proof_ms),
+            segments: self.segments().unwrap_or_else(|| segments_that_fit(shards, cores)),
             rate: self.rate.unwrap_or(size.rate),
             seconds: self.seconds.unwrap_or(size.seconds),
             seed: self.seed.unwrap_or(size.seed),
@@ -115,12 +127,29 @@ impl Flags {
             relayed: size.relayed,
         }
     }
+
+    /// A setting overrides the flag, here as at the nodes.
+    fn segments(&self) -> Option<u8> {
+        let read = |setting: &String| setting.strip_prefix("proof.segments=")?.parse().ok();
+        self.set.iter().rev().find_map(read).or(self.segments)
+    }
+}
+
+/// The same choice as `kedge dev` makes.
+fn segments_that_fit(shards: u16, cores: Option<usize>) -> u8 {
+    let cores = cores.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    let has_room = cores >= CORES_PER_SHARD_FOR_SEGMENTS * usize::from(shards);
+    if has_room { Cost::default().segments } else { 1 }
 }
 
 impl fmt::Display for Size {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { shards, accounts, proof_ms, rate, seconds, .. } = self;
-        write!(out, "{shards} shards, {accounts} accounts, {proof_ms} ms proofs, ")?;
+        write!(out, "{shards} shards, {accounts} accounts, {proof_ms} ms proofs ")?;
+        match self.segments {
+            1 => write!(out, "made whole, ")?,
+            segments => write!(out, "in {segments} segments, ")?,
+        }
         write!(out, "{rate}/s, {seconds} s")?;
         if self.verifiers > 0 {
             write!(out, ", {} added verifiers", self.verifiers)?;
@@ -135,5 +164,22 @@ impl fmt::Display for Size {
             write!(out, ", blocks of {most}")?;
         }
         self.settings.iter().try_for_each(|setting| write!(out, ", {setting}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_are_proved_in_segments_only_where_there_are_cores_for_it_or_a_flag_says_so() {
+        let segments = |cores, segments, set: &[&str]| {
+            let set = set.iter().map(|&it| it.into()).collect();
+            let flags = Flags { cores: Some(cores), segments, set, ..Flags::default() };
+            flags.size(Size::peak(1.0), Size::small(1.0)).segments
+        };
+        assert_eq!([segments(19, None, &[]), segments(20, None, &[])], [1, 4]);
+        assert_eq!(segments(2, Some(4), &[]), 4);
+        assert_eq!(segments(20, None, &["proof.segments=1"]), 1);
     }
 }
