@@ -104,7 +104,13 @@ pub fn run(options: &Options) -> Result<Report> {
 async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
     let proof = format!("proof.cpu_ms={}", options.proof_ms);
     let settings = [proof].into_iter().chain(options.set.clone()).collect();
-    let shape = Shape { shards: options.shards, verifiers: 1, topology: SETTINGS.into(), settings };
+    let shape = Shape {
+        shards: options.shards,
+        verifiers: 1,
+        topology: SETTINGS.into(),
+        settings,
+        zoned: false,
+    };
     let (mut fleet, direct) = Fleet::create(kedge, folder, &shape)?;
     let edition = if options.no_growth { direct.edition } else { fleet.prepare()?.edition.next() };
     let (network, nodes) = Network::interpose(&fleet)?;

@@ -1,6 +1,7 @@
 //! A ledger of real processes on this machine, and a network between them that can be cut.
 
 pub(crate) mod fleet;
+pub(crate) mod kernel;
 pub(crate) mod network;
 
 use std::{

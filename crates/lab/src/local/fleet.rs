@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::Cluster;
-use kedge_ledger::{NodeId, SEATS};
+use kedge_ledger::{NodeId, SEATS, Seat};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// No node here lies or has a twin, and a damaged disk must be noticed by its own node. So a log
@@ -32,6 +32,8 @@ pub(crate) struct Shape {
     pub(crate) shards: u16,
     /// Those besides the main shard's members.
     pub(crate) verifiers: u16,
+    /// Whether the topology puts each seat in its [`zone`].
+    pub(crate) zoned: bool,
     /// All of the topology file but its addresses.
     pub(crate) topology: String,
     /// For every node, each as `key=value`.
@@ -61,10 +63,14 @@ impl Fleet {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
         let mut addresses = addresses(host);
         let mut take = |count| addresses.by_ref().take(count).collect::<Vec<_>>();
-        let shards: Vec<_> = (0..shape.shards).map(|_| take(5)).collect();
+        let place = |(seat, address): (Seat, String)| {
+            if shape.zoned { format!("{address}@zone-{}", zone(seat)) } else { address }
+        };
+        let mut committee = || Vec::from_iter(Seat::ALL.into_iter().zip(take(SEATS)).map(place));
+        let shards: Vec<_> = (0..shape.shards).map(|_| committee()).collect();
         let topology = format!(
             "main = {:?}\nshards = {shards:?}\nverifiers = {:?}\n{}",
-            take(5),
+            committee(),
             take(shape.verifiers.into()),
             shape.topology
         );
@@ -72,7 +78,10 @@ impl Fleet {
         fs::create_dir(folder.join("logs"))?;
 
         let kedge = kedge.canonicalize()?;
-        operate(&kedge, folder, &["init", "topology.toml", "--dir", "."])?;
+        let mut init = vec!["init", "topology.toml", "--dir", "."];
+        // Once zones are named, `init` objects to a committee that is all on one host.
+        init.extend(shape.zoned.then_some("--force"));
+        operate(&kedge, folder, &init)?;
         let cluster = Cluster::load(&folder.join("cluster.toml"))?;
         let fleet = Self {
             host,
@@ -227,6 +236,11 @@ impl Fleet {
     fn log(&self, node: NodeId) -> PathBuf {
         self.folder.join("logs").join(format!("{node}.log"))
     }
+}
+
+/// Zones 0 and 1 have two seats of each committee, and zone 2 has one.
+pub(crate) fn zone(seat: Seat) -> usize {
+    seat.index() / 2
 }
 
 /// The lowest core that this process may use, on a system that has `/proc`.

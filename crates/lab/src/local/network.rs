@@ -5,7 +5,7 @@
 //! peers carries messages only from the one that dialled it, so cutting one link is a one-way cut.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
@@ -24,12 +24,14 @@ use tokio::{
     },
     runtime::{self, Runtime},
     sync::watch,
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::fleet::Fleet;
 
 const BUFFER_BYTES: usize = 16 << 10;
+/// How many reads a delayed connection holds each way. It then reads no more until some have arrived.
+const MAX_IN_FLIGHT: usize = 1024;
 const LAG: Duration = Duration::from_millis(40);
 
 /// Who dials a link.
@@ -46,6 +48,12 @@ pub(crate) enum Condition {
     Whole,
     /// It passes bytes on late, and few at a time.
     Slow,
+    /// It passes bytes on at full rate, as a long cable does: so much later from the dialler, and so
+    /// much later back.
+    Delayed {
+        out: Duration,
+        back: Duration,
+    },
     /// It passes nothing either way, and says nothing. What it holds arrives once it is mended.
     Silent,
     /// It passes what the dialler sends, and holds the answers.
@@ -59,6 +67,8 @@ pub(crate) type Links = Arc<BTreeMap<(Dialler, NodeId), watch::Sender<Condition>
 
 pub(crate) struct Network {
     links: Links,
+    /// The address on which each dialler's relays listen.
+    hosts: BTreeMap<Dialler, Ipv4Addr>,
     /// The relays have threads of their own, so that busy clients delay no heartbeat.
     runtime: Option<Runtime>,
 }
@@ -71,7 +81,8 @@ impl Network {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let handle = runtime.handle().clone();
-        let mut network = Self { links: Links::default(), runtime: Some(runtime) };
+        let mut network =
+            Self { links: Links::default(), hosts: BTreeMap::new(), runtime: Some(runtime) };
         let _context = handle.enter();
 
         let file = |node| fleet.folder(node).join("peers.toml");
@@ -86,6 +97,7 @@ impl Network {
         let diallers = nodes.iter().copied().map(Dialler::Node).chain([Dialler::Clients]);
         for (dialler, offset) in diallers.zip(1..) {
             let host = Ipv4Addr::from_bits(fleet.host.to_bits() + offset);
+            network.hosts.insert(dialler, host);
             let mut relayed = direct.clone();
             for (&node, address) in relayed.peers.iter_mut().chain(&mut relayed.clients) {
                 let link =
@@ -108,6 +120,11 @@ impl Network {
 
     pub(crate) fn links(&self) -> Links {
         self.links.clone()
+    }
+
+    /// The address that `node` dials, whomever it wants.
+    pub(crate) fn relay_host(&self, node: NodeId) -> Ipv4Addr {
+        self.hosts[&Dialler::Node(node)]
     }
 }
 
@@ -165,19 +182,66 @@ async fn pump(
     are_answers: bool,
 ) -> Option<()> {
     let passes = |condition: &Condition| match condition {
-        Condition::Whole | Condition::Slow => true,
+        Condition::Whole | Condition::Slow | Condition::Delayed { .. } => true,
         Condition::Deaf => !are_answers,
         Condition::Silent | Condition::Closed => false,
     };
     let mut buffer = vec![0; BUFFER_BYTES];
+    let mut in_flight = VecDeque::<(Instant, Vec<u8>)>::new();
     loop {
-        let count = from.read(&mut buffer).await.unwrap_or(0);
-        if *condition.wait_for(passes).await.ok()? == Condition::Slow {
+        let arrival = in_flight.front().map(|&(at, _)| at);
+        let has_ended = in_flight.back().is_some_and(|(_, bytes)| bytes.is_empty());
+        let may_read = !has_ended && in_flight.len() < MAX_IN_FLIGHT;
+        let count = tokio::select! {
+            count = from.read(&mut buffer), if may_read => count.unwrap_or(0),
+            () = async { sleep_until(arrival.unwrap_or_else(Instant::now)).await }, if arrival.is_some() => {
+                pass_on(&mut to, &in_flight.pop_front()?.1).await?;
+                continue;
+            }
+        };
+        let current = *condition.wait_for(passes).await.ok()?;
+        if current == Condition::Slow {
             sleep(LAG).await;
         }
-        if count == 0 {
-            return None;
+        let delay = match current {
+            Condition::Delayed { back, .. } if are_answers => back,
+            Condition::Delayed { out, .. } => out,
+            _ => Duration::ZERO,
+        };
+        if delay.is_zero() && in_flight.is_empty() {
+            pass_on(&mut to, &buffer[..count]).await?;
+        } else {
+            in_flight.push_back((Instant::now() + delay, buffer[..count].to_vec()));
         }
-        to.write_all(&buffer[..count]).await.ok()?;
+    }
+}
+
+/// No bytes mean that the connection has ended.
+async fn pass_on(to: &mut WriteHalf<'_>, bytes: &[u8]) -> Option<()> {
+    if bytes.is_empty() { None } else { to.write_all(bytes).await.ok() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_delayed_link_passes_every_byte_late_and_in_order_before_it_closes() -> Result<()> {
+        let delay = Duration::from_millis(50);
+        let link = watch::channel(Condition::Delayed { out: delay, back: Duration::ZERO }).0;
+        let anywhere = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let (relay, target) = (listen(anywhere)?, listen(anywhere)?);
+        let mut near = TcpStream::connect(relay.local_addr()?).await?;
+        tokio::spawn(accept(relay, target.local_addr()?, link.subscribe()));
+        let (mut far, _) = target.accept().await?;
+
+        let (start, sent) = (Instant::now(), Vec::from_iter((0..50_000).map(|it| it as u8)));
+        near.write_all(&sent).await?;
+        drop(near);
+        let mut received = vec![far.read_u8().await?];
+        assert!(start.elapsed() >= delay);
+        far.read_to_end(&mut received).await?;
+        assert_eq!(received, sent);
+        Ok(())
     }
 }

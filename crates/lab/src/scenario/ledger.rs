@@ -1,6 +1,6 @@
 //! A ledger in a temporary folder, and the ways to lose its nodes.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddrV4, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use kedge_client::{Client, Cluster};
@@ -18,6 +18,7 @@ use crate::{
     local::{
         fleet::{Fleet, Shape},
         kedge_binary,
+        kernel::PacketLoss,
         network::{Condition, Dialler, Network},
     },
     record::ailment,
@@ -28,10 +29,12 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A running ledger. Dropping it kills every node and deletes the folder.
 pub struct Ledger {
-    /// The operator's cluster file.
+    /// The operator's cluster file. It names the relays, if the clients go through them.
     pub cluster: Cluster,
-    /// A client with the operator's rights.
+    /// A client with the operator's rights, which goes through no relay.
     pub client: Client,
+    /// Where each node really serves its clients.
+    direct: BTreeMap<NodeId, String>,
     fleet: Mutex<Fleet>,
     network: Option<Network>,
     folder: TempDir,
@@ -56,7 +59,7 @@ impl Ledger {
     pub async fn start(size: &Size) -> Result<Self> {
         let folder = TempDir::with_prefix("kedge-scenario-")?;
         let kedge = kedge_binary(None)?;
-        let (mut fleet, cluster) = Fleet::create(&kedge, folder.path(), &shape(size))
+        let (mut fleet, mut cluster) = Fleet::create(&kedge, folder.path(), &shape(size))
             .with_context(|| format!("cannot make a ledger with {}", kedge.display()))?;
         fleet.cores = size.cores;
         let network = size.relayed.then(|| Network::interpose(&fleet)).transpose()?;
@@ -73,8 +76,11 @@ impl Ledger {
             }
             sleep(Duration::from_millis(50)).await;
         }
-        let (fleet, network) = (Mutex::new(fleet), network.map(|(network, _)| network));
-        Ok(Self { cluster, client, fleet, network, folder })
+        let (direct, (network, relays)) = (cluster.nodes.clone(), network.unzip());
+        if let Some(relays) = relays.filter(|_| size.clients_relayed) {
+            cluster.nodes = relays;
+        }
+        Ok(Self { cluster, client, direct, fleet: Mutex::new(fleet), network, folder })
     }
 
     /// Its folder, which has room for scratch files too.
@@ -98,11 +104,29 @@ impl Ledger {
             Fault::Killed => self.fleet.lock().end(&[node], Signal::KILL),
             Fault::Paused => self.fleet.lock().pause(node),
             Fault::CutOff => {
-                let network = self.network.as_ref().context("this ledger has no relays")?;
-                set_links(network, node, Condition::Silent);
+                set_links(self.network()?, node, Condition::Silent);
                 Ok(())
             }
         }
+    }
+
+    /// Asks a node to stop, as a service manager does, and waits until it has.
+    pub fn stop(&self, node: NodeId) -> Result<()> {
+        self.fleet.lock().end(&[node], Signal::TERM)
+    }
+
+    /// Gives every link the condition that `choose` has for who dials it and whom.
+    pub(super) fn shape_links(&self, choose: impl Fn(Dialler, NodeId) -> Condition) -> Result<()> {
+        for (&(from, to), link) in self.network()?.links().iter() {
+            link.send_replace(choose(from, to));
+        }
+        Ok(())
+    }
+
+    /// Has the kernel drop this share of the packets that a node sends, to peers and to clients.
+    pub(super) fn lose_packets(&self, node: NodeId, share: f64) -> Result<PacketLoss> {
+        let clients: SocketAddrV4 = self.direct[&node].parse()?;
+        PacketLoss::begin(clients, self.network()?.relay_host(node), share)
     }
 
     /// Undoes whichever fault a node has.
@@ -130,6 +154,10 @@ impl Ledger {
         self.operate(&["admit", "--dir=."]).await
     }
 
+    fn network(&self) -> Result<&Network> {
+        self.network.as_ref().context("this ledger has no relays")
+    }
+
     /// The nodes that ended by themselves, and whatever their logs should not say.
     pub(super) fn troubles(&self) -> Result<Vec<String>> {
         let mut fleet = self.fleet.lock();
@@ -146,6 +174,7 @@ fn shape(size: &Size) -> Shape {
     Shape {
         shards: size.shards,
         verifiers: size.verifiers,
+        zoned: size.zoned,
         topology: format!(
             "trial = {{ accounts = {accounts}, balance = {BALANCE} }}\n\
              limits = {{ block_operations = {most}, bundle_receipts = {bundle} }}"

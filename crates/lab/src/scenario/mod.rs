@@ -8,6 +8,7 @@
 //! Only a wrong answer or a payment that never ended makes a scenario fail.
 
 mod calm;
+mod drill;
 mod failover;
 mod grow;
 mod hot;
@@ -90,6 +91,11 @@ enum Scenario {
     Quiet,
     /// The shards are doubled, and the buckets evened out, under steady load.
     Grow,
+    /// A slow machine, a lost or distant zone, or restarts, in a ledger of three zones.
+    Drill {
+        /// Which trouble.
+        drill: drill::Drill,
+    },
 }
 
 impl Scenario {
@@ -112,6 +118,7 @@ impl Scenario {
             Self::Floods => storm::floods(flags).await,
             Self::Quiet => quiet::play(flags).await,
             Self::Grow => grow::play(flags).await,
+            Self::Drill { drill } => drill.play(flags).await,
         }
     }
 }
@@ -119,6 +126,9 @@ impl Scenario {
 /// Runs a scenario, and writes its figures and its plot.
 pub fn run(options: &Options) -> Result<Report> {
     let Options { scenario, flags, out } = options;
+    if matches!(scenario, Scenario::Drill { drill } if drill.needs_namespace()) {
+        crate::local::kernel::enter_namespace()?;
+    }
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     let build = record::Build::find()?;
     let report = tokio::runtime::Runtime::new()?.block_on(async {

@@ -99,14 +99,33 @@ impl Samples {
 
     /// By how much the committees' terms rose in all, which is how many elections there were.
     pub fn elections(&self) -> u64 {
+        self.elections_since(0.0)
+    }
+
+    /// The same, counted from the last round before this time.
+    pub fn elections_since(&self, seconds: f64) -> u64 {
+        let first = self.0.partition_point(|&(at_s, _)| at_s < seconds).saturating_sub(1);
         let mut terms = std::collections::BTreeMap::<_, (u64, u64)>::new();
-        let samples = self.0.iter().flat_map(|(_, round)| round);
+        let samples = self.0[first..].iter().flat_map(|(_, round)| round);
         for status in samples.filter_map(|sample| sample.status.as_ref()) {
             let shard = if let NodeId::Shard(shard, _) = status.node { Some(shard) } else { None };
             let (_, last) = terms.entry(shard).or_insert((status.term, status.term));
             *last = status.term.max(*last);
         }
         terms.values().map(|(first, last)| last - first).sum()
+    }
+
+    /// Each node that was seen to lead in a later term than the first round's leaders, and when.
+    pub fn new_leaders(&self) -> Vec<(f64, NodeId)> {
+        let (mut seen, mut leaders) = (std::collections::BTreeSet::new(), Vec::new());
+        for (nth, (at_s, round)) in self.0.iter().enumerate() {
+            for status in round.iter().filter_map(|sample| sample.status.as_ref()) {
+                if status.leading && seen.insert((status.node, status.term)) && nth > 0 {
+                    leaders.push((*at_s, status.node));
+                }
+            }
+        }
+        leaders
     }
 }
 

@@ -70,6 +70,10 @@ pub struct Size {
     pub settings: Vec<String>,
     /// Whether nodes reach each other through relays, which cost time and can be cut.
     pub relayed: bool,
+    /// Whether the load goes through those relays too.
+    pub clients_relayed: bool,
+    /// Whether each committee is spread over three zones, with two, two and one seats.
+    pub zoned: bool,
 }
 
 impl Size {
@@ -88,6 +92,8 @@ impl Size {
             seed: 1,
             settings: Vec::new(),
             relayed: false,
+            clients_relayed: false,
+            zoned: false,
         }
     }
 
@@ -116,15 +122,14 @@ impl Flags {
             shards,
             verifiers: self.verifiers.unwrap_or(size.verifiers),
             accounts: self.accounts.unwrap_or(size.accounts),
-            block_operations: size.block_operations,
             cores,
             proof_ms: self.proof_ms.unwrap_or(size.proof_ms),
             segments: self.segments().unwrap_or_else(|| segments_that_fit(shards, cores)),
             rate: self.rate.unwrap_or(size.rate),
             seconds: self.seconds.unwrap_or(size.seconds),
             seed: self.seed.unwrap_or(size.seed),
-            settings: [size.settings, self.set.clone()].concat(),
-            relayed: size.relayed,
+            settings: [&size.settings[..], &self.set].concat(),
+            ..size
         }
     }
 
@@ -153,6 +158,9 @@ impl fmt::Display for Size {
         write!(out, "{rate}/s, {seconds} s")?;
         if self.verifiers > 0 {
             write!(out, ", {} added verifiers", self.verifiers)?;
+        }
+        if self.zoned {
+            write!(out, ", in three zones")?;
         }
         if self.relayed {
             write!(out, ", relayed")?;
