@@ -3,7 +3,9 @@
 use kedge_ledger::{NodeId, Place, testing::account};
 use kedge_service::{Counter, Overload, Query, Readiness, Refusal, Reply, Request};
 
-use super::{Check, Committee, Cue, Plan, Run, Soundness, committee, refusal, ticket};
+use super::{
+    Check, Committee, Cue, Mode, Plan, Run, Soundness, committee, in_both_modes, refusal, ticket,
+};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     coverage::{Injected, Path},
@@ -45,9 +47,10 @@ fn an_acknowledgement_outlasts_a_loss_of_all_power_in_the_same_instant() -> Chec
     run.finish()
 }
 
-#[test]
-fn an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is_back() -> Check {
-    let mut plan = Plan::quiet(1);
+fn an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is_back(
+    mode: Mode,
+) -> Check {
+    let mut plan = mode.quiet(1);
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
     let first = run.pay(0, 1)?;
@@ -93,9 +96,8 @@ fn nearly_full_disks_refuse_new_payments_finish_old_ones_and_recover() -> Check 
     run.finish()
 }
 
-#[test]
-fn disks_that_are_quite_full_stop_their_members_and_lose_nothing() -> Check {
-    let mut plan = Plan::quiet(1);
+fn disks_that_are_quite_full_stop_their_members_and_lose_nothing(mode: Mode) -> Check {
+    let mut plan = mode.quiet(1);
     plan.settings.disk.reserve_bytes = 0;
     let mut run = Run::started(plan)?;
     leave_room(&mut run, &committee(0).members(), 0);
@@ -120,19 +122,18 @@ fn a_payment_whose_sync_fails_on_three_disks_is_not_acknowledged() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Check {
-    diverge_and_rebuild(committee(0))
+fn a_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself(mode: Mode) -> Check {
+    diverge_and_rebuild(mode, committee(0))
 }
 
-#[test]
-fn a_main_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself() -> Check {
-    diverge_and_rebuild(Committee::Main)
+fn a_main_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself(mode: Mode) -> Check {
+    diverge_and_rebuild(mode, Committee::Main)
 }
 
-#[test]
-fn a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_from_that() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_from_that(
+    mode: Mode,
+) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let (_, [node, ..]) = run.leader_and_followers(Committee::Main)?;
     run.mislead(node);
     run.clients.apply_load(run.world.now, run.world.now + seconds(3));
@@ -145,8 +146,8 @@ fn a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_fr
     run.finish()
 }
 
-fn diverge_and_rebuild(committee: Committee) -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn diverge_and_rebuild(mode: Mode, committee: Committee) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let (_, [node, ..]) = run.leader_and_followers(committee)?;
     run.mislead(node);
     run.wait_for(|run| run.world.is_healthy(node).then(|| "it notices nothing".into()))?;
@@ -174,10 +175,9 @@ fn a_member_that_has_diverged_keeps_its_log_while_no_colleague_has_anything_bett
     run.finish()
 }
 
-#[test]
-fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not() -> Check {
+fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not(mode: Mode) -> Check {
     for slow in [1, 2, 4, 5] {
-        let mut run = Run::started(Plan::quiet(1))?;
+        let mut run = Run::started(mode.quiet(1))?;
         let (leader, followers) = run.leader_and_followers(committee(0))?;
         let elections = run.count(Counter::Elections);
         for node in [leader].into_iter().chain(followers).take(slow) {
@@ -203,9 +203,8 @@ fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not() ->
     Ok(())
 }
 
-#[test]
-fn a_leader_keeps_the_lead_though_its_disk_is_slow_now_and_then() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn a_leader_keeps_the_lead_though_its_disk_is_slow_now_and_then(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let leader = run.leader(committee(0))?;
     for delay_ms in [700, 0, 0, 0].repeat(20) {
         run.world.machine(leader).disk_delay = millis(delay_ms);
@@ -214,3 +213,13 @@ fn a_leader_keeps_the_lead_though_its_disk_is_slow_now_and_then() -> Check {
     assert_eq!(run.leader(committee(0))?, leader);
     run.finish()
 }
+
+in_both_modes!(
+    an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is_back,
+    disks_that_are_quite_full_stop_their_members_and_lose_nothing,
+    a_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself,
+    a_main_member_with_a_false_entry_in_its_log_stops_and_rebuilds_itself,
+    a_member_that_dies_as_it_installs_a_checkpoint_past_its_false_entry_starts_from_that,
+    a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not,
+    a_leader_keeps_the_lead_though_its_disk_is_slow_now_and_then,
+);

@@ -8,7 +8,7 @@ use kedge_wire::{
     CatchUp, Gossip, Message, Moving, ProofTask, Pull, Pulse, Receipts, ToMain, ToShard,
 };
 
-use super::{Check, Committee, Plan, Run, committee};
+use super::{Check, Committee, Mode, Run, committee, in_both_modes};
 use crate::sim::agenda::seconds;
 
 fn extremes() -> Vec<Message> {
@@ -58,9 +58,8 @@ fn extremes() -> Vec<Message> {
 }
 
 /// One follower of a shard, and one of the main shard, send each message to every other node.
-#[test]
-fn no_number_from_another_node_stops_a_member() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn no_number_from_another_node_stops_a_member(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(2))?;
     let (_, [member, ..]) = run.leader_and_followers(committee(0))?;
     let (_, [main_member, ..]) = run.leader_and_followers(Committee::Main)?;
     for message in extremes() {
@@ -73,3 +72,5 @@ fn no_number_from_another_node_stops_a_member() -> Check {
     }
     run.finish()
 }
+
+in_both_modes!(no_number_from_another_node_stops_a_member,);

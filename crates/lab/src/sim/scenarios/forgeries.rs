@@ -3,7 +3,7 @@
 use kedge_ledger::testing::account;
 use kedge_service::Counter;
 
-use super::{Check, Mode, Plan, Run, committee, in_both_modes};
+use super::{Check, Mode, Run, committee, in_both_modes};
 use crate::sim::{
     agenda::{millis, seconds},
     coverage::Injected,
@@ -52,13 +52,12 @@ fn no_forged_proof_or_segment_is_accepted(mode: Mode) -> Check {
     Ok(())
 }
 
-#[test]
-fn an_empty_disk_takes_no_forged_checkpoint_or_archived_block() -> Check {
+fn an_empty_disk_takes_no_forged_checkpoint_or_archived_block(mode: Mode) -> Check {
     for (forgery, lie) in [
         (Forgery::Checkpoint, Injected::ForgedCheckpointRehashed),
         (Forgery::Archive, Injected::ForgedArchiveRehashed),
     ] {
-        let mut plan = Plan::quiet(2);
+        let mut plan = mode.quiet(2);
         plan.settings.disk.checkpoint_log_bytes = 1500;
         plan.settings.store.checkpoint_chunk_bytes = 1 << 20;
         let mut run = Run::started(plan)?;
@@ -74,9 +73,8 @@ fn an_empty_disk_takes_no_forged_checkpoint_or_archived_block() -> Check {
     Ok(())
 }
 
-#[test]
-fn a_bundle_under_a_forged_header_credits_nothing() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn a_bundle_under_a_forged_header_credits_nothing(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(2))?;
     run.all_forge(Forgery::Bundle);
     run.run_loaded(seconds(10))?;
     run.assert_told(&[Injected::ForgedBundleRehashed]);
@@ -84,9 +82,8 @@ fn a_bundle_under_a_forged_header_credits_nothing() -> Check {
     run.finish()
 }
 
-#[test]
-fn accounts_that_match_a_forged_offer_are_not_adopted() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn accounts_that_match_a_forged_offer_are_not_adopted(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(2))?;
     run.all_forge(Forgery::Parcel);
     run.clients.move_buckets(&run.world, &[account(2).bucket()], kedge_ledger::testing::shard(1));
     run.run_loaded(seconds(5))?;
@@ -94,4 +91,9 @@ fn accounts_that_match_a_forged_offer_are_not_adopted() -> Check {
     run.finish()
 }
 
-in_both_modes!(no_forged_proof_or_segment_is_accepted);
+in_both_modes!(
+    an_empty_disk_takes_no_forged_checkpoint_or_archived_block,
+    a_bundle_under_a_forged_header_credits_nothing,
+    accounts_that_match_a_forged_offer_are_not_adopted,
+    no_forged_proof_or_segment_is_accepted
+);

@@ -8,7 +8,7 @@ use kedge_ledger::{
 use kedge_service::{Counter, Readiness, Refusal, Reply, Request};
 use kedge_wire::{Gossip, Message, Moving, ToShard, ToVerifier};
 
-use super::{Check, Committee, Cue, Plan, Run, committee, refusal, ticket};
+use super::{Check, Committee, Cue, Mode, Plan, Run, committee, in_both_modes, refusal, ticket};
 use crate::sim::{
     agenda::{Time, seconds},
     plan::Growth,
@@ -37,9 +37,8 @@ impl Run {
     }
 }
 
-#[test]
-fn a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before() -> Check {
-    let mut plan = Plan::quiet(2);
+fn a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before(mode: Mode) -> Check {
+    let mut plan = mode.quiet(2);
     plan.settings.disk.checkpoint_log_bytes = 1500;
     let mut run = Run::started(plan)?;
     run.run_loaded(seconds(2))?;
@@ -57,9 +56,8 @@ fn a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_node_that_nobody_has_admitted_is_not_listened_to() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn a_node_that_nobody_has_admitted_is_not_listened_to(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     committee(1).members().into_iter().for_each(|node| run.world.add_machine(node, seconds(0)));
     run.run_loaded(seconds(3))?;
     for node in committee(1).members() {
@@ -206,3 +204,8 @@ fn money_flows_both_ways_with_a_shard_whose_admission_a_leader_slept_through() -
     assert!(run.world.oracle.final_height(shard(2)) > Height(1));
     run.finish()
 }
+
+in_both_modes!(
+    a_shard_is_in_every_cut_from_its_admission_on_and_in_none_before,
+    a_node_that_nobody_has_admitted_is_not_listened_to,
+);

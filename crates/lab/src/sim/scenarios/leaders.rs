@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_ledger::{NodeId, testing::account};
 use kedge_service::Counter;
 
-use super::{Check, Committee, Plan, Run, committee, traffic::Traffic};
+use super::{Check, Committee, Mode, Plan, Run, committee, in_both_modes, traffic::Traffic};
 use crate::sim::agenda::{millis, seconds};
 
 fn both_kinds() -> [Committee; 2] {
@@ -75,8 +75,8 @@ impl Run {
     }
 
     /// A ledger of one shard, which has been busy for a while and will be for `length` more.
-    fn busy(length: Duration) -> Check<Self> {
-        let mut run = Self::started(Plan::quiet(1))?;
+    fn busy(mode: Mode, length: Duration) -> Check<Self> {
+        let mut run = Self::started(mode.quiet(1))?;
         run.keep_paying(seconds(2) + length);
         run.run_for(seconds(2))?;
         Ok(run)
@@ -98,14 +98,13 @@ impl Run {
     }
 }
 
-#[test]
-fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown() -> Check {
+fn a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown(mode: Mode) -> Check {
     for (stricken, ailment) in both_kinds().into_iter().flat_map(|it| AILMENTS.map(|a| (it, a))) {
         // Its few syncs may wait too little to move the lead, so the next test goes by the credits.
         if matches!((stricken, ailment), (Committee::Main, Ailment::Throttle)) {
             continue;
         }
-        let mut run = Run::busy(seconds(20))?;
+        let mut run = Run::busy(mode, seconds(20))?;
         let leader = run.leader(stricken)?;
         run.afflict(leader, ailment);
         assert_eq!(run.elections_within(millis(2500))?, 1, "{leader} with {ailment:?}");
@@ -133,10 +132,11 @@ fn a_main_leader_with_a_throttled_disk_leaves_credits_within_a_twentieth_of_calm
     Ok(())
 }
 
-#[test]
-fn a_throttled_disk_is_found_out_at_any_phase_though_most_of_its_syncs_are_fast() -> Check {
+fn a_throttled_disk_is_found_out_at_any_phase_though_most_of_its_syncs_are_fast(
+    mode: Mode,
+) -> Check {
     for phase_ms in (0..100).step_by(20) {
-        let mut run = Run::started(Plan::quiet(1))?;
+        let mut run = Run::started(mode.quiet(1))?;
         run.run_for(millis(phase_ms))?;
         for nth in 0..1000 {
             let payment = run.clients.wallets.pay(account(nth % 4), account((nth + 1) % 4), 1);
@@ -164,10 +164,9 @@ fn a_slow_leader_of_an_idle_committee_is_found_out_too() -> Check {
     Ok(())
 }
 
-#[test]
-fn the_lead_never_goes_back_to_a_machine_that_is_still_slow() -> Check {
+fn the_lead_never_goes_back_to_a_machine_that_is_still_slow(mode: Mode) -> Check {
     for ailment in AILMENTS {
-        let mut run = Run::busy(seconds(20))?;
+        let mut run = Run::busy(mode, seconds(20))?;
         let first = run.leader(committee(0))?;
         run.afflict(first, ailment);
         run.run_for(seconds(10))?;
@@ -185,7 +184,7 @@ fn nobody_is_elected_when_all_five_are_equally_slow_or_only_followers_are() -> C
     for (slow, ailment) in
         [0..5, 1..2, 1..3].into_iter().flat_map(|it| AILMENTS.map(|a| (it.clone(), a)))
     {
-        let mut run = Run::busy(seconds(40))?;
+        let mut run = Run::busy(Mode::Whole, seconds(40))?;
         for committee in both_kinds() {
             let (leader, followers) = run.leader_and_followers(committee)?;
             let members = Vec::from_iter([leader].into_iter().chain(followers));
@@ -197,24 +196,21 @@ fn nobody_is_elected_when_all_five_are_equally_slow_or_only_followers_are() -> C
     Ok(())
 }
 
-#[test]
-fn an_overloaded_leader_keeps_the_lead() -> Check {
-    let mut run = Run::busy(seconds(20))?;
+fn an_overloaded_leader_keeps_the_lead(mode: Mode) -> Check {
+    let mut run = Run::busy(mode, seconds(20))?;
     assert_eq!(run.overload_leaders(seconds(20), true)?, 0);
     run.finish()
 }
 
-#[test]
-fn slowness_that_follows_the_lead_moves_it_only_once() -> Check {
-    let mut run = Run::busy(seconds(30))?;
+fn slowness_that_follows_the_lead_moves_it_only_once(mode: Mode) -> Check {
+    let mut run = Run::busy(mode, seconds(30))?;
     assert_eq!(run.overload_leaders(seconds(30), false)?, 1);
     run.finish()
 }
 
-#[test]
-fn distant_zones_move_no_lead_and_hide_no_slow_leader() -> Check {
+fn distant_zones_move_no_lead_and_hide_no_slow_leader(mode: Mode) -> Check {
     for round_trips_ms in [[30, 40, 60], [30, 60, 60], [60, 30, 30]] {
-        let mut run = Run::busy(seconds(30))?;
+        let mut run = Run::busy(mode, seconds(30))?;
         let (leader, (_, [follower, ..])) =
             (run.leader(committee(0))?, run.leader_and_followers(Committee::Main)?);
         run.spread(committee(0), leader, round_trips_ms);
@@ -245,12 +241,21 @@ fn half_an_hour_of_hiccups_moves_no_lead() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_leader_whose_disk_has_stalled_for_good_transfers_without_waiting_for_it() -> Check {
-    let mut run = Run::busy(seconds(5))?;
+fn a_leader_whose_disk_has_stalled_for_good_transfers_without_waiting_for_it(mode: Mode) -> Check {
+    let mut run = Run::busy(mode, seconds(5))?;
     let leader = run.leader(committee(0))?;
     run.world.machine(leader).disk_delay = seconds(1000);
     assert_eq!(run.elections_within(seconds(3))?, 1);
     run.cut_power(&[leader])?;
     run.finish()
 }
+
+in_both_modes!(
+    a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown,
+    a_throttled_disk_is_found_out_at_any_phase_though_most_of_its_syncs_are_fast,
+    the_lead_never_goes_back_to_a_machine_that_is_still_slow,
+    an_overloaded_leader_keeps_the_lead,
+    slowness_that_follows_the_lead_moves_it_only_once,
+    distant_zones_move_no_lead_and_hide_no_slow_leader,
+    a_leader_whose_disk_has_stalled_for_good_transfers_without_waiting_for_it,
+);

@@ -6,7 +6,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Counter, Query, Readiness, Reply, Request};
 
-use super::{Check, Committee, Cue, Plan, Run, committee, ticket};
+use super::{Check, Committee, Cue, Mode, Plan, Run, committee, in_both_modes, ticket};
 use crate::sim::{
     agenda::{millis, seconds},
     coverage::Injected,
@@ -42,8 +42,7 @@ impl Run {
 
 /// The first milliseconds hold the order, the offer, the parcel and their entries. The rest are the
 /// two blocks on their way to their anchors, and the time until the source may forget.
-#[test]
-fn a_move_finishes_though_either_leader_dies_at_any_step() -> Check {
+fn a_move_finishes_though_either_leader_dies_at_any_step(mode: Mode) -> Check {
     let [source, destination] = [0, 1].map(committee);
     let block = |of| {
         [(Cue::Seal, of), (Cue::Proof, of), (Cue::Candidate, of), (Cue::Anchor, Committee::Main)]
@@ -55,7 +54,7 @@ fn a_move_finishes_though_either_leader_dies_at_any_step() -> Check {
 
     for (count, wait_ms) in early.chain(later).chain(last) {
         for side in [source, destination] {
-            let mut run = Run::started(Plan::quiet(2))?;
+            let mut run = Run::started(mode.quiet(2))?;
             let victim = run.leader(side)?;
             run.pay(0, 2)?;
             run.pay(1, 3)?;
@@ -250,8 +249,8 @@ fn a_move_freezes_its_accounts_for_one_block_and_proof_and_delays_no_other_credi
 }
 
 /// The bucket has three parcels of accounts, and is copied ahead.
-fn large_bucket() -> Plan {
-    let mut plan = Plan::quiet(2);
+fn large_bucket(mode: Mode) -> Plan {
+    let mut plan = mode.quiet(2);
     plan.setup.balances.extend((1..9000).map(|slot| (account(slot * 4096), Amount(slot % 3))));
     plan.settings.limits.uncopied_accounts = 4096;
     plan
@@ -259,7 +258,7 @@ fn large_bucket() -> Plan {
 
 #[test]
 fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetched() -> Check {
-    let mut run = Run::started(large_bucket())?;
+    let mut run = Run::started(large_bucket(Mode::Whole))?;
     run.cut_power(&committee(1).members())?;
     run.begin_move(1);
     run.run_for(seconds(2))?;
@@ -274,12 +273,13 @@ fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetc
     run.finish()
 }
 
-#[test]
-fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed_over() -> Check {
+fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed_over(
+    mode: Mode,
+) -> Check {
     for (side, wait_ms) in
         [0, 1].into_iter().flat_map(|it| [4, 12, 300, 500, 700].map(|ms| (it, ms)))
     {
-        let mut run = Run::started(large_bucket())?;
+        let mut run = Run::started(large_bucket(mode))?;
         let victim = run.leader(committee(side))?;
         run.begin_move(1);
         run.wait_for(|run| {
@@ -297,7 +297,7 @@ fn a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed
 /// Each part of the record takes an answer of its own. All colleagues forge them, and then all but one.
 #[test]
 fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() -> Check {
-    let mut plan = large_bucket();
+    let mut plan = large_bucket(Mode::Whole);
     (plan.settings.disk.answer_bytes, plan.settings.disk.checkpoint_log_bytes) = (0, 4000);
     let mut run = Run::started(plan)?;
     run.begin_move(1);
@@ -333,7 +333,7 @@ fn an_empty_disk_gets_back_a_large_bucket_that_has_left_though_colleagues_lie() 
 
 #[test]
 fn a_copy_whose_move_never_comes_is_dropped_and_made_again_when_it_does() -> Check {
-    let mut run = Run::started(large_bucket())?;
+    let mut run = Run::started(large_bucket(Mode::Whole))?;
     run.begin_move(1);
     run.wait_for(|run| {
         (run.count(Counter::AccountsFetched) == 0).then(|| "no parcel comes".into())
@@ -365,3 +365,8 @@ fn two_buckets_that_can_be_staged_only_one_at_a_time_both_arrive() -> Check {
     assert!(run.count(Counter::StagingsOverflowed) > 0);
     run.finish()
 }
+
+in_both_modes!(
+    a_move_finishes_though_either_leader_dies_at_any_step,
+    a_large_bucket_arrives_though_either_leader_dies_while_it_is_copied_or_handed_over,
+);

@@ -4,8 +4,9 @@ use kedge_ledger::NodeId;
 use kedge_service::{Counter, Request};
 
 use super::{
-    Check, Committee, Plan, Run, Stop, committee,
+    Check, Committee, Mode, Plan, Run, Stop, committee,
     disks::leave_room,
+    in_both_modes,
     leaders::{AILMENTS, Ailment},
 };
 use crate::sim::{
@@ -21,8 +22,8 @@ impl Run {
     }
 
     /// A ledger in which one member of `committee` has the highest priority, and so leads.
-    fn with_preferred(committee: Committee) -> Check<(Self, NodeId)> {
-        let mut run = Self::started(Plan::quiet(1))?;
+    fn with_preferred(mode: Mode, committee: Committee) -> Check<(Self, NodeId)> {
+        let mut run = Self::started(mode.quiet(1))?;
         let (_, [preferred, ..]) = run.leader_and_followers(committee)?;
         run.restart_with_priority(preferred, 1)?;
         assert_eq!(run.elections_within(seconds(10))?, 1);
@@ -35,10 +36,9 @@ impl Run {
     }
 }
 
-#[test]
-fn the_lead_goes_back_after_a_restart_only_if_there_are_priorities() -> Check {
+fn the_lead_goes_back_after_a_restart_only_if_there_are_priorities(mode: Mode) -> Check {
     for (stricken, priority) in [(committee(0), 1), (Committee::Main, 1), (committee(0), 0)] {
-        let (mut run, preferred) = Run::with_preferred(stricken)?;
+        let (mut run, preferred) = Run::with_preferred(mode, stricken)?;
         run.restart_with_priority(preferred, priority)?;
         run.run_for(seconds(2))?;
         assert_ne!(run.leader(stricken)?, preferred);
@@ -54,7 +54,7 @@ fn the_lead_goes_back_after_a_restart_only_if_there_are_priorities() -> Check {
 #[test]
 fn a_priority_brings_the_lead_back_to_a_slow_machine_only_once_it_has_recovered() -> Check {
     for ailment in AILMENTS {
-        let (mut run, preferred) = Run::with_preferred(committee(0))?;
+        let (mut run, preferred) = Run::with_preferred(Mode::Whole, committee(0))?;
         run.afflict(preferred, ailment);
         run.keep_paying(seconds(80));
         assert_eq!(run.elections_within(seconds(200))?, 1, "{ailment:?}");
@@ -66,9 +66,10 @@ fn a_priority_brings_the_lead_back_to_a_slow_machine_only_once_it_has_recovered(
     Ok(())
 }
 
-#[test]
-fn a_priority_does_not_bring_the_lead_straight_back_to_a_member_that_has_lost_links() -> Check {
-    let (mut run, preferred) = Run::with_preferred(committee(0))?;
+fn a_priority_does_not_bring_the_lead_straight_back_to_a_member_that_has_lost_links(
+    mode: Mode,
+) -> Check {
+    let (mut run, preferred) = Run::with_preferred(mode, committee(0))?;
     run.world.network.separate(&[preferred], &Committee::Main.members(), Time::MAX);
     run.keep_paying(seconds(10));
     run.run_for(seconds(10))?;
@@ -97,9 +98,8 @@ fn neither_a_priority_nor_the_operator_gives_the_lead_to_an_unfit_member() -> Ch
     Ok(())
 }
 
-#[test]
-fn a_member_that_the_operator_names_keeps_the_lead_until_another_is_named() -> Check {
-    let (mut run, _) = Run::with_preferred(committee(0))?;
+fn a_member_that_the_operator_names_keeps_the_lead_until_another_is_named(mode: Mode) -> Check {
+    let (mut run, _) = Run::with_preferred(mode, committee(0))?;
     let (_, [first, second, ..]) = run.leader_and_followers(committee(0))?;
     run.keep_paying(seconds(30));
     for named in [first, second] {
@@ -112,9 +112,8 @@ fn a_member_that_the_operator_names_keeps_the_lead_until_another_is_named() -> C
     run.finish()
 }
 
-#[test]
-fn a_drained_member_neither_leads_nor_proves_until_that_is_undone() -> Check {
-    let (mut run, node) = Run::with_preferred(committee(0))?;
+fn a_drained_member_neither_leads_nor_proves_until_that_is_undone(mode: Mode) -> Check {
+    let (mut run, node) = Run::with_preferred(mode, committee(0))?;
     run.keep_paying(seconds(30));
     run.call(node, Request::Drain(true))?;
     assert_eq!(run.elections_within(seconds(1))?, 1);
@@ -141,3 +140,10 @@ fn a_committee_whose_members_are_all_drained_carries_on() -> Check {
     assert_eq!(run.elections_within(seconds(10))?, 0);
     run.finish()
 }
+
+in_both_modes!(
+    the_lead_goes_back_after_a_restart_only_if_there_are_priorities,
+    a_priority_does_not_bring_the_lead_straight_back_to_a_member_that_has_lost_links,
+    a_member_that_the_operator_names_keeps_the_lead_until_another_is_named,
+    a_drained_member_neither_leads_nor_proves_until_that_is_undone,
+);

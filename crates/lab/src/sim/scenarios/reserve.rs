@@ -7,7 +7,10 @@ use kedge_ledger::{
 };
 use kedge_service::{Counter, Overload, Readiness, Refusal, Request};
 
-use super::{Check, Committee, Plan, Run, Stop, committee, disks::leave_room, refusal, ticket};
+use super::{
+    Check, Committee, Mode, Plan, Run, Stop, committee, disks::leave_room, in_both_modes, refusal,
+    ticket,
+};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     coverage::Path,
@@ -237,10 +240,11 @@ fn a_leader_that_is_short_of_disk_transfers_once_to_a_follower_with_room() -> Ch
     Ok(())
 }
 
-#[test]
-fn a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown() -> Check {
+fn a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown(
+    mode: Mode,
+) -> Check {
     for stricken in [committee(0), Committee::Main] {
-        let mut run = Run::started(Plan::quiet(2))?;
+        let mut run = Run::started(mode.quiet(2))?;
         let leader = run.leader(stricken)?;
         for nth in 0..1000 {
             let payment = run.clients.wallets.pay(account(0), account(2), 1);
@@ -316,9 +320,8 @@ fn a_shard_takes_new_work_only_while_three_members_are_up_and_have_room() -> Che
     Ok(())
 }
 
-#[test]
-fn disks_that_fill_one_after_another_never_take_a_majority_down() -> Check {
-    let mut plan = Plan::quiet(2);
+fn disks_that_fill_one_after_another_never_take_a_majority_down(mode: Mode) -> Check {
+    let mut plan = mode.quiet(2);
     plan.load.read_gap = millis(200);
     let mut run = Run::started(plan)?;
     let (leader, followers) = run.leader_and_followers(committee(0))?;
@@ -336,9 +339,8 @@ fn disks_that_fill_one_after_another_never_take_a_majority_down() -> Check {
     run.finish()
 }
 
-#[test]
-fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history() -> Check {
-    let mut plan = Plan::quiet(1);
+fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history(mode: Mode) -> Check {
+    let mut plan = mode.quiet(1);
     plan.settings.disk.checkpoint_log_bytes = 1000;
     plan.settings.disk.upkeep_ms = 10;
     let mut run = Run::started(plan)?;
@@ -354,3 +356,9 @@ fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history() -
     assert!(matches!(run.call(node, Request::Account(account(0)))?, Some(Ok(_))));
     run.finish()
 }
+
+in_both_modes!(
+    a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown,
+    disks_that_fill_one_after_another_never_take_a_majority_down,
+    a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history,
+);

@@ -4,7 +4,7 @@ use kedge_ledger::{NodeId, testing::account};
 use kedge_service::{Counter, Readiness, Refusal, Request};
 use kedge_store::MemoryDisk;
 
-use super::{Check, Committee, Plan, Run, Stop, committee, refusal, ticket};
+use super::{Check, Committee, Mode, Run, Stop, committee, in_both_modes, refusal, ticket};
 use crate::sim::agenda::{Time, millis, seconds};
 
 impl Run {
@@ -45,8 +45,8 @@ impl Run {
 }
 
 /// A ledger that has made payments since `committee`'s disks were copied, and those copies.
-fn with_old_disks(committee: Committee) -> Check<(Run, [MemoryDisk; 5])> {
-    let mut run = Run::started(Plan::quiet(2))?;
+fn with_old_disks(mode: Mode, committee: Committee) -> Check<(Run, [MemoryDisk; 5])> {
+    let mut run = Run::started(mode.quiet(2))?;
     run.run_loaded(seconds(1))?;
     run.calm()?;
     let old = run.copy_disks(committee);
@@ -55,10 +55,9 @@ fn with_old_disks(committee: Committee) -> Check<(Run, [MemoryDisk; 5])> {
     Ok((run, old))
 }
 
-#[test]
-fn five_empty_disks_never_start_by_themselves_nor_on_the_operators_word() -> Check {
+fn five_empty_disks_never_start_by_themselves_nor_on_the_operators_word(mode: Mode) -> Check {
     for wiped in [committee(0), Committee::Main] {
-        let (mut run, _) = with_old_disks(wiped)?;
+        let (mut run, _) = with_old_disks(mode, wiped)?;
         let real = run.swap_disks(wiped, Default::default())?;
         run.run_for(seconds(10))?;
         for request in [Request::Vouch, Request::Bootstrap] {
@@ -77,9 +76,8 @@ fn five_empty_disks_never_start_by_themselves_nor_on_the_operators_word() -> Che
     Ok(())
 }
 
-#[test]
-fn five_empty_disks_do_not_start_when_nobody_can_tell_them_of_their_past() -> Check {
-    let (mut run, _) = with_old_disks(committee(0))?;
+fn five_empty_disks_do_not_start_when_nobody_can_tell_them_of_their_past(mode: Mode) -> Check {
+    let (mut run, _) = with_old_disks(mode, committee(0))?;
     run.cut_power(&run.others(committee(0)))?;
     let real = run.swap_disks(committee(0), Default::default())?;
     run.run_for(seconds(30))?;
@@ -89,10 +87,9 @@ fn five_empty_disks_do_not_start_when_nobody_can_tell_them_of_their_past() -> Ch
     run.finish()
 }
 
-#[test]
-fn five_equally_old_disks_halt_their_committee_before_it_answers_anybody() -> Check {
+fn five_equally_old_disks_halt_their_committee_before_it_answers_anybody(mode: Mode) -> Check {
     for rolled_back in [committee(0), Committee::Main] {
-        let (mut run, old) = with_old_disks(rolled_back)?;
+        let (mut run, old) = with_old_disks(mode, rolled_back)?;
         let real = run.swap_disks(rolled_back, old)?;
         // The oracle judges every answer, so this also shows that none came from the old state.
         run.run_loaded(seconds(5))?;
@@ -104,9 +101,8 @@ fn five_equally_old_disks_halt_their_committee_before_it_answers_anybody() -> Ch
     Ok(())
 }
 
-#[test]
-fn a_halted_shard_stops_no_other_and_stays_halted_when_it_restarts_alone() -> Check {
-    let (mut run, old) = with_old_disks(committee(0))?;
+fn a_halted_shard_stops_no_other_and_stays_halted_when_it_restarts_alone(mode: Mode) -> Check {
+    let (mut run, old) = with_old_disks(mode, committee(0))?;
     let real = run.swap_disks(committee(0), old)?;
     run.run_for(seconds(3))?;
     let block = run.pay(1, 3)?.place.height;
@@ -122,10 +118,9 @@ fn a_halted_shard_stops_no_other_and_stays_halted_when_it_restarts_alone() -> Ch
     run.finish()
 }
 
-#[test]
-fn old_disks_that_start_out_of_reach_of_the_others_halt_at_first_contact() -> Check {
+fn old_disks_that_start_out_of_reach_of_the_others_halt_at_first_contact(mode: Mode) -> Check {
     for rolled_back in [committee(0), Committee::Main] {
-        let (mut run, old) = with_old_disks(rolled_back)?;
+        let (mut run, old) = with_old_disks(mode, rolled_back)?;
         let heals_at = run.world.now + seconds(5);
         let others = run.others(rolled_back);
         run.world.network.separate(&rolled_back.members(), &others, heals_at);
@@ -141,9 +136,10 @@ fn old_disks_that_start_out_of_reach_of_the_others_halt_at_first_contact() -> Ch
     Ok(())
 }
 
-#[test]
-fn a_ledger_that_lost_all_power_restarts_by_itself_without_a_shard_that_stays_down() -> Check {
-    let mut run = Run::started(Plan::quiet(3))?;
+fn a_ledger_that_lost_all_power_restarts_by_itself_without_a_shard_that_stays_down(
+    mode: Mode,
+) -> Check {
+    let mut run = Run::started(mode.quiet(3))?;
     run.run_loaded(seconds(2))?;
     run.calm()?;
     run.cut_power(&run.world.nodes())?;
@@ -155,9 +151,8 @@ fn a_ledger_that_lost_all_power_restarts_by_itself_without_a_shard_that_stays_do
     run.finish()
 }
 
-#[test]
-fn a_member_that_only_lags_behind_an_anchor_does_not_halt() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn a_member_that_only_lags_behind_an_anchor_does_not_halt(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let (leader, [lagging, others @ ..]) = run.leader_and_followers(committee(0))?;
     run.world.network.separate(&[lagging], &[&others[..], &[leader]].concat(), Time::MAX);
     run.run_loaded(seconds(5))?;
@@ -165,3 +160,13 @@ fn a_member_that_only_lags_behind_an_anchor_does_not_halt() -> Check {
     assert_eq!(run.count(Counter::RollbacksFound), 0);
     run.finish()
 }
+
+in_both_modes!(
+    five_empty_disks_never_start_by_themselves_nor_on_the_operators_word,
+    five_empty_disks_do_not_start_when_nobody_can_tell_them_of_their_past,
+    five_equally_old_disks_halt_their_committee_before_it_answers_anybody,
+    a_halted_shard_stops_no_other_and_stays_halted_when_it_restarts_alone,
+    old_disks_that_start_out_of_reach_of_the_others_halt_at_first_contact,
+    a_ledger_that_lost_all_power_restarts_by_itself_without_a_shard_that_stays_down,
+    a_member_that_only_lags_behind_an_anchor_does_not_halt,
+);

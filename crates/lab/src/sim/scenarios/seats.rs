@@ -6,7 +6,7 @@ use kedge_host::Event;
 use kedge_ledger::NodeId;
 use kedge_service::{Counter, Request};
 
-use super::{Check, Committee, Plan, Run, Stop, committee, ticket};
+use super::{Check, Committee, Mode, Plan, Run, Stop, committee, in_both_modes, ticket};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     coverage::Path,
@@ -18,9 +18,9 @@ const AFTER_SILENCE: Duration = seconds(62);
 
 /// Plays a story in a shard's committee and in the main shard's. A payment must then get from one
 /// shard to another, which takes both, before anything that the story has broken is mended.
-fn in_each_kind(story: impl Fn(&mut Run, Committee) -> Check) -> Check {
+fn in_each_kind(mode: Mode, story: impl Fn(&mut Run, Committee) -> Check) -> Check {
     for committee in [committee(0), Committee::Main] {
-        let mut run = Run::started(Plan::quiet(2))?;
+        let mut run = Run::started(mode.quiet(2))?;
         story(&mut run, committee)?;
         run.leader(committee)?;
         run.run_for(seconds(2))?;
@@ -53,9 +53,8 @@ impl Run {
     }
 }
 
-#[test]
-fn with_two_members_dead_a_survivor_may_restart_even_with_an_empty_disk() -> Check {
-    in_each_kind(|run, committee| {
+fn with_two_members_dead_a_survivor_may_restart_even_with_an_empty_disk(mode: Mode) -> Check {
+    in_each_kind(mode, |run, committee| {
         let (leader, [survivor, _, dead @ ..]) = run.leader_and_followers(committee)?;
         dead.iter().try_for_each(|&node| run.world.stop(node, Stop::Crash))?;
         run.run_loaded(AFTER_CLOSING)?;
@@ -67,10 +66,9 @@ fn with_two_members_dead_a_survivor_may_restart_even_with_an_empty_disk() -> Che
     })
 }
 
-#[test]
-fn with_a_zone_silent_a_survivor_may_be_restarted_cleanly() -> Check {
+fn with_a_zone_silent_a_survivor_may_be_restarted_cleanly(mode: Mode) -> Check {
     for is_leader in [false, true] {
-        in_each_kind(|run, committee| {
+        in_each_kind(mode, |run, committee| {
             let (leader, [follower, _, zone @ ..]) = run.leader_and_followers(committee)?;
             run.cut_power(&zone)?;
             run.run_loaded(seconds(2))?;
@@ -83,7 +81,7 @@ fn with_a_zone_silent_a_survivor_may_be_restarted_cleanly() -> Check {
 
 #[test]
 fn with_one_machine_long_dead_all_power_may_be_lost() -> Check {
-    in_each_kind(|run, committee| {
+    in_each_kind(Mode::Whole, |run, committee| {
         let (leader, [a, b, c, dead]) = run.leader_and_followers(committee)?;
         run.cut_power(&[dead])?;
         run.run_for(AFTER_SILENCE - seconds(5))?;
@@ -96,7 +94,7 @@ fn with_one_machine_long_dead_all_power_may_be_lost() -> Check {
 
 #[test]
 fn an_operator_need_not_wait_for_a_silent_seat_to_be_excused() -> Check {
-    in_each_kind(|run, committee| {
+    in_each_kind(Mode::Whole, |run, committee| {
         let (leader, [a, b, c, dead]) = run.leader_and_followers(committee)?;
         run.cut_power(&[dead])?;
         for node in [c, dead] {
@@ -110,10 +108,9 @@ fn an_operator_need_not_wait_for_a_silent_seat_to_be_excused() -> Check {
 }
 
 /// The seatings are long gone from every log, and one member's checkpoint is a colleague's.
-#[test]
-fn real_checkpoints_remember_who_is_excused() -> Check {
+fn real_checkpoints_remember_who_is_excused(mode: Mode) -> Check {
     for committee in [committee(0), Committee::Main] {
-        let mut plan = Plan::quiet(2);
+        let mut plan = mode.quiet(2);
         plan.settings.disk.checkpoint_log_bytes = 2000;
         let mut run = Run::started(plan)?;
         let (leader, [a, b, dead @ ..]) = run.leader_and_followers(committee)?;
@@ -136,9 +133,8 @@ fn real_checkpoints_remember_who_is_excused() -> Check {
 }
 
 /// Slow disks keep entries in flight all the time, so the log is never committed to its end by chance.
-#[test]
-fn moving_seats_under_load_costs_no_election_no_refusal_and_no_unknown_answer() -> Check {
-    let mut run = Run::started(Plan::quiet(1))?;
+fn moving_seats_under_load_costs_no_election_no_refusal_and_no_unknown_answer(mode: Mode) -> Check {
+    let mut run = Run::started(mode.quiet(1))?;
     let (leader, [a, b, dead @ ..]) = run.leader_and_followers(committee(0))?;
     [leader, a, b].into_iter().for_each(|node| run.world.machine(node).disk_delay = millis(30));
     dead.iter().try_for_each(|&node| run.world.stop(node, Stop::Crash))?;
@@ -171,3 +167,10 @@ fn a_member_is_safe_to_stop_only_while_three_others_would_carry_on() -> Check {
     assert_eq!(safe(&mut run)?, [true, true, true, false, true]);
     run.finish()
 }
+
+in_both_modes!(
+    with_two_members_dead_a_survivor_may_restart_even_with_an_empty_disk,
+    with_a_zone_silent_a_survivor_may_be_restarted_cleanly,
+    real_checkpoints_remember_who_is_excused,
+    moving_seats_under_load_costs_no_election_no_refusal_and_no_unknown_answer,
+);
