@@ -112,6 +112,9 @@ impl<'a> Payments<'a> {
 impl fmt::Display for Payments<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (ack, credit, delivery) = (self.ack(), self.credit(), self.delivery());
+        if credit.0.is_empty() {
+            return write!(out, "ack {ack}, final {} ms (p50/p99/max)", self.finality());
+        }
         write!(out, "ack {ack}, credit {credit}, final to credited {delivery} ms (p50/p99/max)")
     }
 }
