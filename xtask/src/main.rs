@@ -98,10 +98,13 @@ fn python() -> Result<()> {
     run(".venv/bin/python -m pytest clients/python")
 }
 
-/// A minute of real faults. It starts the `kedge` that is built beside it.
+/// A minute of real faults, and one small drill, which fails for no missed target. Both start the
+/// `kedge` that is built beside them.
 fn chaos() -> Result<()> {
     run("cargo build --workspace")?;
-    run("cargo run --package kedge-lab -- chaos --seconds 60 --seed 1")
+    run("cargo run --package kedge-lab -- chaos --seconds 60 --seed 1")?;
+    let small = "--quick --seconds 5 --rate 200 --proof-ms 20";
+    run(&format!("cargo run --package kedge-lab -- scenario drill leader-delay {small}"))
 }
 
 /// Another minute of them, judged by a client and a checker that were written from the documents.
