@@ -9,7 +9,8 @@
 //! # What it promises
 //!
 //! - Every member hands out the same entries in the same order. An entry is handed out only once it
-//!   is synced on three disks, and on this member's own.
+//!   is synced on three disks. This member's own need not be one of them, so the application may get
+//!   ahead of its log, by up to [`MAX_UNSYNCED_BYTES`].
 //! - A term has at most one leader.
 //! - The index of a read is at least that of every entry handed out, by any member, before the read
 //!   began.
@@ -56,6 +57,7 @@ pub use log::{
 pub use message::{BootId, MAX_MESSAGE_BYTES, Message, MessageKind};
 pub use outbox::Output;
 pub use reads::{MAX_WAITING_READS, ReadId};
+pub use replica::MAX_UNSYNCED_BYTES;
 pub use seating::{Duty, Seating};
 pub use status::{Counters, Standing, Status};
 pub use time::{BadTiming, Moment, Timing};

@@ -25,6 +25,8 @@ use crate::seating::Seating;
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 /// The most unanswered appends to one follower. Further entries wait in the log.
 const MAX_APPENDS_IN_FLIGHT: usize = 64;
+/// With more than this waiting for its own disk, a member hands out only what that disk holds.
+pub const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 
 pub(crate) struct Replica {
     raft: Raft<MemoryLog>,
@@ -34,6 +36,7 @@ pub(crate) struct Replica {
     reset: Option<Position>,
     last_issued: WriteId,
     unsynced: VecDeque<Unsynced>,
+    unsynced_bytes: usize,
     /// The last write synced, and where the log ended with it.
     synced: (WriteId, Position),
     seatings: Seatings,
@@ -44,6 +47,7 @@ pub(crate) struct Replica {
 struct Unsynced {
     id: WriteId,
     last: Position,
+    bytes: usize,
     /// How much of the log, as this write leaves it, later writes leave alone.
     stands_through: LogIndex,
 }
@@ -71,6 +75,7 @@ impl Replica {
             reset: None,
             last_issued: WriteId::default(),
             unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
             synced: (WriteId::default(), last),
             seatings,
             held: None,
@@ -299,7 +304,9 @@ impl Replica {
             log.stable_entries(last.index.0, last.term.0);
             self.replaced_after(LogIndex(first.position.index.0 - 1));
         }
-        self.unsynced.push_back(Unsynced { id, last, stands_through: last.index });
+        let bytes = entries.iter().map(|entry| size_of::<Entry>() + entry.payload.len()).sum();
+        self.unsynced.push_back(Unsynced { id, last, bytes, stands_through: last.index });
+        self.unsynced_bytes += bytes;
         self.last_issued = id;
 
         let before = std::mem::replace(&mut self.issued_ballot, ballot);
@@ -310,6 +317,7 @@ impl Replica {
     pub(crate) fn handle_written(&mut self, id: WriteId) {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.id <= id) {
             self.synced = (write.id, write.last);
+            self.unsynced_bytes -= write.bytes;
             let through = self.position(write.stands_through.0);
             self.raft.on_persist_entries(through.index.0, through.term.0);
         }
@@ -320,13 +328,18 @@ impl Replica {
         self.synced
     }
 
-    /// The next entry that is both committed and synced here.
+    /// The next committed entry. It is on three disks, so it need not wait for this member's own.
+    /// Call [`Replica::take_write`] first.
     pub(crate) fn take_committed(&mut self) -> Option<Entry> {
-        let log = &self.raft.raft_log;
-        let index =
-            Some(log.applied + 1).filter(|next| *next <= log.committed.min(log.persisted))?;
-        self.raft.commit_apply(index);
-        self.raft.store().get(LogIndex(index)).cloned()
+        let log = &mut self.raft.raft_log;
+        let index = log.applied + 1;
+        let must_wait = index > log.persisted && self.unsynced_bytes > MAX_UNSYNCED_BYTES;
+        if index > log.committed || must_wait {
+            return None;
+        }
+        // `raft` has a method for this, which insists on our own disk.
+        log.applied = index;
+        Some(log.store.get(LogIndex(index)).expect("its write has been issued").clone())
     }
 
     /// Forgets entries through `index`, but none that has yet to be handed out or to be written.

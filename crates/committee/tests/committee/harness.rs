@@ -286,8 +286,7 @@ impl Cluster {
     }
 
     pub(crate) fn poll(&mut self, at: usize) {
-        let Machine { seat, now, disk, disk_delay, is_damaged, process, .. } =
-            &mut self.machines[at];
+        let Machine { seat, now, disk_delay, is_damaged, process, .. } = &mut self.machines[at];
         let Some(process) = process else { return };
         if self.is_bootstrapping && self.record.committed.is_empty() {
             process.committee.bootstrap(*now);
@@ -300,7 +299,6 @@ impl Cluster {
                 Output::Write(write) => process.unsynced.push_back((*now, write)),
                 Output::Committed(entry) => {
                     assert_eq!(entry.position.index, process.applied.index.next());
-                    assert!(disk.holds(entry.position), "an entry came before its own sync");
                     process.applied = entry.position;
                     self.record.commit(entry);
                 }

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use kedge_committee::MessageKind::{Append, AppendReply, Confirm};
-use kedge_committee::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, MAX_WAITING_READS, Timing};
+use kedge_committee::{
+    MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, MAX_UNSYNCED_BYTES, MAX_WAITING_READS, Timing,
+};
 
 use crate::harness::{ALL, Cluster, Disk, Ending, among, any, ms};
 
@@ -21,6 +23,56 @@ fn an_entry_commits_on_the_third_sync_and_everyone_hears_at_once() {
     }
     assert!(cluster.is_committed(entry));
     assert!(ALL.iter().all(|&at| cluster.status(at).committed == entry));
+}
+
+#[test]
+fn no_member_waits_for_its_own_disk_once_three_others_have_synced() {
+    let mut cluster = Cluster::led_by_0(0);
+    [0, 1].into_iter().for_each(|at| cluster.machines[at].disk_delay = ms(1000));
+    let entry = cluster.propose(0).unwrap();
+    cluster.deliver(any);
+    assert!(ALL.iter().all(|&at| cluster.process(at).applied == entry));
+    assert!(!cluster.copy_disk(0).holds(entry));
+}
+
+#[test]
+fn a_member_gets_only_so_far_ahead_of_its_disk() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.machines[0].disk_delay = ms(1000);
+    let (start, payload) = (cluster.status(0).last.index.0, Bytes::from(vec![7; 1 << 20]));
+    for _ in 0..40 {
+        cluster.call(0, |member, _| member.propose(payload.clone()).unwrap());
+        cluster.deliver(any);
+    }
+    let ahead = (cluster.process(0).applied.index.0 - start) as usize;
+    assert_eq!(ahead, MAX_UNSYNCED_BYTES / payload.len() - 1);
+
+    (0..9).for_each(|_| cluster.sync_one(0));
+    assert_eq!(cluster.process(0).applied, cluster.status(0).last);
+}
+
+#[test]
+fn what_a_leader_applied_but_never_synced_outlasts_its_power_and_two_damaged_disks() {
+    for has_checkpoint in [false, true] {
+        let mut cluster = Cluster::led_by_0(0);
+        cluster.machines[0].disk_delay = ms(1000);
+        let entry = cluster.propose(0).unwrap();
+        cluster.deliver(among(&[0, 1, 2, 3]));
+        assert_eq!(cluster.process(0).applied, entry);
+        if has_checkpoint {
+            cluster.checkpoint(0);
+        }
+        cluster.wire.clear();
+
+        // Of the three that hold it, only seat 3 remembers, and it is the last to be heard.
+        cluster.machines[0].disk_delay = ms(0);
+        cluster.restart(0);
+        [1, 2].into_iter().for_each(|at| cluster.restart_with(at, Disk::default()));
+        cluster.wait(&[0, 1, 2, 4], ms(3000), among(&[0, 1, 2, 4]));
+        assert_eq!(cluster.leader(), None);
+        cluster.settle();
+        assert!(ALL.iter().all(|&at| cluster.copy_disk(at).holds(entry)));
+    }
 }
 
 #[test]

@@ -7,6 +7,9 @@
 //! 3. The log is cut only behind the older of two checkpoints.
 //! 4. A colleague's checkpoint is checked, then written, and only then does the log start over.
 //!
+//! The archive and the checkpoints may be ahead of the log, since an entry is applied as soon as any
+//! three members have synced it. They hold only committed state, as a colleague's would.
+//!
 //! Whatever else a disk has lost makes it an old disk, which rejoining is for.
 
 mod archivist;

@@ -34,7 +34,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A colleague that has not reported for this long is left out of comparisons.
 const REPORT_LIFE: Duration = Duration::from_millis(2500);
 /// How long a leader waits for its last orders to be acknowledged before it transfers regardless.
-/// They wait for its own disk, which may have stalled for good.
+/// With only two followers they wait for its own disk, which may have stalled for good.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A transfer that fails has held up the log, so the next one waits this long.
 const RETRY: Duration = Duration::from_secs(3);

@@ -420,7 +420,7 @@ fn mend(world: &mut World, node: NodeId) {
     let now = world.now;
     let machine = world.machine(node);
     (machine.disk_delay, machine.processor_slowness) = (Duration::ZERO, 1);
-    machine.is_disk_throttled = false;
+    (machine.is_disk_throttled, machine.log_stalled_until) = (false, Time::ZERO);
     (machine.scheduling_delay, machine.is_saturated) = (Duration::ZERO, false);
     machine.clock.set_rate(now, 100);
     machine.disk.set_capacity(None);

@@ -47,6 +47,43 @@ fn an_acknowledgement_outlasts_a_loss_of_all_power_in_the_same_instant() -> Chec
     run.finish()
 }
 
+#[test]
+fn no_acknowledgement_waits_for_the_leaders_disk_or_is_lost_with_it() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, [first, second, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.machine(leader).disk_delay = seconds(1000);
+    let start = run.world.now;
+    let sent = ticket(run.pay(0, 1)?);
+    assert!(run.world.now - start < millis(10));
+
+    // It has endorsed the block, and sent its receipt, before its own log has any of that.
+    assert!(run.await_arrival(sent)? < millis(600));
+    assert_eq!(run.leader(committee(0))?, leader);
+    run.cut_power(&[leader])?;
+    [first, second].into_iter().try_for_each(|node| run.restart_empty(node))?;
+    run.finish()
+}
+
+#[test]
+fn a_checkpoint_that_is_ahead_of_the_log_is_a_sound_place_to_start() -> Check {
+    for stricken in [committee(0), Committee::Main] {
+        let mut plan = Plan::quiet(1);
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        let leader = run.leader(stricken)?;
+        let written = |run: &Run| {
+            run.world.status(leader).map_or(0, |it| it.counters.get(Counter::CheckpointsWritten))
+        };
+        run.world.machine(leader).log_stalled_until = run.world.now + seconds(1000);
+        let before = written(&run);
+        run.run_loaded(seconds(5))?;
+        assert!(written(&run) >= before + 2);
+        run.cut_power(&stricken.members())?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
 fn an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is_back(
     mode: Mode,
 ) -> Check {

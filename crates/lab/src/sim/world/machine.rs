@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub(crate) disk_delay: Duration,
     /// Whether its log's disk works only at the start of every 100 ms, as a rate limiter has it.
     pub(crate) is_disk_throttled: bool,
+    /// Until when its log makes no progress, though the rest of its disk does.
+    pub(crate) log_stalled_until: Time,
     /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
     /// How long a proof takes even so, in hundredths of its cost.
@@ -110,6 +112,7 @@ impl Machine {
             is_disk_failing: false,
             disk_delay: Duration::ZERO,
             is_disk_throttled: false,
+            log_stalled_until: Time::ZERO,
             processor_slowness: 1,
             proof_percent: 100,
             scheduling_delay: Duration::ZERO,
@@ -157,9 +160,12 @@ impl Machine {
 
     /// The earliest time at which a job that is handed out `now` can begin.
     pub(super) fn job_start(&self, now: Time, lane: Lane) -> Time {
+        if lane != Lane::Log {
+            return now;
+        }
         let phase = now.as_millis() as u64 % 100;
-        let must_wait = self.is_disk_throttled && lane == Lane::Log && phase >= 30;
-        now + millis(100 - phase) * u32::from(must_wait)
+        let must_wait = self.is_disk_throttled && phase >= 30;
+        self.log_stalled_until.max(now + millis(100 - phase) * u32::from(must_wait))
     }
 
     /// The longest that a job takes before it has its effect.
