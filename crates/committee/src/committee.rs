@@ -259,6 +259,14 @@ impl Committee {
         self.replica.leader().filter(|_| self.is_loyal())
     }
 
+    /// Whether `seat` has spoken within a heartbeat and a half, and has not hung up since. That is the
+    /// first sign of a loss, and often a false one. Followers hear only their leader.
+    pub fn hears(&self, now: Moment, seat: Seat) -> bool {
+        let until = self.peers.spoke_at(seat).map(|at| at + self.timing.heartbeat() * 3 / 2);
+        let has_spoken = until.is_some_and(|until| self.clock.uptime_at(now) <= until);
+        seat == self.seat || (has_spoken && !self.peers.is_link_down(seat))
+    }
+
     /// The term in which this member leads, once every entry of earlier terms has been handed out.
     pub fn leading(&self) -> Option<Term> {
         let term = self.leadership.as_ref()?.term;

@@ -111,6 +111,8 @@ pub enum Counter {
     ProofCpuUs,
     /// Proofs that a verifier dropped unchecked.
     ProofsDropped,
+    /// Whole proofs that a second member made too, since a prover had lately fallen silent.
+    ProofsHedged,
     /// Proofs that a verifier checked.
     ProofsJudged,
     /// Proofs of whole blocks that this member made, or gathered from segments.

@@ -136,6 +136,7 @@ pub struct Hearing {
     /// How many times a verifier has been asked.
     requests: usize,
     has_probed: bool,
+    is_hurried: bool,
 }
 
 impl Hearing {
@@ -158,7 +159,14 @@ impl Hearing {
             quickest,
             requests: 0,
             has_probed: false,
+            is_hurried: false,
         }
+    }
+
+    /// For a block that is late already. Verifiers may have been lost with its first prover, so twice
+    /// as many are asked at once, unless they have queues.
+    pub(crate) fn hurried(self) -> Self {
+        Self { is_hurried: true, ..self }
     }
 
     /// Takes a genuine verdict, and gives the candidate if that was the last one needed.
@@ -226,7 +234,10 @@ impl Hearing {
         });
         let deadline = now + self.patience(experience);
         let verifier;
-        if self.asked.len() + self.accepted.len() < ACCEPTANCES {
+        let wants_spare = self.is_hurried
+            && self.requests < 2 * ACCEPTANCES
+            && experience.first_verdict < PATIENCE;
+        if self.asked.len() + self.accepted.len() < ACCEPTANCES || wants_spare {
             verifier = unasked.min_by_key(|&it| experience.rank(now, it))?;
             self.asked.insert(verifier, deadline);
             self.requests += 1;

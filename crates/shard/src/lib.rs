@@ -14,6 +14,7 @@
 //! | `endorsements` | the members' signatures over headers |
 //! | `prover` | the blocks and segments that this member proves, gathers and has verified |
 //! | `hearing` | the choice of verifiers for one of those proofs |
+//! | `pulses` | who is proving what, and who assigns proofs while there is no leader |
 //! | `pulls` | other shards' requests for receipts |
 //! | `succession` | passing the lead on while it still replays |
 //!
@@ -53,6 +54,7 @@ mod member;
 mod outbox;
 mod prover;
 mod pulls;
+mod pulses;
 mod sealing;
 mod settings;
 mod succession;

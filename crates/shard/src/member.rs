@@ -17,15 +17,14 @@ use crate::{
     chain::{Diverged, Lookup},
     context::Context,
     endorsements::{Endorsements, is_within_reach},
-    leader::{Copies, Homes, Leader, Log},
+    leader::{Copies, Homes, Leader, Log, Turns},
     prover::Prover,
     pulls::Pulls,
+    pulses::Pulses,
     settings::millis,
     succession::Succession,
 };
 
-/// How often a member with work in hand tells its leader so.
-const PULSE_INTERVAL: Duration = millis(100);
 /// How often time-outs are looked at while there is work in hand, and while there is none.
 const BUSY_TICK: Duration = millis(25);
 const IDLE_TICK: Duration = millis(250);
@@ -47,7 +46,9 @@ pub struct Member {
     leader: Option<Leader>,
     succession: Succession,
     may_lead: bool,
-    last_pulse: (Moment, Pulse),
+    pulses: Pulses,
+    /// Present while it assigns proofs in place of a leader that is not heard.
+    deputy: Option<Turns>,
     last_rejection: Option<(Moment, String)>,
 }
 
@@ -85,7 +86,8 @@ impl Member {
             leader: None,
             succession: Succession::default(),
             may_lead: true,
-            last_pulse: Default::default(),
+            pulses: Pulses::default(),
+            deputy: None,
             last_rejection: None,
         }
     }
@@ -298,30 +300,27 @@ impl Member {
         if let Err(Diverged(height)) = self.apply() {
             return self.context.act(Action::Diverged(height));
         }
-        let Self { context, backlog, chain, endorsements, prover, pulls, leader, .. } = self;
+        let Self { context, backlog, chain, endorsements, pulls, leader, .. } = self;
         committee.set_behind(backlog.bytes() > context.settings.limits.backlog_bytes / BEHIND);
         if leader.is_none() && leading == Some(chain.applied().term) {
             *leader = Some(Leader::new(context, chain));
         }
         pulls.advance(context, chain.outbox(), committee.leader());
         endorsements.advance(context, chain);
-        if let Some(seat) = committee.leader() {
-            prover.set_leader(chain, seat);
-        }
-        prover.advance(context, chain, endorsements);
+        self.advance_proofs(committee);
+        let Self { context, backlog, chain, prover, pulses, leader, .. } = self;
         if let Some(leader) = leader {
-            leader.advance(context, chain, prover, &mut Log { committee, backlog, wall });
+            leader.advance(context, chain, (prover, pulses), &mut Log { committee, backlog, wall });
         } else {
             self.succession.advance(context.now, committee, chain.sealed());
         }
-        self.pulse(committee.leader());
     }
 
     /// When [`advance`](Self::advance) is next needed, if nothing happens before.
     pub fn deadline(&self) -> Moment {
         let Context { now, .. } = self.context;
         let busy = self.chain.unanchored().len() > 0
-            || self.last_pulse.1 != Pulse::default()
+            || self.pulses.is_busy()
             || (self.leader.is_none() && !self.pulls.is_empty());
         let tick = now + if busy { BUSY_TICK } else { IDLE_TICK };
         let leader = self.leader.iter().flat_map(|leader| leader.deadlines(&self.context));
@@ -406,9 +405,12 @@ impl Member {
                 }
             }
             ToShard::Pulse(pulse) => {
-                if let Some(leader) = leader {
-                    leader.handle_pulse(context, seat, &pulse);
+                if let Some(turns) =
+                    leader.as_mut().map(|it| &mut it.turns).or(self.deputy.as_mut())
+                {
+                    turns.handle_pulse(context, seat, &pulse);
                 }
+                self.pulses.hear(context.now, seat, pulse);
             }
             _ => context.counters.count(Counter::MessagesOutOfRole),
         }
@@ -483,19 +485,27 @@ impl Member {
         }
     }
 
-    /// Tells the leader at once of any change, and now and then that there is still work in hand.
-    fn pulse(&mut self, leader: Option<Seat>) {
-        let Context { now, stopping, is_drained, .. } = self.context;
-        let declines_turns = stopping || is_drained || !self.may_lead;
-        let mut pulse = Pulse { declines_turns, ..Pulse::default() };
-        self.prover.report(&mut pulse);
-        let due = pulse != Pulse::default() && now.since(self.last_pulse.0) >= PULSE_INTERVAL;
-        if let Some(leader) = leader
-            && (due || pulse != self.last_pulse.1)
-        {
-            self.context.tell(leader, ToShard::Pulse(pulse.clone()));
-            self.last_pulse = (now, pulse);
+    /// Takes tasks from the leader, or else from the deputy, and is the deputy if that falls to it.
+    fn advance_proofs(&mut self, committee: &Committee) {
+        let Self { context, chain, endorsements, prover, pulses, deputy, .. } = self;
+        let now = context.now;
+        let leader = committee.leader().filter(|&seat| committee.hears(now, seat));
+        if let Some(seat) = leader.or(pulses.deputy(now)) {
+            prover.set_leader(chain, seat);
         }
+        prover.advance(context, chain, endorsements);
+        let declines_turns = context.stopping || context.is_drained || !self.may_lead;
+        let mut pulse = Pulse { declines_turns, ..Pulse::default() };
+        prover.report(&mut pulse);
+        pulses.send(context, pulse, leader);
+
+        if pulses.deputy(now) != Some(context.seat) {
+            *deputy = None;
+            return;
+        }
+        let colleagues = pulses.current(now).map(|it| it.0).filter(|&it| it != context.seat);
+        let turns = deputy.get_or_insert_with(|| Turns::new(context, chain));
+        turns.advance(context, chain, (prover, pulses), &Vec::from_iter(colleagues));
     }
 
     fn answer(&mut self, id: RequestId, lookup: Lookup, recall: Recall) {

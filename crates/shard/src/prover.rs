@@ -27,6 +27,8 @@ use crate::{
 
 /// How long to wait for endorsements before asking for them.
 const ENDORSEMENT_PATIENCE: Duration = millis(50);
+/// A proof that begins this long after its block was closed is a second attempt.
+const LATE_START: Duration = millis(200);
 /// The most tasks, and the most segments from colleagues, for one block. One task more replaces all
 /// the others, so the leader's latest word always counts. More segments are ignored.
 const MAX_SPANS: usize = 2 * MAX_SEGMENTS;
@@ -40,7 +42,7 @@ pub(crate) struct Prover {
     /// The unanchored blocks that somebody has proved. Any leader may need to send them again.
     candidates: BTreeMap<Height, Candidate>,
     experience: Experience,
-    /// The only member whose tasks are taken. One that is ignored wrongly is announced again.
+    /// The leader or its deputy, whose tasks alone are taken. One that is ignored wrongly is announced again.
     leader: Option<Seat>,
 }
 
@@ -54,6 +56,7 @@ struct Work {
     /// What colleagues have proved, for this member to gather. The verifiers will judge it.
     received: BTreeMap<Span, Bytes>,
     hearing: Option<Hearing>,
+    is_late: bool,
     /// When the present step began: proving, or verifying.
     since: Moment,
 }
@@ -283,8 +286,9 @@ impl Work {
         if self.endorsements.is_none() {
             self.endorsements = heard.quorum(context, &provable.block.header);
             self.since = context.now;
+            let closed_at = chain.closed_at(height).unwrap_or(context.now);
+            self.is_late = context.now.since(closed_at) >= LATE_START;
             if self.endorsements.is_some() && self.is_gatherer(context) {
-                let closed_at = chain.closed_at(height).unwrap_or(context.now);
                 note_time(context, height, Counter::SealingUs, closed_at);
             }
         }
@@ -323,12 +327,13 @@ impl Work {
         context.counters.count(Counter::ProofsMade);
         note_time(context, block.header.height(), Counter::ProvingUs, self.since);
         self.since = context.now;
-        self.hearing =
-            Some(Hearing::new(block.header, endorsements.clone(), proof.into(), context.seat));
+        let hearing = Hearing::new(block.header, endorsements.clone(), proof.into(), context.seat);
+        self.hearing = Some(if self.is_late { hearing.hurried() } else { hearing });
     }
 
     /// Segments that cover `whole`, in order. A member that is told to prove a block whole uses no
-    /// colleague's work, since that is what the leader falls back on when some was bad.
+    /// colleague's work, since that is what the leader falls back on when some was bad. The
+    /// longest segment is taken at each step, because a new leader may have joined two that were lost.
     fn chain_of_segments(&self, whole: Span) -> Option<Vec<&[u8]>> {
         if let Some(task) = self.tasks.get(&whole) {
             return Some(vec![task.segment()?]);
@@ -336,7 +341,8 @@ impl Work {
         let own = || self.tasks.iter().filter_map(|(span, task)| Some((span, task.segment()?)));
         let (mut segments, mut reached) = (Vec::new(), whole.start);
         while reached != whole.end && segments.len() < MAX_SEGMENTS {
-            let (span, segment) = own().chain(&self.received).find(|it| it.0.start == reached)?;
+            let next = self.received.iter().chain(own()).filter(|it| it.0.start == reached);
+            let (span, segment) = next.max_by_key(|it| it.0.end)?;
             segments.push(&segment[..]);
             reached = span.end;
         }

@@ -21,15 +21,17 @@ use std::time::Duration;
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
 use kedge_service::{Counter, Gauges, Overload, Refusal, RequestId};
-use kedge_wire::Pulse;
 
 use self::{
     admission::Admission, anchoring::Anchoring, arrivals::Arrivals, channels::Channels,
     deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, rounds::Rounds,
-    stagger::Stagger, turns::Turns,
+    stagger::Stagger,
 };
-pub(crate) use self::{copies::Copies, homes::Homes};
-use crate::{Chain, Entry, backlog::Backlog, context::Context, prover::Prover, settings::millis};
+pub(crate) use self::{copies::Copies, homes::Homes, turns::Turns};
+use crate::{
+    Chain, Entry, backlog::Backlog, context::Context, prover::Prover, pulses::Pulses,
+    settings::millis,
+};
 
 /// A piece of this size is full, and is proposed without waiting for more.
 const PIECE_BYTES: u64 = 512 << 10;
@@ -130,10 +132,6 @@ impl Leader {
         }
     }
 
-    pub(crate) fn handle_pulse(&mut self, context: &Context, seat: Seat, pulse: &Pulse) {
-        self.turns.handle_pulse(context, seat, pulse);
-    }
-
     /// Forgets every estimate that rested on the old cost of proofs, as a new leader would have.
     pub(crate) fn handle_new_cost(&mut self, context: &Context, chain: &Chain) {
         self.turns = Turns::new(context, chain);
@@ -152,7 +150,7 @@ impl Leader {
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        prover: &Prover,
+        (prover, pulses): (&Prover, &Pulses),
         log: &mut Log,
     ) {
         self.deliveries.advance(context, chain);
@@ -171,9 +169,11 @@ impl Leader {
         self.homes.advance(context, chain, &self.channels);
         self.homes.propose(context, &mut self.room, drafted, log);
 
-        let followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
+        let mut followers: Vec<_> = log.committee.followers_in_step(context.now).collect();
         self.has_majority = followers.len() + 1 >= MAJORITY;
-        self.turns.advance(context, chain, prover, &followers);
+        // Machines die together, and a lost proof must not go to one that was lost with it.
+        followers.retain(|&seat| log.committee.hears(context.now, seat));
+        self.turns.advance(context, chain, (prover, pulses), &followers);
         if (context.stopping || context.heirs.is_some()) && self.has_majority {
             return self.hand_over(context, chain, &followers, log.committee);
         }

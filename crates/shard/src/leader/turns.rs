@@ -8,6 +8,7 @@
 
 mod cut;
 mod form;
+mod replace;
 mod turn;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -21,23 +22,16 @@ use kedge_wire::{ANCHORS_KEPT, ProofTask, Pulse, ToShard};
 use self::{
     cut::{Backoff, Estimate},
     form::Form,
+    replace::SILENCE,
     turn::{Task, Turn},
 };
-use crate::{Chain, context::Context, prover::Prover, settings::millis};
+use crate::{Chain, context::Context, prover::Prover, pulses::Pulses, settings::millis};
 
-/// A prover that has said nothing of its task for this long is replaced.
-const SILENCE: Duration = millis(300);
-/// How long it is then passed over.
-const SHUNNED: Duration = millis(1000);
-/// How long a new leader waits to hear who proves the blocks that it inherits: a pulse, and a half.
+/// The longest that a new leader waits to hear who proves the blocks that it inherits.
 const CLAIM_TIME: Duration = millis(150);
-/// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
-const DAWDLING: Duration = millis(3000);
 /// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
 /// that did, and at least as long as a prover takes to try two more verifiers.
 const STRANDED: (u32, Duration) = (4, millis(500));
-/// How long proved segments may take to reach their gatherer.
-const GATHER_TIMEOUT: Duration = millis(400);
 /// A task is slow if it takes this many hundredths of its cost. With the usual settings, a whole
 /// proof's payments have then waited over 2 s.
 const SLOW_PERCENT: u32 = 140;
@@ -59,13 +53,16 @@ pub(crate) struct Turns {
     /// The last block that each member has endorsed in this term, and so has executed.
     executed: [Height; SEATS],
     last_chosen: Seat,
-    /// When each member last finished a task, and so began any that was waiting behind it.
+    /// What each member last said that it was proving. That includes tasks that were taken from it.
+    proving: [Vec<ProofTask>; SEATS],
+    /// When each last finished or dropped one of those, and so began any that was waiting behind it.
     finished_at: [Moment; SEATS],
     /// How long the latest follower's task took.
     last_took: Duration,
     /// Whether each of the latest two tasks was slow. One alone may just have had a bad machine.
     were_slow: [bool; 2],
     shunned_until: [Moment; SEATS],
+    hedge_until: Moment,
     form: Form,
     backoff: Backoff,
 }
@@ -78,10 +75,12 @@ impl Turns {
             inherited: chain.closed(),
             executed: [chain.sealed(); SEATS],
             last_chosen: context.seat,
+            proving: Default::default(),
             finished_at: Default::default(),
             last_took: Duration::ZERO,
             were_slow: [false; 2],
             shunned_until: Default::default(),
+            hedge_until: Moment::default(),
             form: Form::new(context.now),
             backoff: Backoff::default(),
         }
@@ -97,6 +96,13 @@ impl Turns {
             for said in tasks {
                 self.hear(context, seat, said, is_proved);
             }
+        }
+        let before = std::mem::replace(&mut self.proving[seat.index()], pulse.proving.clone());
+        let goes_on = |old: &ProofTask| {
+            pulse.proving.iter().any(|it| (it.height, it.span) == (old.height, old.span))
+        };
+        if !before.iter().all(goes_on) {
+            self.finished_at[seat.index()] = now;
         }
         for turn in self.unproved.values_mut().filter(|turn| turn.gatherer() == Some(seat)) {
             let is_submitted = pulse.submitted.contains(&turn.height);
@@ -201,14 +207,15 @@ impl Turns {
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        prover: &Prover,
+        (prover, pulses): (&Prover, &Pulses),
         followers: &[Seat],
     ) {
         self.follow_chain(context, chain, prover);
-        self.replace_silent(context);
+        self.inherit(context, chain, pulses, followers);
+        self.replace_silent(context, followers);
         self.replace_undelivered(context);
         self.replace_slow(context, followers);
-        let is_due = |turn: &&Turn| !turn.is_assigned() && context.now >= turn.claim_by;
+        let is_due = |turn: &&Turn| !turn.is_assigned() && turn.claim_by.is_none();
         for height in Vec::from_iter(self.unproved.values().filter(is_due).map(|it| it.height)) {
             let block = &chain.provable(height).expect("it is unanchored").block;
             if self.unproved[&height].is_cut() {
@@ -217,22 +224,20 @@ impl Turns {
                 self.assign_whole(context, height, followers);
             }
         }
+        self.hedge(context, followers);
         self.unproved.values_mut().for_each(|turn| turn.announce(context));
     }
 
     fn hear(&mut self, context: &Context, seat: Seat, said: &ProofTask, is_proved: bool) {
         let now = context.now;
         let Some(turn) = self.unproved.get_mut(&said.height) else { return };
-        if said.span == turn.whole {
+        if said.span == turn.whole && turn.claim_by.is_none() {
             turn.adopt(now, seat);
-        } else if said.height <= self.inherited && turn.gatherer().is_none() && !is_proved {
-            // An earlier leader cut it, and its segments will be done long before a whole proof.
-            turn.claim_by = now + CLAIM_TIME;
         }
         let Some(task) = turn.hear(now, seat, said) else { return };
-        if is_proved && task.proved_at.is_none() {
-            let finished_before = std::mem::replace(&mut self.finished_at[seat.index()], now);
-            let took = now.since(task.assigned_at.max(finished_before));
+        // Nobody knows when an inherited task began.
+        if is_proved && task.proved_at.is_none() && said.height > self.inherited {
+            let took = now.since(task.assigned_at.max(self.finished_at[seat.index()]));
             self.form.note_proof(seat, task.cost, took);
             self.were_slow = [self.were_slow[1], took > task.cost * SLOW_PERCENT / 100 + GRACE];
             if seat != context.seat {
@@ -251,7 +256,7 @@ impl Turns {
                 let cost = context.settings.proof.of(block);
                 let mut turn = Turn::new(context.now, height, Span::whole(block), cost);
                 if height <= self.inherited {
-                    (turn.claim_by, turn.may_cut) = (context.now + CLAIM_TIME, false);
+                    turn.claim_by = Some(context.now + CLAIM_TIME);
                 }
                 self.unproved.insert(height, turn);
             }
@@ -260,75 +265,22 @@ impl Turns {
         self.unproved.retain(|&height, _| height > anchored && prover.candidate(height).is_none());
     }
 
-    fn replace_silent(&mut self, context: &mut Context) {
+    /// Takes over what an earlier leader assigned, once all have said what they are proving.
+    fn inherit(&mut self, context: &Context, chain: &Chain, pulses: &Pulses, followers: &[Seat]) {
         let now = context.now;
+        let has_spoken = |seat: &Seat| pulses.current(now).any(|it| it.0 == *seat);
+        let is_due = |by: &mut Moment| now >= *by || followers.iter().all(has_spoken);
+        let mut has_inherited = false;
         for turn in self.unproved.values_mut() {
-            // Once the gatherer has all the segments, their provers are no longer needed.
-            let is_needed = |seat| turn.submitted_at.is_none() || turn.gatherer() == Some(seat);
-            let silent = turn.tasks.iter().filter(|task| now.since(task.heard_at) >= SILENCE);
-            let silent = silent.filter_map(|task| task.prover).filter(|&seat| is_needed(seat));
-            for seat in Vec::from_iter(silent) {
-                context.counters.count(Counter::ProversSilent);
-                self.shunned_until[seat.index()] = now + SHUNNED;
-                turn.dismiss(now, seat);
+            if turn.claim_by.take_if(is_due).is_some() {
+                let block = &chain.provable(turn.height).expect("it is unanchored").block;
+                turn.inherit(context, block, pulses);
+                has_inherited = true;
             }
         }
-    }
-
-    /// Either end of a link may be at fault, so the gatherer is passed over from now on, and so is
-    /// a prover whose segment alone is missing. A block that fails twice is proved whole.
-    fn replace_undelivered(&mut self, context: &mut Context) {
-        let now = context.now;
-        let is_gathering = |turn: &&mut Turn| turn.is_cut() && turn.submitted_at.is_none();
-        for turn in self.unproved.values_mut().filter(is_gathering) {
-            let has_timed_out = turn.proved_at().is_some_and(|at| now.since(at) >= GATHER_TIMEOUT);
-            let Some(gatherer) = turn.gatherer().filter(|_| has_timed_out) else { continue };
-            context.counters.count(Counter::GatherTimeouts);
-            self.form.note_stranded(gatherer);
-            let suspect = match turn.undelivered()[..] {
-                [Task { prover: Some(seat), cost, assigned_at, .. }] => {
-                    self.form.note_straggler(seat, cost, now.since(assigned_at));
-                    seat
-                }
-                _ => gatherer,
-            };
-            if turn.failed.contains(&true) {
-                turn.start_over();
-            }
-            turn.failed[suspect.index()] = true;
-            turn.dismiss(now, suspect);
+        for (seat, pulse) in pulses.current(now).filter(|_| has_inherited) {
+            self.handle_pulse(context, seat, pulse);
         }
-    }
-
-    /// Only the oldest block is looked at, and only if a colleague is free to do better. When all
-    /// are slow, proving anything twice makes them slower still.
-    fn replace_slow(&mut self, context: &mut Context, followers: &[Seat]) {
-        let now = context.now;
-        let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
-        let Some(turn) = self.unproved.values_mut().next().filter(|_| has_spare) else { return };
-        let Some(gatherer) = turn.gatherer() else { return };
-        let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
-        let slow = if let [straggler] = unproved[..]
-            && let Some(seat) = straggler.prover
-            && turn.is_cut()
-            && now >= straggler.due_at + straggler.cost + GRACE
-        {
-            let began = straggler.assigned_at.max(self.finished_at[seat.index()]);
-            self.form.note_straggler(seat, straggler.cost, now.since(began));
-            seat
-        } else if turn.stranded_at.is_some_and(|at| now >= at)
-            || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
-        {
-            if turn.submitted_at.is_some() {
-                self.form.note_stranded(gatherer);
-            }
-            gatherer
-        } else {
-            return;
-        };
-        context.counters.count(Counter::ProversSlow);
-        turn.failed[slow.index()] = true;
-        turn.dismiss(now, slow);
     }
 
     /// Cuts a new block into segments if that pays, and tells whether it has.
@@ -395,7 +347,9 @@ impl Turns {
         let Turn { failed, cost, whole, .. } = self.unproved[&height];
         let all_failed = self.provers(context, followers).all(|seat| failed[seat.index()]);
         let may_try = |seat: &Seat| self.is_free(*seat) && (all_failed || !failed[seat.index()]);
-        if !self.provers(context, followers).any(|seat| may_try(&seat)) {
+        // A block that has lost its prover does not wait for backups of later ones.
+        let has_follower = self.provers(context, followers).any(|seat| may_try(&seat));
+        if !has_follower && self.unproved.values().all(|turn| turn.backup.is_none()) {
             return;
         }
         let is_on_trial =
@@ -404,7 +358,7 @@ impl Turns {
         // The leader stands in for a bad machine or two. If nearly all are slow, the cause is the load.
         let outdoes_leader = |seat: &Seat| rank(seat) < rank(&context.seat);
         let has_bad_machines = self.provers(context, followers).filter(outdoes_leader).count() >= 2;
-        let stand_in = has_bad_machines.then_some(context.seat);
+        let stand_in = (has_bad_machines || !has_follower).then_some(context.seat);
         let candidates = self.provers(context, followers).chain(stand_in).filter(may_try);
         let Some(seat) = candidates.min_by_key(rank) else { return };
         if all_failed {
@@ -472,6 +426,6 @@ impl Turns {
     }
 
     fn tasks(&self) -> impl Iterator<Item = &Task> {
-        self.unproved.values().flat_map(|turn| &turn.tasks)
+        self.unproved.values().flat_map(Turn::all_tasks)
     }
 }

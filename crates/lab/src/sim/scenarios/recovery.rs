@@ -5,8 +5,8 @@ use kedge_ledger::{NodeId, testing::shard};
 use kedge_service::{Counter, Readiness, Refusal};
 
 use super::{
-    Check, Committee, Plan, Run, Stop, committee, refusal,
-    traffic::{Traffic, Waits},
+    Check, Committee, Cue, Plan, Run, Stop, committee, refusal,
+    traffic::{Traffic, Waits, committees},
 };
 use crate::sim::{
     agenda::{Time, millis, seconds},
@@ -183,8 +183,7 @@ fn the_backlog_of_a_shard_that_was_cut_off_from_the_main_shard_is_final_within_a
 
 /// Seats `zone` and the next, of every committee. The first leaders are in seat 0.
 fn zone_of(zone: usize) -> Vec<NodeId> {
-    let committees = [committee(0), committee(1), Committee::Main];
-    committees.map(|it| it.members()[zone..zone + 2].to_vec()).concat()
+    committees().map(|it| it.members()[zone..zone + 2].to_vec()).concat()
 }
 
 /// The calm waits, and those from five seconds after the loss of a zone. The leader's proofs take
@@ -213,35 +212,49 @@ fn with_a_zone_lost_credits_are_soon_within_a_tenth_of_calm() -> Check {
     Ok(())
 }
 
-/// Such a leader and two followers can hardly keep up with segments, so there the bound is only that of
-/// whole proofs.
+/// Such a leader and two followers need a whole interval for a block's segments, so those cannot be
+/// within a tenth of calm. But blocks must go on being cut.
 #[test]
 fn with_a_zone_lost_credits_do_not_wait_for_a_leader_that_is_slow_to_prove() -> Check {
     for zone in [0, 2] {
         let [calm, whole] = waits_without_zone(1, zone, 150)?;
         let [_, cut] = waits_without_zone(4, zone, 150)?;
-        assert!(whole.p99.max(cut.p99) <= calm.p99 * 110 / 100);
+        assert!(whole.p99 <= calm.p99 * 110 / 100 && cut.p99 <= millis(1350));
     }
     Ok(())
 }
 
-/// The target is 3 s, and at the worst moments it is missed. These bounds are what a payment can wait
-/// for: the seal, a proof that is lost at its end, its prover's silence or an election, a second proof,
-/// and two dead verifiers in turn. After an election the second proof is always whole.
+/// The longest credit if a zone is lost at each of fourteen points in the lives of four blocks.
+fn longest_credit_ms(segments: u8, zone: usize, leaders: Option<[usize; 3]>) -> Check<u128> {
+    let longest = |phase| {
+        let mut traffic = Traffic::new(segments, |_| ())?;
+        leaders.map_or(Ok(()), |seats| traffic.place_leaders(seats))?;
+        let start = traffic.now();
+        traffic.go_on(seconds(2) + millis(143) * phase)?;
+        traffic.run.cut_power(&zone_of(zone))?;
+        traffic.go_on(seconds(2))?;
+        Check::Ok(traffic.waits_since(start)?.longest.as_millis())
+    };
+    let all = (0..14).map(longest).collect::<Check<Vec<_>>>()?;
+    println!("{segments}, {zone}, {leaders:?}: {all:?}");
+    Ok(all.into_iter().fold(0, u128::max))
+}
+
+/// At worst a payment waits for the seal, a proof that is lost at its end, its prover's silence and a
+/// second proof. That leaves no time for an election, or for a dead verifier.
 #[test]
-fn the_loss_of_a_zone_has_no_block_proved_more_than_twice() -> Check {
-    for (segments, zone, bound_ms) in [(1, 0, 3950), (1, 1, 3400), (4, 0, 3300), (4, 1, 2400)] {
-        let longest = |phase| {
-            let mut traffic = Traffic::new(segments, |_| ())?;
-            let start = traffic.now();
-            traffic.go_on(seconds(2) + millis(143) * phase)?;
-            traffic.run.cut_power(&zone_of(zone))?;
-            traffic.go_on(seconds(2))?;
-            Check::Ok(traffic.waits_since(start)?.longest.as_millis())
-        };
-        let all = (0..14).map(longest).collect::<Check<Vec<_>>>()?;
-        println!("{segments}, {zone}: {all:?}");
-        assert!(all.iter().all(|&wait_ms| wait_ms <= bound_ms));
+fn no_credit_takes_over_three_seconds_when_a_zone_is_lost() -> Check {
+    for (segments, zone, bound_ms) in [(1, 0, 3000), (1, 1, 3000), (4, 0, 2400), (4, 1, 2400)] {
+        assert!(longest_credit_ms(segments, zone, None)? <= bound_ms);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_credit_takes_over_three_seconds_when_a_zone_is_lost_with_only_some_leaders() -> Check {
+    for (segments, leaders) in [(1, [0, 2, 4]), (1, [2, 4, 0]), (4, [0, 2, 4]), (4, [2, 0, 4])] {
+        let bound_ms = if segments == 1 { 3000 } else { 2400 };
+        assert!(longest_credit_ms(segments, 0, Some(leaders))? <= bound_ms);
     }
     Ok(())
 }
@@ -263,10 +276,9 @@ fn both_survivors_of_a_lost_majority_say_so_within_a_second() -> Check {
     Ok(())
 }
 
-/// With whole proofs the target of 2 s is missed, since more than one block in a hundred is proved twice.
 #[test]
-fn followers_that_die_in_silence_cost_one_proof_each() -> Check {
-    for (segments, p99_ms) in [(1, 2600), (4, 1600)] {
+fn followers_that_die_in_silence_one_after_another_hardly_delay_credits() -> Check {
+    for (segments, p99_ms) in [(1, 2000), (4, 1600)] {
         let mut traffic =
             Traffic::new(segments, |it| it.settings.disk.checkpoint_log_bytes = 1 << 17)?;
         let start = traffic.now();
@@ -289,4 +301,24 @@ fn followers_that_die_in_silence_cost_one_proof_each() -> Check {
         traffic.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn whole_proofs_have_backups_only_for_a_minute_after_a_prover_is_lost() -> Check {
+    let mut traffic = Traffic::new(1, |_| ())?;
+    let calm = traffic.measure()?;
+    assert_eq!(traffic.run.count(Counter::ProofsHedged), 0);
+    let prover = traffic.run.await_cue(Cue::Candidate, &committee(0).members())?;
+    traffic.run.cut_power(&[prover])?;
+    traffic.go_on(seconds(3))?;
+    traffic.run.world.start(prover)?;
+
+    let hedged = traffic.measure()?;
+    println!("{hedged:?}, calm {calm:?}");
+    assert!(hedged.p99 <= calm.p99 * 105 / 100);
+    traffic.go_on(seconds(48))?;
+    let backups = traffic.run.count(Counter::ProofsHedged);
+    traffic.go_on(seconds(5))?;
+    assert!(backups > 100 && traffic.run.count(Counter::ProofsHedged) == backups, "{backups}");
+    traffic.finish()
 }

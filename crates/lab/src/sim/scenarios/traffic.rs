@@ -9,7 +9,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Reply, Request};
 
-use super::{Check, Plan, Run, committee, ticket};
+use super::{Check, Committee, Plan, Run, committee, ticket};
 use crate::sim::{
     agenda::{Time, millis, seconds},
     oracle::records_in,
@@ -19,7 +19,7 @@ use crate::sim::{
 const GAP: Duration = millis(20);
 const GLANCE: Duration = millis(5);
 /// Real proofs take 1,030 to 1,060 ms for each second of CPU.
-const PROOF_PERCENT: u32 = 105;
+pub(super) const PROOF_PERCENT: u32 = 105;
 
 pub(super) struct Traffic {
     pub(super) run: Run,
@@ -37,6 +37,11 @@ pub(super) struct Waits {
     pub(super) longest: Duration,
 }
 
+/// The source, the destination and the main shard.
+pub(super) fn committees() -> [Committee; 3] {
+    [committee(0), committee(1), Committee::Main]
+}
+
 impl Traffic {
     pub(super) fn new(segments: u8, change: impl FnOnce(&mut Plan)) -> Check<Self> {
         let mut plan = Plan::quiet(2);
@@ -52,6 +57,16 @@ impl Traffic {
         let mut traffic = Self { run, next_at, unsent, uncredited, waits };
         traffic.go_on(seconds(3))?;
         Ok(traffic)
+    }
+
+    /// Gives the lead of the source, the destination and the main shard to these seats.
+    pub(super) fn place_leaders(&mut self, seats: [usize; 3]) -> Check {
+        for (committee, seat) in committees().into_iter().zip(seats) {
+            let node = committee.members()[seat];
+            self.run.call(node, Request::TakeLead)?;
+            self.go_on_until(|it| it.run.world.leader(committee) == Some(node))?;
+        }
+        self.go_on(seconds(3))
     }
 
     pub(super) fn now(&self) -> Time {

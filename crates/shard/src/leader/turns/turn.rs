@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Height, SEATS, Seat};
-use kedge_proof::Span;
+use kedge_ledger::{Block, Height, SEATS, Seat};
+use kedge_proof::{MAX_SEGMENTS, Span};
 use kedge_wire::{ProofTask, ToShard};
 
-use crate::{context::Context, settings::millis};
+use crate::{context::Context, pulses::Pulses, settings::millis};
 
 /// How soon a task that its prover has not confirmed is announced again.
 const REMINDER: Duration = millis(60);
@@ -17,15 +17,19 @@ pub(super) struct Turn {
     pub(super) whole: Span,
     /// What proving it whole costs.
     pub(super) cost: Duration,
+    /// When this leader first saw it sealed.
+    pub(super) sealed_at: Moment,
     /// One for each segment. It is empty while the block has no prover at all.
     pub(super) tasks: Vec<Task>,
+    /// A second whole proof. Its prover keeps it, and takes over if the first is dismissed.
+    pub(super) backup: Option<Task>,
     /// The prover of one of the tasks, who takes the proof to the verifiers.
     gatherer: Option<Seat>,
     /// When the gatherer was chosen.
     pub(super) assigned_at: Moment,
     /// An earlier leader may have given the block to somebody, who has until then to say so.
-    pub(super) claim_by: Moment,
-    /// Only the first attempt at a block that this leader sealed is cut into segments.
+    pub(super) claim_by: Option<Moment>,
+    /// Only this leader's first attempt at a block is cut into segments.
     pub(super) may_cut: bool,
     /// The segments that the gatherer says have reached it.
     pub(super) received: Vec<Span>,
@@ -57,10 +61,12 @@ impl Turn {
             height,
             whole,
             cost,
+            sealed_at: now,
             tasks: Vec::new(),
+            backup: None,
             gatherer: None,
             assigned_at: now,
-            claim_by: now,
+            claim_by: None,
             may_cut: true,
             received: Vec::new(),
             submitted_at: None,
@@ -71,6 +77,10 @@ impl Turn {
 
     pub(super) fn gatherer(&self) -> Option<Seat> {
         self.gatherer
+    }
+
+    pub(super) fn all_tasks(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.iter().chain(&self.backup)
     }
 
     pub(super) fn is_cut(&self) -> bool {
@@ -110,10 +120,47 @@ impl Turn {
         }
     }
 
+    /// Takes over the tasks that members say they have. Any part of the block that nobody speaks of
+    /// becomes a task without a prover. A whole proof stands alone, as it does for its prover.
+    pub(super) fn inherit(&mut self, context: &Context, block: &Block, pulses: &Pulses) {
+        let (now, mut claims) = (context.now, Vec::new());
+        for (seat, pulse) in pulses.current(now) {
+            let said = pulse.proved.iter().chain(&pulse.proving);
+            let said = said.filter(|it| it.height == self.height && it.span.fits(block));
+            claims.extend(said.map(|said| (seat, *said)));
+        }
+        claims.sort_by_key(|(seat, said)| {
+            (said.span != self.whole, said.span, said.gatherer != *seat)
+        });
+        let task = |span, prover: Option<Seat>| {
+            let cost = context.settings.proof.of_segment(block, span);
+            Task { prover, ..Task::new(now, span, cost, context.seat, cost) }
+        };
+        let (mut tasks, mut reached) = (Vec::new(), 0);
+        for &(seat, ProofTask { span, .. }) in &claims {
+            if span.start >= reached {
+                let gap = Span { start: reached, end: span.start };
+                tasks.extend((gap.start < gap.end).then(|| task(gap, None)));
+                tasks.push(task(span, Some(seat)));
+                reached = span.end;
+            }
+        }
+        let rest = Span { start: reached, ..self.whole };
+        tasks.extend((rest.start < rest.end).then(|| task(rest, None)));
+
+        let provers = || tasks.iter().filter_map(|task| task.prover);
+        let was_gatherer =
+            |&seat: &Seat| claims.iter().any(|it| (it.0, it.1.gatherer) == (seat, seat));
+        let gatherer = provers().find(was_gatherer).or(provers().next());
+        if let Some(gatherer) = gatherer.filter(|_| tasks.len() <= MAX_SEGMENTS) {
+            self.assign(now, gatherer, tasks);
+        }
+    }
+
     /// The task that `seat` has spoken of, if it is really that member's.
     pub(super) fn hear(&mut self, now: Moment, seat: Seat, said: &ProofTask) -> Option<&mut Task> {
         let is_it = |task: &&mut Task| task.prover == Some(seat) && task.span == said.span;
-        let task = self.tasks.iter_mut().find(is_it)?;
+        let task = self.tasks.iter_mut().chain(&mut self.backup).find(is_it)?;
         task.heard_at = now;
         if self.gatherer == Some(said.gatherer) {
             task.remind_at = None;
@@ -123,13 +170,14 @@ impl Turn {
 
     /// Takes its tasks from `seat`. The other segments stand, and go to a new gatherer if need be.
     pub(super) fn dismiss(&mut self, now: Moment, seat: Seat) {
+        self.backup.take_if(|task| task.prover == Some(seat));
         for task in self.tasks.iter_mut().filter(|task| task.prover == Some(seat)) {
             (task.prover, task.proved_at) = (None, None);
         }
         if self.gatherer != Some(seat) {
             return;
         }
-        let mut tasks = std::mem::take(&mut self.tasks);
+        let mut tasks = self.backup.map_or(std::mem::take(&mut self.tasks), |backup| vec![backup]);
         self.start_over();
         if let Some(gatherer) = tasks.iter().find_map(|task| task.prover) {
             tasks.iter_mut().for_each(|task| task.remind_at = Some(now));
@@ -140,13 +188,13 @@ impl Turn {
     /// Gives up on every prover of the block, which is then proved whole.
     pub(super) fn start_over(&mut self) {
         (self.gatherer, self.submitted_at, self.stranded_at) = (None, None, None);
-        self.tasks.clear();
+        (self.tasks, self.backup) = (Vec::new(), None);
     }
 
     /// Tells each prover of its task, until it has confirmed that.
     pub(super) fn announce(&mut self, context: &mut Context) {
         let Some(gatherer) = self.gatherer else { return };
-        for task in &mut self.tasks {
+        for task in self.tasks.iter_mut().chain(&mut self.backup) {
             if let Some(prover) = task.prover
                 && task.remind_at.is_some_and(|at| at <= context.now)
             {

@@ -1,0 +1,138 @@
+//! Replacing provers that are silent or slow, and keeping a replacement ready.
+//!
+//! A whole proof that is lost takes too long to make again. So for a while after a prover has fallen
+//! silent, a follower that can be spared makes a backup of each. That costs nothing in calm.
+
+use std::time::Duration;
+
+use kedge_ledger::Seat;
+use kedge_service::Counter;
+
+use super::{
+    GRACE, Turns,
+    turn::{Task, Turn},
+};
+use crate::{context::Context, settings::millis};
+
+/// A prover that has said nothing of its task for this long is replaced. That outlasts one TCP
+/// retransmission. If the log's connection to it has fallen silent too, half as long is enough.
+pub(super) const SILENCE: Duration = millis(300);
+/// How long it is then passed over.
+const SHUNNED: Duration = millis(1000);
+/// For how long whole proofs then have backups. Machines tend to fail one after another.
+const HEDGING: Duration = millis(60_000);
+/// Backups may stretch the time between two seals to this many hundredths of an interval.
+const MAX_HEDGED_PERCENT: u32 = 130;
+/// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
+const DAWDLING: Duration = millis(3000);
+/// How long proved segments may take to reach their gatherer.
+const GATHER_TIMEOUT: Duration = millis(400);
+
+impl Turns {
+    pub(super) fn replace_silent(&mut self, context: &mut Context, followers: &[Seat]) {
+        let (now, own) = (context.now, context.seat);
+        let is_silent = |task: &&Task| {
+            let is_heard = task.prover.is_some_and(|it| it == own || followers.contains(&it));
+            now.since(task.heard_at) >= if is_heard { SILENCE } else { SILENCE / 2 }
+        };
+        for turn in self.unproved.values_mut() {
+            // Once the gatherer has all the segments, their provers are no longer needed.
+            let is_needed = |seat| turn.submitted_at.is_none() || turn.gatherer() == Some(seat);
+            let silent = turn.all_tasks().filter(is_silent);
+            let silent = silent.filter_map(|task| task.prover).filter(|&seat| is_needed(seat));
+            for seat in Vec::from_iter(silent) {
+                context.counters.count(Counter::ProversSilent);
+                self.shunned_until[seat.index()] = now + SHUNNED;
+                self.hedge_until = now + HEDGING;
+                turn.dismiss(now, seat);
+            }
+        }
+    }
+
+    /// Either end of a link may be at fault, so the gatherer is passed over from now on, and so is
+    /// a prover whose segment alone is missing. A block that fails twice is proved whole.
+    pub(super) fn replace_undelivered(&mut self, context: &mut Context) {
+        let now = context.now;
+        let is_gathering = |turn: &&mut Turn| turn.is_cut() && turn.submitted_at.is_none();
+        for turn in self.unproved.values_mut().filter(is_gathering) {
+            let has_timed_out = turn.proved_at().is_some_and(|at| now.since(at) >= GATHER_TIMEOUT);
+            let Some(gatherer) = turn.gatherer().filter(|_| has_timed_out) else { continue };
+            context.counters.count(Counter::GatherTimeouts);
+            self.form.note_stranded(gatherer);
+            let suspect = match turn.undelivered()[..] {
+                [Task { prover: Some(seat), cost, assigned_at, .. }] => {
+                    self.form.note_straggler(seat, cost, now.since(assigned_at));
+                    seat
+                }
+                _ => gatherer,
+            };
+            if turn.failed.contains(&true) {
+                turn.start_over();
+            }
+            turn.failed[suspect.index()] = true;
+            turn.dismiss(now, suspect);
+        }
+    }
+
+    /// Only the oldest block is looked at, and only if a colleague is free to do better. When all
+    /// are slow, proving anything twice makes them slower still.
+    pub(super) fn replace_slow(&mut self, context: &mut Context, followers: &[Seat]) {
+        let now = context.now;
+        let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
+        let Some(turn) = self.unproved.values_mut().next().filter(|_| has_spare) else { return };
+        let Some(gatherer) = turn.gatherer() else { return };
+        let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
+        let slow = if let [straggler] = unproved[..]
+            && let Some(seat) = straggler.prover
+            && turn.is_cut()
+            && let began = straggler.assigned_at.max(self.finished_at[seat.index()])
+            && now >= straggler.due_at.max(began + straggler.cost) + straggler.cost + GRACE
+        {
+            self.form.note_straggler(seat, straggler.cost, now.since(began));
+            seat
+        } else if turn.stranded_at.is_some_and(|at| now >= at)
+            || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
+        {
+            if turn.submitted_at.is_some() {
+                self.form.note_stranded(gatherer);
+            }
+            gatherer
+        } else {
+            return;
+        };
+        context.counters.count(Counter::ProversSlow);
+        turn.failed[slow.index()] = true;
+        turn.dismiss(now, slow);
+    }
+
+    /// Has a second follower prove the newest block too, unless the next would have to wait for that.
+    pub(super) fn hedge(&mut self, context: &mut Context, followers: &[Seat]) {
+        let (now, interval) = (context.now, millis(context.settings.block.interval_ms));
+        let is_wanted = now < self.hedge_until && context.settings.proof.segments == 1;
+        let Some(turn) = self.unproved.values().last().filter(|_| is_wanted) else { return };
+        let provers = Vec::from_iter(self.provers(context, followers));
+        let has_spare_time = !self.were_slow.contains(&true) && !provers.contains(&context.seat);
+        let is_first_attempt = turn.is_assigned() && now.since(turn.sealed_at) < SILENCE;
+        if !has_spare_time
+            || !is_first_attempt
+            || turn.backup.is_some()
+            || turn.proved_at().is_some()
+        {
+            return;
+        }
+        let Turn { height, whole, cost, sealed_at, failed, .. } = *turn;
+        let free = provers.iter().copied().filter(|&it| self.is_free(it) && !failed[it.index()]);
+        let Some(seat) = free.min_by_key(|&it| self.form.rank(it, context.seat, cost)) else {
+            return;
+        };
+        let next_seal = sealed_at + interval * MAX_HEDGED_PERCENT / 100;
+        if provers
+            .iter()
+            .any(|&it| it != seat && now + self.estimate(now, it).busy_for <= next_seal)
+        {
+            context.counters.count(Counter::ProofsHedged);
+            let backup = Task::new(now, whole, cost, seat, self.estimate(now, seat).finish(cost));
+            self.unproved.entry(height).and_modify(|turn| turn.backup = Some(backup));
+        }
+    }
+}
