@@ -1,10 +1,12 @@
 //! Joins a main member to its replica.
 
+use std::time::Duration;
+
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
-use kedge_ledger::{Anchor, Edition, Height, MainHeight, NodeId, RosterEvidence};
+use kedge_ledger::{Anchor, Edition, Height, MainHeight, NodeId, RosterEvidence, Seat};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
-use kedge_wire::Message;
+use kedge_wire::{Message, ToShard};
 
 use crate::{
     Identity, Now, OpenError, Settings, Storage, Vitals,
@@ -18,6 +20,9 @@ use crate::{
     },
 };
 
+/// How often a member whose machine is slow asks provers to pass it over as a verifier.
+const PASS_OVER_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A question that must see every main block.
 enum Read {
     Cut(Option<MainHeight>),
@@ -29,6 +34,7 @@ pub(crate) struct MainRole {
     member: Member,
     reads: Reads<Read>,
     queries: Queries,
+    next_pass_over: Moment,
 }
 
 impl MainRole {
@@ -51,6 +57,7 @@ impl MainRole {
             replica,
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
+            next_pass_over: Moment::default(),
         })
     }
 
@@ -71,6 +78,18 @@ impl MainRole {
             Notice::Upkeep => {}
             Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
             Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
+        }
+    }
+
+    fn ask_to_be_passed_over(&mut self, outlet: &mut Outlet) {
+        let now = outlet.now.moment;
+        if self.replica.succession.is_ailing(now) && now >= self.next_pass_over {
+            self.next_pass_over = now + PASS_OVER_INTERVAL;
+            for shard in self.replica.lookout.roster.shards() {
+                for seat in Seat::ALL {
+                    outlet.send(NodeId::Shard(shard, seat), ToShard::PassOver);
+                }
+            }
         }
     }
 
@@ -170,6 +189,7 @@ impl Role for MainRole {
             }
         }
         self.queries.advance(outlet, || None);
+        self.ask_to_be_passed_over(outlet);
         self.replica.advance(outlet, self.member.chain())
     }
 

@@ -234,7 +234,7 @@ impl Role for ShardRole {
         self.member.set_may_lead(self.replica.is_serving());
         let Replica { succession, committee, .. } = &self.replica;
         self.member.set_heirs(succession.heirs(outlet.now.moment, committee));
-        self.member.set_drained(succession.is_drained());
+        self.member.set_spared(succession.is_drained() || succession.is_ailing(outlet.now.moment));
         self.member.advance(&mut self.replica.committee, outlet.now.wall);
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);

@@ -22,8 +22,8 @@ pub(crate) struct Context {
     pub(crate) settings: Settings,
     pub(crate) now: Moment,
     pub(crate) stopping: bool,
-    /// Whether the operator has relieved it of proving.
-    pub(crate) is_drained: bool,
+    /// Whether it is relieved of proving, by the operator or because its machine is slow.
+    pub(crate) is_spared: bool,
     /// The followers to choose from, while the lead is to be transferred.
     pub(crate) heirs: Option<Vec<Seat>>,
     pub(crate) counters: Counters,

@@ -67,6 +67,12 @@ impl Experience {
         self.suspects.insert(verifier, Suspect { tried_at: now, answer_by: None });
     }
 
+    /// Prefers others to `verifier` for some seconds, as it has asked.
+    pub(crate) fn pass_over(&mut self, now: Moment, verifier: VerifierId) {
+        let (until, _) = self.laggards.entry(verifier).or_default();
+        *until = (now + PROBE_INTERVAL).max(*until);
+    }
+
     /// Takes note of any verdict, also of one that came too late to be needed.
     pub fn handle_verdict(&mut self, now: Moment, verifier: VerifierId) {
         self.answered.insert(verifier);

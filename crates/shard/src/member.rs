@@ -71,7 +71,7 @@ impl Member {
             settings,
             now: Moment::default(),
             stopping: false,
-            is_drained: false,
+            is_spared: false,
             heirs: None,
             counters: Counters::default(),
             actions: VecDeque::from([Action::Final(chain.finality())]),
@@ -167,6 +167,9 @@ impl Member {
                 if let Some(leader) = &mut self.leader {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
                 }
+            }
+            (_, ToShard::PassOver) if let Some(verifier) = from.verifier() => {
+                self.prover.pass_over(&self.context, verifier);
             }
             // Its signature covers neither the block nor the prover, so it is not taken second-hand.
             (_, ToShard::Verdict { height, prover, verdict })
@@ -280,8 +283,8 @@ impl Member {
     }
 
     /// Says whether it should ask its leader for no more turns at proving.
-    pub fn set_drained(&mut self, is_drained: bool) {
-        self.context.is_drained = is_drained;
+    pub fn set_spared(&mut self, is_spared: bool) {
+        self.context.is_spared = is_spared;
     }
 
     /// Gives up the lead and takes no more turns from now on. Tells whether it still has either.
@@ -494,7 +497,7 @@ impl Member {
             prover.set_leader(chain, seat);
         }
         prover.advance(context, chain, endorsements);
-        let declines_turns = context.stopping || context.is_drained || !self.may_lead;
+        let declines_turns = context.stopping || context.is_spared || !self.may_lead;
         let mut pulse = Pulse { declines_turns, ..Pulse::default() };
         prover.report(&mut pulse);
         pulses.send(context, pulse, leader);

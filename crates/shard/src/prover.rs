@@ -220,6 +220,10 @@ impl Prover {
         }
     }
 
+    pub(crate) fn pass_over(&mut self, context: &Context, verifier: VerifierId) {
+        self.experience.pass_over(context.now, verifier);
+    }
+
     /// Begins again whatever is burning at more than twice the cost that is now set.
     pub(crate) fn handle_new_cost(&mut self, context: &Context, chain: &Chain) {
         for (&height, work) in &mut self.blocks {

@@ -103,9 +103,9 @@ pub enum ToShard {
     },
     /// From a colleague who is proving this block and lacks a quorum.
     WantEndorsement(Height),
-    /// From the leader: prove this.
+    /// From the leader or its deputy: prove this.
     Prove(ProofTask),
-    /// From a colleague to the leader.
+    /// From a colleague to the leader, or to all while it hears no leader.
     Pulse(Pulse),
     /// From a verifier. An acceptance goes to the prover, and a rejection to the whole committee.
     Verdict {
@@ -138,6 +138,8 @@ pub enum ToShard {
         #[debug("{} bytes", bytes.len())]
         bytes: Bytes,
     },
+    /// From a verifier: its machine is slow, so others should be asked first for the next few seconds.
+    PassOver,
 }
 
 /// A block to prove, or one segment of it.
@@ -188,7 +190,7 @@ pub struct Pulse {
     /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
-    /// Whether it wants no more turns: it is about to stop, is drained, or has yet to replay its log.
+    /// Whether it wants no more turns: it is about to stop, is drained or slow, or has yet to replay its log.
     pub declines_turns: bool,
 }
 

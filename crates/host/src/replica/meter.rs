@@ -44,6 +44,10 @@ impl Cost {
         self.round_trip.saturating_add(self.sync).saturating_add(self.loss)
     }
 
+    pub(super) fn without_disk(self) -> Duration {
+        self.round_trip.saturating_add(self.loss)
+    }
+
     /// What is left if the round trips are put down to a queue in the main loop. A sync is timed
     /// by that loop too, which is late both to start it and to see it end.
     pub(super) fn without_queueing(self) -> Self {

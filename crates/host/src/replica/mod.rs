@@ -12,6 +12,7 @@
 //!
 //! Whatever else a disk has lost makes it an old disk, which rejoining is for.
 
+mod ailment;
 mod archivist;
 mod checked;
 mod checkpointer;

@@ -18,6 +18,7 @@ use kedge_service::Counter;
 use kedge_wire::{Probe, Rank, Report};
 
 use super::{
+    ailment::{Ailment, Pace},
     meter::{Cost, Meter},
     tell,
     writer::Writer,
@@ -54,6 +55,7 @@ pub(crate) struct Succession {
     seat: Seat,
     settings: LeadershipSettings,
     meter: Meter,
+    ailment: Ailment,
     reports: [Option<(Moment, Report)>; SEATS],
     next_round: Moment,
     /// Until when the leader wants probes more often.
@@ -119,6 +121,7 @@ impl Succession {
             seat,
             settings,
             meter: Meter::default(),
+            ailment: Ailment::default(),
             reports: [None; SEATS],
             next_round: Moment::default(),
             doubt_until: Moment::default(),
@@ -166,6 +169,10 @@ impl Succession {
 
     pub(crate) fn is_drained(&self) -> bool {
         self.is_drained
+    }
+
+    pub(crate) fn is_ailing(&self, now: Moment) -> bool {
+        self.ailment.is_on(now)
     }
 
     pub(super) fn set_drained(&mut self, now: Moment, is_drained: bool) {
@@ -244,9 +251,12 @@ impl Succession {
             self.lead = Some(lead);
         }
 
+        self.ailment.note_round(now, cost.map_or(Pace::Needed, |cost| self.pace(now, cost)));
+
         let is_slow_leader = self.lead.as_ref().is_some_and(|lead| lead.suspicion.is_some());
         let is_in_doubt = self.is_in_doubt(now, committee, cost);
-        let round = if is_in_doubt || now < self.doubt_until {
+        let has_losses = cost.is_some_and(|cost| !cost.loss.is_zero());
+        let round = if is_in_doubt || has_losses || now < self.doubt_until {
             DOUBTFUL_ROUND
         } else if now.since(self.log_end.1) < IDLE_AFTER {
             BUSY_ROUND
@@ -280,6 +290,20 @@ impl Succession {
         lead.suspicion.is_some()
             || cost.is_some_and(|cost| !cost.loss.is_zero())
             || !self.best_ranked(now, committee, is_rival).is_empty()
+    }
+
+    /// A slow disk does not count, since proofs do not wait for it.
+    fn pace(&self, now: Moment, cost: Cost) -> Pace {
+        let own = if self.meter.is_saturated() { cost.without_queueing() } else { cost };
+        let (own, costs) = (own.without_disk(), self.costs(now));
+        let other = typical(&costs);
+        if costs.iter().flatten().count() < SEATS - 1 || Some(cost.total()) <= other {
+            Pace::Needed
+        } else if self.is_slow(own, other) || self.is_far(own, other) {
+            Pace::MuchSlower
+        } else {
+            Pace::Slower
+        }
     }
 
     fn rank(&self) -> Rank {
@@ -371,7 +395,7 @@ impl Succession {
         own: Cost,
         costs: Costs,
     ) -> Option<Suspicion> {
-        let (own, without_disk) = (own.total(), Cost { sync: Duration::ZERO, ..own }.total());
+        let (own, without_disk) = (own.total(), own.without_disk());
         let extended = earlier.map(|it| Suspicion {
             since: it.since,
             own_lowest: it.own_lowest.min(own),
