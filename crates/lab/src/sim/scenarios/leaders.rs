@@ -122,9 +122,11 @@ fn a_main_leader_with_a_throttled_disk_leaves_credits_within_a_twentieth_of_calm
         let mut traffic = Traffic::new(segments, |_| ())?;
         let calm = traffic.measure()?;
         let leader = traffic.run.leader(Committee::Main)?;
+        let elections = traffic.run.count(Counter::Elections);
         traffic.run.afflict(leader, Ailment::Throttle);
-        traffic.go_on(seconds(3))?;
         let later = traffic.measure()?;
+        assert!(traffic.run.count(Counter::Elections) <= elections + 1);
+        assert_eq!(traffic.run.count(Counter::SubmissionsUnknown), 0);
         println!("{segments}: {later:?} against {calm:?}");
         assert!(later.p99 <= calm.p99 * 105 / 100);
         traffic.finish()?;
@@ -217,7 +219,8 @@ fn distant_zones_move_no_lead_and_hide_no_slow_leader(mode: Mode) -> Check {
         run.spread(Committee::Main, follower, round_trips_ms);
         assert_eq!(run.elections_within(seconds(20))?, 0, "{round_trips_ms:?}");
         run.afflict(leader, Ailment::Delay);
-        assert_eq!(run.elections_within(seconds(10))?, 1, "{round_trips_ms:?}");
+        assert_eq!(run.elections_within(seconds(3))?, 1, "{round_trips_ms:?}");
+        assert_eq!(run.elections_within(seconds(7))?, 0, "{round_trips_ms:?}");
         run.finish()?;
     }
     Ok(())

@@ -2,8 +2,10 @@
 //!
 //! The oracle checks in every run that nothing is burned early, or sent before its burn has ended.
 
+mod distance;
 mod failures;
 mod fallback;
+mod slowness;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -42,6 +44,8 @@ struct Steady {
     awaited: BTreeMap<RequestId, Ticket>,
     /// When each payment was made, until it is credited.
     uncredited: BTreeMap<Nonce, Time>,
+    /// When each credited payment was made, and how long it took.
+    waits: Vec<(Time, Duration)>,
 }
 
 /// What came of a stretch of that load.
@@ -78,6 +82,7 @@ impl Steady {
             unanswered,
             awaited,
             uncredited,
+            waits: Vec::new(),
         })
     }
 
@@ -101,6 +106,17 @@ impl Steady {
         let heights = first.0..self.final_height().next().0;
         let is_cut = |&height: &u64| self.is_cut(height);
         Ok(Stretch { longest, cut: heights.clone().filter(is_cut).count(), heights })
+    }
+
+    /// The p99 of the credits of the payments that are made in the next `length`.
+    fn p99(&mut self, length: Duration) -> Check<Duration> {
+        let window = self.run.world.now..self.run.world.now + length;
+        self.load(length + seconds(4))?;
+        assert!(self.uncredited.values().all(|at| *at >= window.end), "some are not credited");
+        let chosen = self.waits.iter().filter(|(at, _)| window.contains(at));
+        let mut waits = Vec::from_iter(chosen.map(|it| it.1));
+        waits.sort();
+        Ok(waits[waits.len() * 99 / 100])
     }
 
     fn pay(&mut self) {
@@ -144,6 +160,7 @@ impl Steady {
                     }
                     (Record::Received(receipt, ..), _) => {
                         let paid_at = self.uncredited.remove(&receipt.transfer().nonce);
+                        self.waits.extend(paid_at.map(|at| (at, world.now - at)));
                         longest = longest.max(world.now - paid_at.unwrap_or(world.now));
                     }
                     _ => {}

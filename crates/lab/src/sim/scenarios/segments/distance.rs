@@ -1,0 +1,44 @@
+//! Zones of two, two and one seats, with round trips of 30, 40 and 60 ms between them.
+
+use std::time::Duration;
+
+use kedge_service::Request;
+
+use super::{Check, Mode, Steady, millis, seconds};
+use crate::sim::scenarios::traffic::{PROOF_PERCENT, committees};
+
+/// The p99 of half a minute's credits, when these seats lead the source, the destination and the main shard.
+fn credit_p99(mode: Mode, leaders: [usize; 3]) -> Check<Duration> {
+    let mut steady = Steady::idle(mode)?;
+    for (committee, seat) in committees().into_iter().zip(leaders) {
+        steady.run.call(committee.members()[seat], Request::TakeLead)?;
+    }
+    steady.run.run_for(seconds(3))?;
+    let seats = committees().into_iter().flat_map(|it| it.members().into_iter().enumerate());
+    for (one, from) in seats.clone() {
+        steady.run.world.machine(from).proof_percent = PROOF_PERCENT;
+        for (other, to) in seats.clone().filter(|(it, _)| it / 2 != one / 2) {
+            let round_trip = millis([30, 40, 60][one / 2 + other / 2 - 1]);
+            steady.run.world.network.distances.insert((from, to), round_trip / 2);
+        }
+    }
+    steady.load(seconds(10))?;
+    let p99 = steady.p99(seconds(30))?;
+    for (committee, seat) in committees().into_iter().zip(leaders) {
+        assert_eq!(steady.run.leader(committee)?, committee.members()[seat]);
+    }
+    println!("{mode:?}, {leaders:?}: {p99:?}");
+    Ok(p99)
+}
+
+/// The target is 1,750 ms, and whole proofs miss it. They take 1,564 ms with no distance, and six round
+/// trips follow one another. If all leaders share a zone, five take 30 ms, and the farthest prover's 80.
+#[test]
+fn a_credit_between_distant_zones_waits_for_six_round_trips() -> Check {
+    let cases = [([0; 3], 1794), ([2; 3], 1794), ([0, 2, 4], 1860), ([4, 0, 2], 1860)];
+    for (leaders, bound_ms) in cases {
+        assert!(credit_p99(Mode::Whole, leaders)? <= millis(bound_ms));
+    }
+    assert!(credit_p99(Mode::Segmented, [0, 2, 4])? <= millis(1300));
+    Ok(())
+}
