@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_ledger::{Format, Hash, Height, MAJORITY, NodeId, ShardId};
-use kedge_proof::{Cost, Proof};
+use kedge_proof::{Cost, Proof, Span};
 use kedge_wire::{Message, ToShard, ToVerifier};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,8 +23,10 @@ pub(crate) struct Burns {
     cheapest: Cost,
     endorsers: BTreeMap<BlockId, BTreeMap<Hash, BTreeSet<NodeId>>>,
     burns: BTreeMap<BlockId, Vec<Burn>>,
-    /// The blocks for which a liar has sent a segment that nobody burned.
+    /// The blocks for which a liar has sent other bytes than the segment that it proved.
     tainted: BTreeSet<BlockId>,
+    /// The hash of each segment that a member meant to send, with the span that it named.
+    segments: BTreeSet<(Span, u64)>,
     /// The hashes of the proofs that were gathered from burned segments.
     proofs: BTreeSet<u64>,
     /// Each prover, block and verifier for which such a proof went out unchanged.
@@ -44,8 +46,8 @@ pub(crate) struct Burn {
 
 impl Burns {
     pub(super) fn new(cheapest: Cost) -> Self {
-        let (endorsers, burns, tainted, proofs, submitted) = Default::default();
-        Self { cheapest, endorsers, burns, tainted, proofs, submitted }
+        let (endorsers, burns, tainted, segments, proofs, submitted) = Default::default();
+        Self { cheapest, endorsers, burns, tainted, segments, proofs, submitted }
     }
 
     /// Every burn that was begun for a block, in order.
@@ -98,11 +100,14 @@ impl Burns {
                 let headers = self.endorsers.entry((shard, *height)).or_default();
                 headers.entry(*header).or_default().insert(from);
             }
-            (Some(shard), Message::Shard(ToShard::Segment { height, bytes, .. })) => require!(
-                self.complete((shard, *height), bytes).any(|burn| burn.prover == from),
-                "cost",
-                "{from} sends a segment of block {height} before its burn has ended"
-            ),
+            (Some(shard), Message::Shard(ToShard::Segment { height, span, bytes })) => {
+                require!(
+                    self.complete((shard, *height), bytes).any(|burn| burn.prover == from),
+                    "cost",
+                    "{from} sends a segment of block {height} before its burn has ended"
+                );
+                self.segments.insert((*span, xxh3_64(bytes)));
+            }
             (Some(shard), Message::Verifier(request)) => {
                 return self.gathered(from, shard, request);
             }
@@ -120,8 +125,9 @@ impl Burns {
     /// Takes a message as it goes out, which may be as a lie.
     pub(super) fn sent_in_fact(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match (shard_of(from), message) {
-            (Some(shard), Message::Shard(ToShard::Segment { height, bytes, .. }))
-                if self.complete((shard, *height), bytes).next().is_none() =>
+            (Some(shard), Message::Shard(ToShard::Segment { height, span, bytes }))
+                if self.complete((shard, *height), bytes).next().is_none()
+                    || !self.segments.contains(&(*span, xxh3_64(bytes))) =>
             {
                 self.tainted.insert((shard, *height));
             }
