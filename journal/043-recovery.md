@@ -2,6 +2,8 @@
 
 ## The problem
 
+[A later entry](048-lost-provers.md) meets most of the targets that are missed here. The figures below are from before it.
+
 Six ways in which a ledger recovered correctly, and kept payments waiting while it did. They were studied in the
 simulator, with two shards, 50 payments a second from one to the other, and proofs that take 105% of their cost:
 
@@ -78,9 +80,9 @@ leader waits to seal if a busy follower would still finish sooner than itself, w
 
 With segments, three provers are 8% slower than four, so the leader proves the segment of any follower that is missing.
 
-## What is left
+## What was left
 
-**A whole proof that is lost cannot meet these targets.** Its payments have waited 0.5 s for the seal and up to 1.05 s for the
+We concluded that a whole proof that is lost cannot meet these targets, and [that was wrong](048-lost-provers.md). Its payments have waited 0.5 s for the seal and up to 1.05 s for the
 proof, and wait 1.05 s for another. That is 2.6 s before any time for noticing, and an election and dead verifiers add 1.2 s more.
 Only proving every block twice would help, and that takes all four followers' time.
 

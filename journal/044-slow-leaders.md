@@ -58,6 +58,7 @@ The capped disk was mended, and tried twice more: the lead moved each time, and 
   disk out: when it did not, the lead moved among four equally slow disks, and an older scenario failed.
 - That probing a disk is free. A member that is short of disk must write nothing, and three scenarios said so.
 
-## Not done
+## Since then
 
-A leader still waits for its own disk before it acknowledges, so a slow disk costs two slow seconds instead of none.
+A leader waited for its own disk before it acknowledged, so a slow disk cost two slow seconds. [It no longer does.](047-any-three-disks.md)
+And a member that has handed over [no longer goes on proving and verifying](048-lost-provers.md#a-slow-member-that-does-not-lead) while it is slow.
