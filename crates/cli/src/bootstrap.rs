@@ -4,9 +4,13 @@
 //! the operator. Two things keep that word from being given twice: the operator's folder lists the
 //! committees that have had it, and members ignore it once they have heard of a block of theirs.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use kedge_client::{Client, Cluster};
 use kedge_ledger::{NodeId, Registry, Seat, ShardId};
@@ -28,8 +32,10 @@ pub(crate) fn run(Office { dir, timeout }: Office) -> Result<()> {
     let result = runtime.block_on(async {
         let client = Client::connect(&cluster)?;
         let registry = &ledger.genesis.registry;
-        match start_new_committees(&ledger, &client, registry, timeout).await? {
-            0 => explain_why_not(&client).await,
+        let count = start_new_committees(&ledger, &client, registry, timeout).await?;
+        see_all_running(&client, timeout).await?;
+        match count {
+            0 => output::print_line("every committee has been bootstrapped already"),
             count => output::print_line(format_args!("{count} committees have started")),
         }
     });
@@ -38,7 +44,7 @@ pub(crate) fn run(Office { dir, timeout }: Office) -> Result<()> {
 }
 
 /// Bootstraps each committee of `registry` that has never had it, waits until those have leaders, and
-/// tells how many they were.
+/// tells how many of them took the word. The rest were running already, unknown to this folder.
 pub(crate) async fn start_new_committees(
     ledger: &Ledger,
     client: &Client,
@@ -46,12 +52,11 @@ pub(crate) async fn start_new_committees(
     timeout: Duration,
 ) -> Result<usize> {
     let mut started = ledger.bootstrapped()?;
-    let all = [None].into_iter().chain(ShardId::first(registry.committees.len()).map(Some));
-    let mut new: Vec<Committee> = all.filter(|&it| !started.contains(&name(it))).collect();
-    let (count, began) = (new.len(), Instant::now());
+    let mut new = Vec::from_iter(committees(registry).filter(|&it| !started.contains(&name(it))));
+    let (told, began) = (RefCell::new(BTreeSet::new()), Instant::now());
     let client = client.with_timeout(REQUEST_TIMEOUT);
     loop {
-        let attempts = join_all(new.iter().map(|&committee| start(&client, committee))).await;
+        let attempts = join_all(new.iter().map(|&it| start(&client, it, &told))).await;
         let (mut obstacle, before) = (None, started.len());
         for (committee, attempt) in std::mem::take(&mut new).into_iter().zip(attempts) {
             match attempt {
@@ -66,19 +71,25 @@ pub(crate) async fn start_new_committees(
             ledger.set_bootstrapped(&started)?;
         }
         match obstacle {
-            None => return Ok(count),
+            None => return Ok(told.borrow().len()),
             Some(error) if began.elapsed() >= timeout => return Err(error),
             Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }
 }
 
-/// Gives the word to the members that wait for it. It succeeds once the committee has a leader.
-async fn start(client: &Client, committee: Committee) -> Result<()> {
+/// Gives the word to the members that wait for it, and notes that in `told`. It succeeds once the
+/// committee has a leader.
+async fn start(
+    client: &Client,
+    committee: Committee,
+    told: &RefCell<BTreeSet<Committee>>,
+) -> Result<()> {
     let ask = async |node: NodeId| {
         let status = client.node(node).status().await;
         let status = status.with_context(|| format!("start {node}, and run this again"))?;
         if status.readiness == Readiness::Empty {
+            told.borrow_mut().insert(committee);
             client.node(node).bootstrap().await?;
         }
         anyhow::Ok(status)
@@ -94,18 +105,40 @@ async fn start(client: &Client, committee: Committee) -> Result<()> {
     }
 }
 
-/// Running it again is harmless, unless it was meant to revive a committee that has lost its disks.
-async fn explain_why_not(client: &Client) -> Result<()> {
-    let statuses = client.with_timeout(REQUEST_TIMEOUT).status().await;
-    if let Some(status) = statuses.values().flatten().find(|it| it.readiness == Readiness::Empty) {
-        bail!(
-            "the committee of {} has run before, and now all its disks are empty. Starting it from \
-             the genesis would undo its payments. See \"A committee has gone back in time\" in the \
-             runbook",
-            status.node
+/// Running the command again is harmless, but it must not seem to have revived a committee that has
+/// lost its disks. Such a committee cannot say so until its five members have heard each other, so
+/// only a leader shows that all is well.
+async fn see_all_running(client: &Client, timeout: Duration) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let answers = client.with_timeout(REQUEST_TIMEOUT).status().await;
+        let statuses = |committee| {
+            members(committee).into_iter().filter_map(|node| answers.get(&node)?.as_ref().ok())
+        };
+        let is_down = |it: &Committee| !statuses(*it).any(|status| status.leading);
+        let down = Vec::from_iter(committees(&client.known_roster()).filter(is_down));
+        let Some(&first) = down.first() else { return Ok(()) };
+
+        let mut waiting = down.into_iter().flat_map(statuses);
+        if let Some(status) = waiting.find(|it| it.readiness == Readiness::Empty) {
+            bail!(
+                "the committee of {} has run before, and now all its disks are empty. Starting it \
+                 from the genesis would undo its payments. See \"A committee has gone back in \
+                 time\" in the runbook",
+                status.node
+            );
+        }
+        ensure!(
+            began.elapsed() < timeout,
+            "{} has no leader, and a second bootstrap cannot give it one; see `kedge status`",
+            name(first)
         );
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    output::print_line("every committee has been bootstrapped already")
+}
+
+fn committees(registry: &Registry) -> impl Iterator<Item = Committee> + use<> {
+    [None].into_iter().chain(ShardId::first(registry.committees.len()).map(Some))
 }
 
 fn members(committee: Committee) -> [NodeId; 5] {

@@ -175,6 +175,29 @@ fn a_shard_that_has_lost_all_its_disks_stays_down_until_they_are_back() {
 }
 
 #[test]
+fn bootstrap_succeeds_only_if_every_committee_runs_and_counts_only_those_that_it_started() {
+    let dev = Dev::start(&["--shards", "2"]);
+    let bootstrap = |known: &str, timeout: &str| {
+        fs::write(dev.path().join("operator/bootstrapped"), known).unwrap();
+        let mut command = kedge(["bootstrap", "--timeout", timeout, "--dir"]);
+        command.arg(dev.path());
+        command
+    };
+    dev.ask("pay 1 2 750 --wait final");
+    let members = Vec::from_iter(dev.nodes().into_iter().filter(|node| node.shard == 1));
+    let said = succeed(&mut bootstrap("", "100"));
+
+    members.iter().for_each(Node::kill);
+    members.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    // Until the fifth has answered, none can know that all five disks are empty.
+    let _four = Vec::from_iter(members[..4].iter().map(Node::restart));
+    refuse(&mut bootstrap("main\nshard-0\nshard-1\n", "1"), "has no leader");
+    let _fifth = members[4].restart();
+    refuse(&mut bootstrap("shard-1\n", "100"), "has run before");
+    assert!(said.contains("already"), "{said}");
+}
+
+#[test]
 fn rubbish_on_any_port_stops_no_node() {
     let dev = Dev::start(&["--shards", "1"]);
     let peers = fs::read_to_string(dev.path().join("nodes/main-0/peers.toml")).unwrap();
