@@ -65,6 +65,7 @@ impl Committee {
         now: Moment,
     ) -> Self {
         timing.validate().expect("settings are validated when they are read");
+        let replica = Replica::start(seat, durable, seating);
         let mut committee = Committee {
             seat,
             boot,
@@ -72,9 +73,9 @@ impl Committee {
             clock: Clock::start(now, &timing),
             next_beat: timing.heartbeat(),
             next_checkpoint_notice: Uptime::ZERO,
-            replica: Replica::start(seat, durable, seating),
+            rejoin: Rejoin::new(seat, replica.last()),
+            replica,
             peers: Peers::default(),
-            rejoin: Rejoin::new(seat),
             election: Election::new(seat, boot, timing),
             is_behind: false,
             is_stopping: false,
@@ -226,6 +227,19 @@ impl Committee {
         }
     }
 
+    /// Takes an operator's word that the machines in `seats` are switched off, so that the open roll
+    /// call may count them as damaged and end without them (rule 9). It is ignored if one of them has
+    /// lately spoken. If one is only cut off, and a disk is damaged, committed entries can be lost.
+    pub fn take_as_switched_off(&mut self, now: Moment, seats: &[Seat]) {
+        self.clock.advance(now);
+        let is_recent = |at| self.clock.uptime() < at + self.timing.election_max();
+        let is_on = |&it: &Seat| it == self.seat || self.peers.spoke_at(it).is_some_and(is_recent);
+        if !seats.iter().any(is_on) {
+            self.rejoin.take_word(seats);
+            self.ask_for_floor();
+        }
+    }
+
     /// Takes an operator's word that this committee is new (rule 8). The word is not remembered: it
     /// has an effect only if the roll call has found five empty disks. Three members need it.
     pub fn bootstrap(&mut self, now: Moment) {
@@ -287,6 +301,8 @@ impl Committee {
     pub fn status(&self) -> Status {
         Status {
             standing: self.rejoin.standing(self.own_answer()),
+            awaited: self.rejoin.awaited(self.own_answer()),
+            is_known_damaged: self.rejoin.is_known_damaged(),
             term: self.replica.term(),
             leader: self.leader(),
             base: self.replica.base(),

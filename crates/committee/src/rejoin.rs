@@ -1,6 +1,6 @@
-//! One boot's way from silence to readiness (rules 3 to 6).
+//! One boot's way from silence to readiness (rules 3 to 6, and 9).
 
-use kedge_ledger::{SEATS, Seat};
+use kedge_ledger::{MAJORITY, SEATS, Seat};
 
 use crate::log::{Position, WriteId};
 use crate::message::{Floor, Question, RaftBody};
@@ -11,6 +11,9 @@ use crate::status::Standing;
 /// that reached a roll call's floor may since have been lost.
 const FLOOR_PATIENCE_BEATS: u32 = 15;
 
+/// How many heartbeats the operator's word holds, if its roll call has not ended by then.
+const WORD_LIFE_BEATS: u32 = 15;
+
 /// A member's term and log, and the last seating in that log.
 pub(crate) type Answer = (Floor, Seating);
 
@@ -20,6 +23,15 @@ pub(crate) struct Rejoin {
     /// Present while this member is asking for a floor.
     answers: Option<[Option<Answer>; SEATS]>,
     question: Question,
+    /// It never outlives the question for which it was given.
+    word: Option<Word>,
+    has_started_empty: bool,
+}
+
+/// The operator's word that the machines in some seats are switched off (rule 9).
+struct Word {
+    seats: Vec<Seat>,
+    beats: u32,
 }
 
 enum Stage {
@@ -34,9 +46,15 @@ enum Stage {
 }
 
 impl Rejoin {
-    pub(crate) fn new(seat: Seat) -> Rejoin {
-        let answers = Some([None; SEATS]);
-        Rejoin { seat, stage: Stage::Silent, answers, question: Question::default() }
+    pub(crate) fn new(seat: Seat, last: Position) -> Rejoin {
+        Rejoin {
+            seat,
+            stage: Stage::Silent,
+            answers: Some([None; SEATS]),
+            question: Question::default(),
+            word: None,
+            has_started_empty: last == Position::default(),
+        }
     }
 
     pub(crate) fn is_silent(&self) -> bool {
@@ -45,6 +63,12 @@ impl Rejoin {
 
     pub(crate) fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
+    }
+
+    /// An empty log is the only damage that shows. An old one looks current, and a loss of power
+    /// tears the last record of a sound one.
+    pub(crate) fn is_known_damaged(&self) -> bool {
+        self.has_started_empty && !self.is_ready()
     }
 
     /// Whether Raft may see this message (rules 3 and 5).
@@ -64,13 +88,32 @@ impl Rejoin {
         self.answers.is_some().then_some(self.question)
     }
 
-    /// Discards the answers so far, and any still on their way.
+    /// Discards the answers so far, any still on their way, and the operator's word.
     pub(crate) fn start_over(&mut self) {
         self.answers = Some([None; SEATS]);
         self.question.renew();
+        self.word = None;
+    }
+
+    /// Begins the open roll call again, this time without `seats`. Earlier answers do not count,
+    /// because those machines may have committed more before they went off. Repeating the word
+    /// neither disturbs the call nor prolongs it.
+    pub(crate) fn take_word(&mut self, seats: &[Seat]) {
+        let seats = Vec::from_iter(Seat::ALL.into_iter().filter(|seat| seats.contains(seat)));
+        if self.answers.is_some() && self.word.as_ref().is_none_or(|word| word.seats != seats) {
+            self.start_over();
+            self.word = Some(Word { seats, beats: 0 });
+        }
+    }
+
+    /// A seat that speaks is not switched off, so a word that names it is not to be trusted at all.
+    pub(crate) fn hear_from(&mut self, seat: Seat) {
+        self.word.take_if(|word| word.seats.contains(&seat));
     }
 
     pub(crate) fn beat(&mut self) {
+        self.word.iter_mut().for_each(|word| word.beats += 1);
+        self.word.take_if(|word| word.beats >= WORD_LIFE_BEATS);
         if let Stage::CatchingUp { beats, .. } = &mut self.stage {
             *beats = beats.saturating_add(1);
             if *beats == FLOOR_PATIENCE_BEATS {
@@ -99,26 +142,52 @@ impl Rejoin {
     }
 
     fn best_answer(&self, own: Answer) -> Option<Floor> {
-        let answers = self.answers.as_ref().filter(|_| self.unanswered(own).is_empty())?;
+        let is_over = self.unanswered(own).is_empty() || self.may_end_on_word(own);
+        let answers = self.answers.as_ref().filter(|_| is_over)?;
         Some(answers.iter().flatten().fold(own.0, |best, (answer, _)| Floor {
             term: best.term.max(answer.term),
             log: best.log.max(answer.log),
         }))
     }
 
+    /// Whether all that have not answered are switched off, and may be counted as damaged (rule 9).
+    /// Fewer than three active seats could do nothing with a floor, so they take no such risk.
+    fn may_end_on_word(&self, own: Answer) -> bool {
+        let Some(word) = &self.word else { return false };
+        let ((answers, seating), unanswered) = (self.tally(own), self.unanswered(own));
+        let is_empty = |(floor, _): Answer| floor.log == Position::default();
+        let empty = self.seat.others().filter(|it| answers[it.index()].is_some_and(is_empty));
+        let damaged = empty.count() + usize::from(self.is_known_damaged());
+        let is_at_hand = |seat: &Seat| answers[seat.index()].is_some() && seating.is_active(*seat);
+        unanswered.iter().all(|seat| word.seats.contains(seat))
+            && unanswered.len() + damaged <= SEATS - MAJORITY
+            && Seat::ALL.into_iter().filter(is_at_hand).count() >= MAJORITY
+    }
+
+    /// The seats that the roll call waits for, if one is open.
+    pub(crate) fn awaited(&self, own: Answer) -> Vec<Seat> {
+        if self.answers.is_some() { self.unanswered(own) } else { Vec::new() }
+    }
+
     /// Those that have not answered, and that the best log so far does not excuse (seat rule 6).
     fn unanswered(&self, own: Answer) -> Vec<Seat> {
+        let (answers, seating) = self.tally(own);
+        let is_missing = |seat: &Seat| answers[seat.index()].is_none() && !seating.excuses(*seat);
+        Seat::ALL.into_iter().filter(is_missing).collect()
+    }
+
+    /// The answers so far, with our `own` among them, and the seating of the best log.
+    fn tally(&self, own: Answer) -> ([Option<Answer>; SEATS], Seating) {
         let mut answers = self.answers.unwrap_or_default();
         answers[self.seat.index()] = Some(own);
         let (_, seating) = answers.into_iter().flatten().max_by_key(|it| it.0.log).unwrap_or(own);
-        let is_missing = |seat: &Seat| answers[seat.index()].is_none() && !seating.excuses(*seat);
-        Seat::ALL.into_iter().filter(is_missing).collect()
+        (answers, seating)
     }
 
     /// Leaves silence, or replaces the floor, even with a lower one (rule 4).
     pub(crate) fn take_floor(&mut self, floor: Position, ballot: WriteId) {
         self.stage = Stage::CatchingUp { floor, ballot, beats: 0 };
-        self.answers = None;
+        (self.answers, self.word) = (None, None);
     }
 
     /// Notes what the disk holds. Returns whether that has just made this member ready (rule 6).

@@ -10,6 +10,11 @@ use crate::seating::Seating;
 pub struct Status {
     /// How far it has rejoined, and what it waits for.
     pub standing: Standing,
+    /// The seats that its roll call waits for, if one is open. A member that is catching up opens
+    /// another when it cannot reach its floor.
+    pub awaited: Vec<Seat>,
+    /// Whether it started with an empty log, and is not yet ready.
+    pub is_known_damaged: bool,
     /// The newest term that it knows.
     pub term: Term,
     /// Who it thinks leads.
@@ -56,7 +61,9 @@ pub struct Counters {
     pub barrier_exits: u64,
     /// Floors taken from a roll call.
     pub roll_call_exits: u64,
-    /// Floors taken on an operator's word.
+    /// Those of them that did without a seat which an operator had named as switched off.
+    pub switched_off_exits: u64,
+    /// Floors taken on an operator's word for the member's own disk.
     pub vouches: u64,
     /// Checkpoints taken over from a peer.
     pub restores: u64,

@@ -19,6 +19,7 @@ impl Committee {
         if self.peers.hear(now, from, sender, sender_is_ready) {
             self.follow_new_boot(from);
         }
+        self.rejoin.hear_from(from);
         self.peers.hear_of_disk(from, message.sender_is_short_of_disk);
         self.peers.hear_of_stop(from, message.sender_is_stopping);
         self.advice = message.advice.map(|advice| (now, advice)).or(self.advice);
@@ -83,7 +84,9 @@ impl Committee {
         let floor = self.rejoin.hear_present(from, question, answer, self.own_answer());
         // Five empty disks look the same whether the committee is new or has lost them all (rule 8).
         if let Some(floor) = floor.filter(|floor| !floor.is_empty()) {
+            let is_on_word = !self.rejoin.awaited(self.own_answer()).is_empty();
             self.counters.roll_call_exits += 1;
+            self.counters.switched_off_exits += u64::from(is_on_word);
             self.take_floor(floor);
         }
     }

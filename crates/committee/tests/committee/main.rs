@@ -6,4 +6,5 @@ mod random;
 mod rejoining;
 mod replication;
 mod seats;
+mod switched_off;
 mod twins;

@@ -1,0 +1,268 @@
+//! The operator's word that machines are switched off (rule 9): what it gains, how little it
+//! covers, and the two ways in which a wrong one loses an entry.
+
+use kedge_committee::MessageKind::{Append, Hello, RollCall};
+use kedge_committee::Standing;
+use kedge_ledger::Seat;
+
+use crate::harness::{ALL, Cluster, Disk, Letter, among, any, ms};
+
+fn name(cluster: &mut Cluster, to: &[usize], off: &[usize]) {
+    let seats = Vec::from_iter(off.iter().map(|&at| Seat::ALL[at]));
+    for &at in to {
+        cluster.call(at, |member, now| member.take_as_switched_off(now, &seats));
+    }
+}
+
+fn is_silent(cluster: &Cluster, at: usize) -> bool {
+    matches!(cluster.status(at).standing, Standing::Silent { .. })
+}
+
+fn is_roll_call(letter: &Letter) -> bool {
+    letter.is(RollCall) || letter.is(Hello)
+}
+
+/// All five lose power, and those that are `back` have long since heard each other.
+fn cut_power(cluster: &mut Cluster, back: &[usize]) {
+    ALL.iter().for_each(|&at| cluster.crash(at));
+    cluster.wire.clear();
+    back.iter().for_each(|&at| cluster.restart(at));
+    cluster.wait(back, ms(1000), any);
+}
+
+/// Seat 0 commits an entry that only seats 0, 1 and 2 hold. Also gives the disk that 2 had before.
+fn committed_on_three() -> (Cluster, Disk) {
+    let mut cluster = Cluster::led_by_0(0);
+    let old = cluster.copy_disk(2);
+    let entry = cluster.propose(0).expect("seat 0 leads");
+    cluster.deliver(among(&[0, 1, 2]));
+    assert!(cluster.is_committed(entry));
+    (cluster, old)
+}
+
+/// Seat 0 has excused these seats, which are dead.
+fn with_excused(dead: &[usize]) -> Cluster {
+    let mut cluster = Cluster::led_by_0(0);
+    for &at in dead {
+        cluster.crash(at);
+        cluster.call(0, |member, _| member.excuse(Seat::ALL[at]));
+    }
+    cluster.wait(ALL, ms(1500), any);
+    assert!(dead.iter().all(|&at| cluster.member(1).seating().excuses(Seat::ALL[at])));
+    cluster
+}
+
+/// Seat 0 leads, and counts seat 1 as holding an entry that seat 1 has since forgotten. Seat 1 has
+/// heard from all the others, none of which holds the entry, and waits for seat 0.
+fn with_a_forgotten_acknowledgement() -> Cluster {
+    let mut cluster = Cluster::led_by_0(0);
+    let old = cluster.copy_disk(1);
+    cluster.propose(0);
+    cluster.deliver(among(&[0, 1]));
+    cluster.restart_with(1, old);
+    cluster.call_roll(1, &[2, 3, 4]);
+    assert_eq!(cluster.status(1).awaited, [Seat::ALL[0]]);
+    cluster
+}
+
+#[test]
+fn three_go_on_from_the_only_copy_and_the_named_may_wake_with_entries_of_their_own() {
+    let (mut cluster, _) = committed_on_three();
+    let stray = cluster.propose(0).expect("seat 0 leads");
+    cluster.deliver(among(&[0, 1]));
+    cut_power(&mut cluster, &[2, 3, 4]);
+    assert_eq!(cluster.status(3).awaited, Seat::ALL[..2]);
+
+    name(&mut cluster, &[2, 3, 4], &[0, 1]);
+    cluster.settle();
+    assert_eq!(cluster.status(3).counters.switched_off_exits, 1);
+    [0, 1].into_iter().for_each(|at| cluster.restart(at));
+    cluster.settle();
+    assert!(!cluster.is_committed(stray));
+}
+
+#[test]
+fn one_named_seat_leaves_room_for_one_old_or_empty_disk() {
+    for is_empty in [false, true] {
+        let (mut cluster, old) = committed_on_three();
+        cut_power(&mut cluster, &[1, 3, 4]);
+        cluster.restart_with(2, if is_empty { Disk::default() } else { old });
+        cluster.deliver(any);
+        name(&mut cluster, &[1, 2, 3, 4], &[0]);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn two_named_seats_and_an_empty_disk_are_too_many() {
+    let (mut cluster, _) = committed_on_three();
+    cut_power(&mut cluster, &[3, 4]);
+    cluster.restart_with(2, Disk::default());
+    cluster.deliver(any);
+    name(&mut cluster, &[2, 3, 4], &[0, 1]);
+    cluster.wait(ALL, ms(1000), any);
+    assert!([2, 3, 4].into_iter().all(|at| is_silent(&cluster, at)));
+    assert!(cluster.status(2).is_known_damaged && !cluster.status(3).is_known_damaged);
+
+    cluster.restart(1);
+    cluster.deliver(any);
+    name(&mut cluster, &[1, 2, 3, 4], &[0]);
+    cluster.settle();
+    assert!(!cluster.status(2).is_known_damaged);
+}
+
+#[test]
+fn a_seat_that_was_not_named_is_still_waited_for() {
+    let mut cluster = Cluster::led_by_0(0);
+    cut_power(&mut cluster, &[2, 3, 4]);
+    name(&mut cluster, &[2, 3, 4], &[0]);
+    cluster.wait(ALL, ms(1000), any);
+    assert!(is_silent(&cluster, 2));
+}
+
+#[test]
+fn naming_a_seat_that_is_excused_costs_nothing() {
+    let mut cluster = with_excused(&[4]);
+    cut_power(&mut cluster, &[1, 2]);
+    cluster.restart_with(3, Disk::default());
+    cluster.deliver(any);
+    name(&mut cluster, &[1, 2, 3], &[0, 4]);
+    cluster.settle();
+}
+
+#[test]
+fn fewer_than_three_active_seats_take_no_word_and_an_empty_replacement_makes_up_the_number() {
+    let mut cluster = with_excused(&[4]);
+    cut_power(&mut cluster, &[2, 3, 4]);
+    name(&mut cluster, &[2, 3, 4], &[0, 1]);
+    cluster.wait(ALL, ms(1000), any);
+    assert!(is_silent(&cluster, 2));
+
+    cluster.restart_with(1, Disk::default());
+    cluster.deliver(any);
+    name(&mut cluster, &[1, 2, 3, 4], &[0]);
+    cluster.settle();
+}
+
+#[test]
+fn naming_seats_starts_no_committee_whose_other_disks_are_all_empty() {
+    let mut cluster = Cluster::new(0);
+    cut_power(&mut cluster, &[1, 2, 3, 4]);
+    name(&mut cluster, &[1, 2, 3, 4], &[0]);
+    cluster.wait(ALL, ms(1000), any);
+    assert!(is_silent(&cluster, 1));
+}
+
+#[test]
+fn members_whose_floor_died_with_a_machine_take_a_lower_one() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.propose(0);
+    cut_power(&mut cluster, &[]);
+    ALL.iter().for_each(|&at| cluster.restart(at));
+    cluster.deliver(is_roll_call);
+    cluster.crash(0);
+    cluster.wait(ALL, ms(2000), any);
+    assert!(matches!(cluster.status(1).standing, Standing::CatchingUp { .. }));
+    assert_eq!(cluster.status(1).awaited, [Seat::ALL[0]]);
+
+    name(&mut cluster, &[1, 2, 3, 4], &[0]);
+    cluster.settle();
+}
+
+#[test]
+fn answers_from_before_the_word_do_not_count() {
+    let mut cluster = with_a_forgotten_acknowledgement();
+    cluster.deliver(among(&[0, 2]));
+    cluster.crash(0);
+    cluster.wire.clear();
+
+    // Seat 2 has answered once already, before it helped to commit the entry.
+    name(&mut cluster, &[1], &[0]);
+    cluster.call_roll(1, &[3, 4]);
+    assert!(is_silent(&cluster, 1));
+    cluster.settle();
+}
+
+#[test]
+fn the_word_lapses_with_time_or_a_restart_or_when_a_named_seat_speaks() {
+    let lapses: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.wait(&[2], ms(1600), |_| false),
+        |cluster| cluster.restart(3),
+        |cluster| {
+            cluster.restart(0);
+            cluster.hop(|letter| letter.from == 0);
+            cluster.crash(0);
+        },
+    ];
+    for lapse in lapses {
+        let mut cluster = Cluster::led_by_0(0);
+        cut_power(&mut cluster, &[2, 3, 4]);
+        name(&mut cluster, &[2], &[0, 1]);
+        cluster.wire.clear();
+        lapse(&mut cluster);
+        cluster.wait(ALL, ms(1000), any);
+        assert!(is_silent(&cluster, 2));
+    }
+}
+
+#[test]
+fn repeating_the_word_does_not_disturb_a_slow_roll_call() {
+    let mut cluster = Cluster::led_by_0(0);
+    cut_power(&mut cluster, &[2, 3, 4]);
+    for _ in 0..2 {
+        name(&mut cluster, &[2], &[0, 1]);
+        cluster.hop(any);
+    }
+    assert!(!is_silent(&cluster, 2));
+}
+
+#[test]
+fn a_member_takes_no_word_against_a_seat_that_it_has_lately_heard_or_then_hears() {
+    for speaks_first in [false, true] {
+        let mut cluster = Cluster::led_by_0(0);
+        cut_power(&mut cluster, &[0, 2, 3, 4]);
+        cluster.wait(&[2], ms(1000), |_| false);
+        cluster.wire.clear();
+        cluster.advance(0, ms(100));
+        let speak = |cluster: &mut Cluster| cluster.hop(|it| it.from == 0 && it.to == 2);
+        assert!(!speaks_first || speak(&mut cluster));
+        name(&mut cluster, &[2], &[0, 1]);
+        assert!(speaks_first || speak(&mut cluster));
+        cluster.call_roll(2, &[3, 4]);
+        assert!(is_silent(&cluster, 2));
+    }
+}
+
+#[test]
+fn named_machines_that_are_only_cut_off_do_no_harm_while_no_disk_is_damaged() {
+    let (mut cluster, _) = committed_on_three();
+    let rest = &[2, 3, 4];
+    rest.iter().for_each(|&at| cluster.restart(at));
+    cluster.wait(rest, ms(300), among(rest));
+    name(&mut cluster, rest, &[0, 1]);
+    cluster.propose(0);
+    cluster.wait(rest, ms(2000), among(rest));
+    assert!(cluster.leader().is_some_and(|at| rest.contains(&at)));
+    cluster.settle();
+}
+
+#[test]
+#[should_panic(expected = "a committed entry is on only 2 disks")]
+fn a_named_machine_that_is_only_cut_off_is_a_twin() {
+    let mut cluster = with_a_forgotten_acknowledgement();
+    name(&mut cluster, &[1], &[0]);
+    cluster.call_roll(1, &[2, 3, 4]);
+    cluster.deliver(|letter| letter.is_among(&[0, 2]) && (letter.is(Append) || letter.to == 0));
+}
+
+/// This is past the limit of two damaged seats, and nothing shows that the disk is old.
+#[test]
+#[should_panic(expected = "a committed entry is on only 2 disks")]
+fn two_named_seats_and_an_old_disk_can_lose_an_entry() {
+    let (mut cluster, old) = committed_on_three();
+    cut_power(&mut cluster, &[3, 4]);
+    cluster.restart_with(2, old);
+    cluster.deliver(any);
+    name(&mut cluster, &[2, 3, 4], &[0, 1]);
+    cluster.deliver(any);
+}
