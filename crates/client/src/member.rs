@@ -63,6 +63,11 @@ impl Member {
         }
     }
 
+    /// Where it serves clients, as `HOST:PORT`, if that is known.
+    pub fn address(&self) -> Option<String> {
+        self.access.network.addresses().remove(&self.node)
+    }
+
     /// How it is doing.
     pub async fn status(&self) -> Result<Status, Error> {
         match self.ask(Request::Status).await? {
@@ -84,6 +89,12 @@ impl Member {
     /// Gives the operator's word that the machine in `seat` of its committee is gone.
     pub async fn excuse(&self, seat: Seat) -> Result<(), Error> {
         self.ask(Request::Excuse(seat)).await.map(drop)
+    }
+
+    /// Gives the operator's word that the machines in `seats` of its committee are switched off. A
+    /// false word can lose money.
+    pub async fn switched_off(&self, seats: Vec<Seat>) -> Result<(), Error> {
+        self.ask(Request::SwitchedOff(seats)).await.map(drop)
     }
 
     /// Has it pass leadership on, if it leads.

@@ -110,6 +110,10 @@ impl Rhythm {
             zone: None,
             drained: false,
             excused: Vec::new(),
+            called: Vec::new(),
+            awaited: Vec::new(),
+            damaged: false,
+            last_entry: (0, 0),
             safe_to_stop: false,
         }
     }

@@ -102,6 +102,7 @@ impl Node for Service {
             | Request::Vouch
             | Request::Bootstrap
             | Request::Excuse(_)
+            | Request::SwitchedOff(_)
             | Request::HandOver
             | Request::TakeLead
             | Request::Drain(_)

@@ -273,6 +273,10 @@ impl Host {
             zone: None,
             drained: false,
             excused: Vec::new(),
+            called: Vec::new(),
+            awaited: Vec::new(),
+            damaged: false,
+            last_entry: (0, 0),
             safe_to_stop: self.is_safe_to_stop(),
         };
         if let Some(verifying) = &self.verifying {

@@ -185,6 +185,8 @@ pub enum Counter {
     VerifyingUs,
     /// Orders in the log that turned out to have no effect.
     Voids,
+    /// Roll calls that ended without a machine which the operator had named as switched off.
+    SwitchedOffExits,
     /// Recoveries that ended on an operator's word.
     Vouches,
     /// Writes that failed because the disk was full.

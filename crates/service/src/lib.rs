@@ -12,6 +12,7 @@
 
 mod counters;
 mod failure;
+mod outlook;
 mod reply;
 mod request;
 mod status;
@@ -19,6 +20,7 @@ mod waits;
 
 pub use counters::{Counter, Counters};
 pub use failure::{Failure, Overload, Refusal};
+pub use outlook::Outlook;
 pub use reply::{Answer, Cursor, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
 pub use status::{Gauge, Gauges, Readiness, Status};

@@ -73,6 +73,10 @@ pub enum Request {
     /// Of a member: take the operator's word that the machine in this seat is gone. A leader then
     /// excuses the seat, unless it speaks. Gives [`Reply::Done`](crate::Reply::Done).
     Excuse(Seat),
+    /// Of a member that waits for absent colleagues: take the operator's word that the machines in
+    /// these seats are switched off. The word lapses after a few seconds at most, and only the
+    /// member's status shows whether it helped. Gives [`Reply::Done`](crate::Reply::Done).
+    SwitchedOff(Vec<Seat>),
     /// Of a member: pass leadership on, if it leads. Gives [`Reply::Done`](crate::Reply::Done).
     HandOver,
     /// Of a member: ask the leader for the lead, and keep it whatever the priorities say. The leader

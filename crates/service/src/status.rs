@@ -37,6 +37,18 @@ pub struct Status {
     /// The seats that its log excuses from roll calls.
     #[serde(default)]
     pub excused: Vec<Seat>,
+    /// The seats that its log neither counts nor excuses.
+    #[serde(default)]
+    pub called: Vec<Seat>,
+    /// The seats that its roll call waits for, if one is open.
+    #[serde(default)]
+    pub awaited: Vec<Seat>,
+    /// Whether it started with an empty log, and has yet to get that back. No other damage shows.
+    #[serde(default)]
+    pub damaged: bool,
+    /// The term and the index of the last entry in its log. The greater pair is the better log.
+    #[serde(default)]
+    pub last_entry: (u64, u64),
     /// Whether its leader has lately said that three other members would carry on without it. A
     /// verifier that is in no committee is always safe to stop.
     #[serde(default)]

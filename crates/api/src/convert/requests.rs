@@ -8,7 +8,7 @@ use crate::proto::{
     self, Nothing, StatementRequest,
     question::{
         AccountsAt, BalanceInclusion, Cut, Departure, Feed, InFlightAt, Included, Kind, Map,
-        ProofCost, Received,
+        ProofCost, Received, SwitchedOff,
     },
 };
 
@@ -30,6 +30,9 @@ impl TryFrom<&Request> for proto::Question {
             Request::Vouch => Kind::Vouch(Nothing {}),
             Request::Bootstrap => Kind::Bootstrap(Nothing {}),
             Request::Excuse(seat) => Kind::ExcuseSeat(seat.get() as u32),
+            Request::SwitchedOff(ref seats) => Kind::SwitchedOff(SwitchedOff {
+                seats: seats.iter().map(|seat| seat.get() as u32).collect(),
+            }),
             Request::HandOver => Kind::HandOver(Nothing {}),
             Request::TakeLead => Kind::TakeLead(Nothing {}),
             Request::Drain(is_drained) => Kind::Drain(is_drained),
@@ -130,6 +133,9 @@ impl TryFrom<proto::Question> for Request {
             Kind::Vouch(_) => Self::Vouch,
             Kind::Bootstrap(_) => Self::Bootstrap,
             Kind::ExcuseSeat(seat) => Self::Excuse(number(seat)?),
+            Kind::SwitchedOff(SwitchedOff { seats }) => {
+                Self::SwitchedOff(seats.into_iter().map(number).collect::<Result<_, _>>()?)
+            }
             Kind::HandOver(_) => Self::HandOver,
             Kind::TakeLead(_) => Self::TakeLead,
             Kind::Drain(is_drained) => Self::Drain(is_drained),

@@ -91,7 +91,8 @@ async fn each_scope_allows_what_it_names_and_no_more() {
         let opened = node.submit(&rig.ledger.open([account(8)])).await.map(drop);
         let costed = node.set_proof_cost(1, 1).await;
         let (vouched, bootstrapped) = (node.vouch().await, node.bootstrap().await);
-        for result in [opened, costed, vouched, bootstrapped, node.hand_over().await] {
+        let named = node.switched_off(Vec::new()).await;
+        for result in [opened, costed, vouched, bootstrapped, named, node.hand_over().await] {
             assert_eq!(result, needs(Scope::Operate));
         }
     }

@@ -196,6 +196,10 @@ impl World {
             zone: None,
             drained: false,
             excused: Vec::new(),
+            called: Vec::new(),
+            awaited: Vec::new(),
+            damaged: false,
+            last_entry: (0, 0),
             safe_to_stop: false,
         }
     }

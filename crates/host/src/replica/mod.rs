@@ -34,7 +34,7 @@ mod writer;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{
-    BootId, Committee, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
+    BootId, Committee, Duty, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
 };
 use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::{Counter, Readiness, Refusal, Reply, Request, RequestId, Status};
@@ -246,11 +246,17 @@ impl Replica {
 
     /// Whether `request` may be answered now. The operator's requests always may.
     pub(crate) fn admits(&self, request: &Request) -> bool {
-        use Request::{Bootstrap, Drain, Excuse, HandOver, SetProofCost, Vouch};
+        use Request::{Bootstrap, Drain, Excuse, HandOver, SetProofCost, SwitchedOff, Vouch};
         self.is_serving()
             || matches!(
                 request,
-                Vouch | Bootstrap | Drain(_) | Excuse(_) | HandOver | SetProofCost { .. }
+                Vouch
+                    | Bootstrap
+                    | Drain(_)
+                    | Excuse(_)
+                    | SwitchedOff(_)
+                    | HandOver
+                    | SetProofCost { .. }
             )
     }
 
@@ -260,6 +266,7 @@ impl Replica {
             Request::Bootstrap if self.rollback.outstanding().is_some() => {}
             Request::Bootstrap => self.committee.bootstrap(outlet.now.moment),
             Request::Excuse(seat) => self.committee.excuse(*seat),
+            Request::SwitchedOff(it) => self.committee.take_as_switched_off(outlet.now.moment, it),
             Request::HandOver => self.transfer(outlet, Reason::Operator),
             Request::TakeLead => self.succession.claim(outlet.now.moment),
             Request::Drain(it) => self.succession.set_drained(outlet.now.moment, *it),
@@ -347,8 +354,12 @@ impl Replica {
         let committee = self.committee.status();
         (status.leader, status.term) = (committee.leader, committee.term.0);
         (status.readiness, status.waiting_for) = self.readiness(&committee);
-        status.excused =
-            Seat::ALL.into_iter().filter(|it| committee.seating.excuses(*it)).collect();
+        let with =
+            |duty| Seat::ALL.into_iter().filter(move |it| committee.seating.duty(*it) == duty);
+        status.excused = with(Duty::Excused).collect();
+        status.called = with(Duty::Called).collect();
+        (status.awaited, status.damaged) = (committee.awaited, committee.is_known_damaged);
+        status.last_entry = (committee.last.term.0, committee.last.index.0);
         self.rollback.report(status);
         self.replay.report(committee.last.index, status);
         status.drained = self.succession.is_drained();
@@ -370,6 +381,7 @@ impl Replica {
         for (name, count) in [
             (Counter::BarrierExits, counters.barrier_exits),
             (Counter::RollCallExits, counters.roll_call_exits),
+            (Counter::SwitchedOffExits, counters.switched_off_exits),
             (Counter::Vouches, counters.vouches),
             (Counter::CheckpointsInstalled, counters.restores),
             (Counter::Seatings, counters.seatings),

@@ -431,6 +431,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Vouch => "vouch",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",
+        Request::SwitchedOff(_) => "switched off",
         Request::HandOver => "hand_over",
         Request::TakeLead => "take_lead",
         Request::Drain(_) => "drain",

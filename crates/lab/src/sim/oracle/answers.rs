@@ -108,6 +108,7 @@ impl Judge<'_> {
                 Request::Vouch
                 | Request::Bootstrap
                 | Request::Excuse(_)
+                | Request::SwitchedOff(_)
                 | Request::HandOver
                 | Request::TakeLead
                 | Request::Drain(_)

@@ -23,6 +23,7 @@ mod seats;
 mod seeds;
 mod segments;
 mod strangers;
+mod switched_off;
 mod traffic;
 
 use std::time::Duration;

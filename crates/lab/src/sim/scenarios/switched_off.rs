@@ -1,0 +1,145 @@
+//! All power is lost under load, some machines stay dead, and the operator names them.
+
+use std::time::Duration;
+
+use kedge_ledger::{NodeId, Seat};
+use kedge_service::{Counter, Outlook, Request};
+
+use super::{Check, Committee, Plan, Run, committee, ticket};
+use crate::sim::agenda::{millis, seconds};
+
+/// How soon after the operator's word every committee must have a leader.
+const PROMISED: Duration = seconds(10);
+
+fn seats(nodes: &[NodeId]) -> Vec<Seat> {
+    let mut seats = Vec::from_iter(nodes.iter().filter_map(|node| node.seat()));
+    seats.sort();
+    seats
+}
+
+impl Run {
+    fn outlook(&self, committee: Committee) -> Outlook {
+        let running = committee.members().into_iter().filter_map(|node| self.world.status(node));
+        Outlook::of(Vec::from_iter(running).iter())
+    }
+
+    /// Cuts all power while payments are in flight, and starts every node but the `dead`.
+    fn black_out(&mut self, dead: &[NodeId], after: Duration) -> Check {
+        self.clients.apply_load(self.world.now, self.world.now + seconds(20));
+        self.run_for(after)?;
+        let nodes = self.world.nodes();
+        self.cut_power(&nodes)?;
+        nodes
+            .into_iter()
+            .filter(|it| !dead.contains(it))
+            .try_for_each(|it| self.world.start(it))?;
+        self.run_for(seconds(3))
+    }
+
+    /// Gives the word once to every running member, whatever the outlook.
+    fn name_switched_off(&mut self, committee: Committee, dead: &[NodeId]) -> Check {
+        let (off, running): (Vec<_>, Vec<_>) =
+            committee.members().into_iter().partition(|node| dead.contains(node));
+        for node in running {
+            self.call(node, Request::SwitchedOff(seats(&off)))?;
+        }
+        Ok(())
+    }
+
+    fn await_work(&mut self, committees: &[Committee]) -> Check {
+        let start = self.world.now;
+        self.wait_for(|run| {
+            let mut outlooks = committees.iter().map(|&it| run.outlook(it));
+            outlooks.find(|it| *it != Outlook::Working).map(|it| format!("{it:?}"))
+        })?;
+        println!("they work after {:?}", self.world.now - start);
+        assert!(self.world.now < start + PROMISED);
+        Ok(())
+    }
+}
+
+#[test]
+fn every_committee_comes_back_without_the_machines_that_died_in_a_power_cut() -> Check {
+    for seed in 0..12 {
+        let mut plan = Plan::quiet(2);
+        plan.setup.seed = seed;
+        let mut run = Run::started(plan)?;
+        let (committees, mut dead) = ([Committee::Main, committee(0), committee(1)], Vec::new());
+        for (turn, committee) in (seed..).zip(committees) {
+            let (leader, [a, b, lagging @ ..]) = run.leader_and_followers(committee)?;
+            // Slow disks leave the last entries on three seats, of which two may die.
+            lagging.iter().for_each(|&node| run.world.machine(node).disk_delay = millis(40));
+            dead.extend([&[leader, a][..], &[leader], &[a, b], &[b]][turn as usize % 4]);
+        }
+        run.black_out(&dead, seconds(2) + millis(37 * seed))?;
+
+        for committee in committees {
+            let own =
+                Vec::from_iter(committee.members().into_iter().filter(|it| dead.contains(it)));
+            assert_eq!(run.outlook(committee), Outlook::Awaits(seats(&own)));
+            run.name_switched_off(committee, &dead)?;
+        }
+        run.await_work(&committees)?;
+        run.run_for(seconds(3))?;
+        let sent = ticket(run.pay(0, 1)?);
+        run.await_arrival(sent)?;
+        assert!(run.count(Counter::SwitchedOffExits) >= 9 && run.count(Counter::Vouches) == 0);
+
+        // They wake under load, with the disks that they had.
+        dead.iter().try_for_each(|&node| run.world.start(node))?;
+        run.run_for(seconds(3))?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_shard_comes_back_while_the_main_shard_stays_down() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [follower, ..]) = run.leader_and_followers(committee(0))?;
+    let dead = [&Committee::Main.members()[..], &[leader, follower]].concat();
+    run.black_out(&dead, seconds(2))?;
+    run.name_switched_off(committee(0), &dead)?;
+    run.await_work(&[committee(0)])?;
+    run.finish()
+}
+
+#[test]
+fn two_dead_machines_and_an_empty_disk_wait_for_one_of_the_dead() -> Check {
+    for committee in [committee(0), Committee::Main] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (leader, [other, emptied, ..]) = run.leader_and_followers(committee)?;
+        run.black_out(&[leader, other], seconds(2))?;
+        run.restart_empty(emptied)?;
+        run.run_for(seconds(1))?;
+        run.name_switched_off(committee, &[leader, other])?;
+        run.run_for(seconds(3))?;
+        let (down, damaged) = (seats(&[leader, other]), seats(&[emptied]));
+        assert_eq!(run.outlook(committee), Outlook::NeedsDisk { down, damaged });
+        assert_eq!(run.count(Counter::SwitchedOffExits), 0);
+
+        run.world.start(other)?;
+        run.run_for(seconds(1))?;
+        run.name_switched_off(committee, &[leader])?;
+        run.await_work(&[committee])?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_seat_that_was_excused_cannot_stand_in_but_an_empty_replacement_can() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [replaced, .., excused]) = run.leader_and_followers(committee(0))?;
+    run.cut_power(&[excused])?;
+    run.call(leader, Request::Excuse(seats(&[excused])[0]))?;
+    run.black_out(&[leader, replaced], seconds(2))?;
+    assert_eq!(run.outlook(committee(0)), Outlook::NeedsReplacement(seats(&[leader, replaced])));
+
+    run.restart_empty(replaced)?;
+    run.run_for(seconds(1))?;
+    assert_eq!(run.outlook(committee(0)), Outlook::Awaits(seats(&[leader])));
+    run.name_switched_off(committee(0), &[leader])?;
+    run.await_work(&[committee(0)])?;
+    run.finish()
+}

@@ -1,0 +1,64 @@
+//! What a committee needs in order to work, as its members' statuses show it.
+
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+
+use crate::Status;
+
+/// What stands between a committee and a leader. `docs/rejoining.md` has the rules behind it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    /// It has a leader that serves.
+    Working,
+    /// It waits for no machine that is down.
+    Recovering {
+        /// The seats that are running, and that a roll call has yet to hear.
+        unheard: Vec<Seat>,
+    },
+    /// A roll call waits for these seats, which are down. It can do without them if they are
+    /// switched off.
+    Awaits(Vec<Seat>),
+    /// Fewer than three active seats are running. Empty machines in these seats would do.
+    NeedsReplacement(Vec<Seat>),
+    /// More than two seats are down or damaged, and so may hold the only copies of a payment.
+    /// Empty machines would not do.
+    NeedsDisk {
+        /// The seats that are down, and not excused.
+        down: Vec<Seat>,
+        /// The seats that are running, and are known to be damaged.
+        damaged: Vec<Seat>,
+    },
+}
+
+impl Outlook {
+    /// Judges by the `running` members of one committee, and takes the others to be down.
+    pub fn of<'a>(running: impl Iterator<Item = &'a Status> + Clone) -> Self {
+        if Status::leader_among(running.clone()).is_some() {
+            return Self::Working;
+        }
+        let status = |seat| running.clone().find(|it| it.node.seat() == Some(seat));
+        let best = running.clone().max_by_key(|it| it.last_entry);
+        let is_excused = |seat| best.is_some_and(|it| it.excused.contains(&seat));
+        let is_active =
+            |seat| !is_excused(seat) && best.is_none_or(|it| !it.called.contains(&seat));
+
+        let awaited = seats(|seat| running.clone().any(|it| it.awaited.contains(&seat)));
+        let down = seats(|seat| status(seat).is_none() && !is_excused(seat));
+        let damaged = seats(|seat| status(seat).is_some_and(|it| it.damaged));
+        let has_majority = seats(|it| status(it).is_some() && is_active(it)).len() >= MAJORITY;
+
+        if has_majority && !down.iter().any(|seat| awaited.contains(seat)) {
+            let unheard = seats(|seat| awaited.contains(&seat) && status(seat).is_some());
+            Self::Recovering { unheard }
+        } else if down.iter().chain(&damaged).count() > SEATS - MAJORITY {
+            Self::NeedsDisk { down, damaged }
+        } else if has_majority {
+            Self::Awaits(down)
+        } else {
+            Self::NeedsReplacement(seats(|seat| down.contains(&seat) && is_active(seat)))
+        }
+    }
+}
+
+fn seats(is_wanted: impl Fn(Seat) -> bool) -> Vec<Seat> {
+    Seat::ALL.into_iter().filter(|&seat| is_wanted(seat)).collect()
+}
