@@ -29,6 +29,7 @@ mod replace;
 mod seed;
 mod status;
 mod survey;
+mod switched_off;
 mod target;
 mod tokens;
 mod wait;
@@ -111,6 +112,8 @@ enum Command {
     Token(tokens::IssueArgs),
     /// Have every node turn a token away from now on
     Revoke(tokens::RevokeArgs),
+    /// Name machines that a loss of power left dead, so that their committees start without them
+    SwitchedOff(switched_off::Args),
     /// Give the operator's word that a waiting member's disk is current
     Vouch(operate::VouchArgs),
     /// Move a committee's lead to this member, as the operator
@@ -174,6 +177,7 @@ impl Command {
             Self::Token(args) => tokens::issue(args),
             Self::Revoke(args) => tokens::revoke(args),
             Self::Excuse(args) => operate::excuse(args),
+            Self::SwitchedOff(args) => switched_off::run(args),
             Self::Vouch(args) => operate::vouch(args),
             Self::Lead(args) => lead::lead(args),
             Self::Drain(args) => lead::drain(args),

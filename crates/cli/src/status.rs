@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use kedge_ledger::{Height, MainHeight, NodeId, Roster, ShardId};
-use kedge_service::{Gauge, Readiness, Status};
+use kedge_service::{Gauge, Outlook, Readiness, Status};
 use serde::Serialize;
 
 use crate::{
     output::{self, table},
     record::utc,
+    switched_off,
     target::Target,
 };
 
@@ -145,6 +146,7 @@ impl Overview {
             up if up == all => format!("all {all} nodes are up"),
             up => format!("{up} of {all} nodes are up; down: {}", down.join(", ")),
         });
+        lines.extend(self.advice());
         lines.extend(self.zones());
         let drained = statuses(self.nodes()).filter(|it| it.drained);
         lines.extend(drained.map(|it| format!("{} is drained", it.node)));
@@ -167,6 +169,27 @@ impl Overview {
             ));
         }
         lines.join("\n")
+    }
+
+    /// What each committee without a leader waits for, and the one command for all that it would help.
+    fn advice(&self) -> Vec<String> {
+        let (mut lines, mut awaited) = (Vec::new(), Vec::new());
+        let shards = self.shards.iter().map(|it| &it.committee);
+        for committee in [&self.main].into_iter().chain(shards) {
+            let Some(member) = committee.running().next().map(|it| it.node) else { continue };
+            let (name, outlook) = (switched_off::name(member), Outlook::of(committee.running()));
+            let advice = switched_off::advice(member, &outlook);
+            lines.extend(advice.map(|advice| format!("{name} has no leader: {advice}")));
+            if let Outlook::Awaits(seats) = outlook {
+                let nodes = seats.into_iter().filter_map(|seat| member.colleague(seat));
+                awaited.extend(nodes.map(|node| node.to_string()));
+            }
+        }
+        if !awaited.is_empty() {
+            let command = format!("kedge switched-off {}", awaited.join(" "));
+            lines.push(format!("only if they are off, and not just out of reach, run `{command}`"));
+        }
+        lines
     }
 
     /// A table of the zones that nodes have named, if any has: what runs there, and who leads.
@@ -208,6 +231,10 @@ impl Committee {
         let term = statuses(&members).map(|it| it.term).max();
         let leader = Status::leader_among(members.iter().filter_map(|node| node.status.as_ref()));
         Self { leader: leader.map(|it| it.node), term, members }
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Status> + Clone {
+        self.members.iter().filter_map(|node| node.status.as_ref())
     }
 
     fn leading(&self) -> Option<&Status> {

@@ -1,0 +1,97 @@
+//! Real processes that all die at once, and the operator who names those that stay dead.
+
+mod common;
+
+use std::fs;
+
+use common::{Dev, Node, Process, eventually, glance, kedge, refuse, succeed};
+use rustix::process::Signal;
+
+/// Kills every node, and starts all but the `dead`. They are frozen first, so that none sees another die.
+fn cut_power(dev: &Dev, dead: &[&str]) -> Vec<(String, Process)> {
+    let nodes = dev.nodes();
+    nodes.iter().for_each(|node| node.signal(Signal::STOP));
+    nodes.iter().for_each(Node::kill);
+    let back = nodes.into_iter().filter(|node| !dead.contains(&&*node.name));
+    back.map(|node| (node.name.clone(), node.restart())).collect()
+}
+
+fn await_status(dev: &Dev, text: &str) {
+    eventually(text, || glance(&mut dev.kedge(&["status"])).contains(text).then_some(()));
+}
+
+#[test]
+fn one_command_brings_back_every_committee_and_the_dead_may_wake_later() {
+    let dev = Dev::start(&["--shards", "2", "--set", "committee.excuse_closed_ms=3600000"]);
+    dev.ask("pay 1 2 5 --wait credited");
+    dev.ask("pay 1 2 5");
+    let dead = ["main-0", "main-3", "shard-0-4", "shard-1-1", "shard-1-2"];
+    let mut running = cut_power(&dev, &dead);
+    let command = format!("switched-off {}", dead.join(" "));
+    await_status(&dev, "shard 1 has no leader: its roll call waits for shard-1-1, shard-1-2.");
+    await_status(&dev, &format!("run `kedge {command}`"));
+
+    let token = succeed(&mut dev.kedge(&["token", "pay", "--id", "12"]));
+    let (own, weak) =
+        (fs::read_to_string(dev.cluster_file()).unwrap(), dev.path().join("weak.toml"));
+    let mut cluster: toml::Table = own.parse().unwrap();
+    cluster["token"] = token.trim().into();
+    fs::write(&weak, cluster.to_string()).unwrap();
+    refuse(kedge(command.split(' ')).arg("--cluster").arg(weak), "operate");
+
+    assert_eq!(dev.ask(&command)["working"].as_array().unwrap().len(), 3);
+    assert_eq!(dev.ask("pay 1 2 5 --wait credited")["nonce"], 2);
+    dev.ask(&command);
+
+    // The named seats have been excused, so the next restart needs no operator.
+    running.retain(|(name, _)| name != "shard-1-0");
+    let _restarted = dev.node("shard-1-0").restart();
+    assert_eq!(dev.ask("pay 1 2 5 --wait credited")["nonce"], 3);
+
+    let _woken = dead.map(|name| dev.node(name).restart());
+    succeed(&mut dev.kedge(&["wait"]));
+    succeed(&mut dev.command_line("audit"));
+}
+
+#[test]
+fn nothing_is_done_if_a_named_machine_answers_or_is_only_frozen() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let running = cut_power(&dev, &["main-4", "shard-0-4"]);
+    let mut command = dev.command_line("switched-off main-4 shard-0-3 shard-0-4");
+    refuse(&mut command, "shard-0-3 answers");
+    let (_, frozen) = running.iter().find(|(name, _)| name == "shard-0-3").unwrap();
+    frozen.signal(Signal::STOP);
+    refuse(&mut command, "nothing was done");
+    // Colleagues that start now never connect to it, so only its machine gives it away.
+    let (_frozen, others): (Vec<_>, Vec<_>) =
+        running.into_iter().partition(|it| it.0 == "shard-0-3");
+    let names = Vec::from_iter(others.into_iter().map(|(name, _)| name));
+    let _running = Vec::from_iter(names.iter().map(|name| dev.node(name).restart()));
+    refuse(&mut command, "shard-0-3 accepts connections");
+    refuse(&mut dev.command_line("switched-off shard-7-0"), "has no node");
+    refuse(&mut dev.kedge(&["status"]), "the main shard has no leader; shard 0 has no leader");
+}
+
+#[test]
+fn committees_that_need_more_are_listed_and_the_rest_come_back() {
+    let dev = Dev::start(&["--shards", "3", "--set", "committee.excuse_silent_ms=3600000"]);
+    dev.node("shard-1-4").signal(Signal::STOP);
+    succeed(&mut dev.kedge(&["excuse", "shard-1-4"]));
+    let named = ["main-0", "main-1", "shard-0-0", "shard-1-0", "shard-1-1", "shard-2-0"];
+    let _running = cut_power(&dev, &[&named[..], &["main-2", "shard-2-1"]].concat());
+    let emptied = dev.node("main-2");
+    fs::remove_dir_all(&emptied.data_dir).unwrap();
+    let _emptied = emptied.restart();
+
+    let output = dev.command_line(&format!("switched-off {}", named.join(" "))).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    for line in [
+        "the main shard: more than two seats are down or empty (main-0, main-1, main-2)",
+        "shard 1: it needs a replacement",
+        "shard 2: its roll call waits for shard-2-0, shard-2-1",
+    ] {
+        assert!(said.contains(line) && !said.contains("shard 0"), "{said}");
+    }
+    dev.ask("pay 3 6 5 --wait acknowledged");
+}
