@@ -64,4 +64,4 @@ and real processes in `crates/cli/tests/seats.rs`. The pause has not been timed 
 ## Not built
 
 - **Generations,** with which a seating would fence a machine that has been replaced. Twins are as dangerous as before.
-- **A way to name machines as switched off** when there is no leader. A machine that dies in a power cut is still waited for.
+- **A way to name machines as switched off** when there is no leader. A machine that dies in a power cut is still waited for. That came [later](046-switched-off.md).
