@@ -39,6 +39,7 @@ pub struct Committee {
     rejoin: Rejoin,
     election: Election,
     is_behind: bool,
+    is_serving: bool,
     is_stopping: bool,
     is_short_of_disk: bool,
     /// What a leader last said would follow if this member stopped, and when.
@@ -78,6 +79,7 @@ impl Committee {
             peers: Peers::default(),
             election: Election::new(seat, boot, timing),
             is_behind: false,
+            is_serving: true,
             is_stopping: false,
             is_short_of_disk: false,
             advice: None,
@@ -142,6 +144,12 @@ impl Committee {
     /// Whether the application has much left to apply, as it last said.
     pub fn is_behind(&self) -> bool {
         self.is_behind
+    }
+
+    /// Says whether the application could serve clients, as it cannot while it replays its log. Until
+    /// it can, no colleague is told that it is safe to stop on the strength of this member.
+    pub fn set_serving(&mut self, is_serving: bool) {
+        self.is_serving = is_serving;
     }
 
     /// Says whether this member's disk is nearly full. Its colleagues learn that from every message.
@@ -420,6 +428,7 @@ impl Committee {
             sender: self.boot,
             addressee: self.peers.boot(to),
             sender_is_ready: self.is_ready(),
+            sender_is_serving: self.is_serving,
             sender_is_short_of_disk: self.is_short_of_disk,
             sender_is_stopping: self.is_stopping,
             advice: self.advice_for(to),

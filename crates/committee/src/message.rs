@@ -40,6 +40,7 @@ pub struct Message {
     /// `None` if the sender has never heard from that seat.
     pub(crate) addressee: Option<BootId>,
     pub(crate) sender_is_ready: bool,
+    pub(crate) sender_is_serving: bool,
     pub(crate) sender_is_short_of_disk: bool,
     pub(crate) sender_is_stopping: bool,
     /// Present if the sender leads.

@@ -24,6 +24,7 @@ pub(crate) struct Peers {
 struct Peer {
     boot: Option<BootId>,
     is_ready: bool,
+    is_serving: bool,
     is_short_of_disk: bool,
     is_stopping: bool,
     spoke_at: Option<Uptime>,
@@ -64,6 +65,15 @@ impl Peers {
             suspicion.repeats_left = CHALLENGE_REPEATS;
         }
         changed
+    }
+
+    pub(crate) fn hear_of_service(&mut self, seat: Seat, is_serving: bool) {
+        self.seats[seat.index()].is_serving = is_serving;
+    }
+
+    /// Whether the last message from `seat` said that it could serve clients.
+    pub(crate) fn is_serving(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].is_serving
     }
 
     pub(crate) fn hear_of_disk(&mut self, seat: Seat, is_short: bool) {

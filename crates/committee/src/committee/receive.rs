@@ -20,6 +20,7 @@ impl Committee {
             self.follow_new_boot(from);
         }
         self.rejoin.hear_from(from);
+        self.peers.hear_of_service(from, message.sender_is_serving);
         self.peers.hear_of_disk(from, message.sender_is_short_of_disk);
         self.peers.hear_of_stop(from, message.sender_is_stopping);
         self.advice = message.advice.map(|advice| (now, advice)).or(self.advice);

@@ -54,7 +54,8 @@ impl Committee {
     /// What would follow if `seat` stopped now. Only a leader can tell.
     pub(super) fn advice_for(&self, seat: Seat) -> Option<StopAdvice> {
         self.leadership.as_ref()?;
-        let sound = self.followers_in_step(self.now()).chain([self.seat]);
+        let followers = self.followers_in_step(self.now()).filter(|it| self.peers.is_serving(*it));
+        let sound = followers.chain(self.is_serving.then_some(self.seat));
         if sound.filter(|it| *it != seat && !self.is_leaving(*it)).count() >= MAJORITY {
             return Some(StopAdvice::Safe);
         }

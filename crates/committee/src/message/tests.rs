@@ -31,12 +31,13 @@ fn the_envelope_is_pinned() {
         sender,
         addressee,
         sender_is_ready: true,
+        sender_is_serving: true,
         sender_is_short_of_disk: false,
         sender_is_stopping: true,
         advice: Some(StopAdvice::Wait),
         body: Body::Hello,
     };
-    let golden = "a100000000000000000000000000000001b2000000000000000000000000000000010001010200";
+    let golden = "a100000000000000000000000000000001b200000000000000000000000000000001010001010200";
     assert_eq!(hex_of(&message), golden);
     assert_eq!(borsh::from_slice::<Message>(&hex::decode(golden).unwrap()).unwrap(), message);
 }

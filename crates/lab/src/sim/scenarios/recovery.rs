@@ -74,6 +74,31 @@ fn a_member_is_not_healthy_until_it_has_replayed_its_log() -> Check {
 }
 
 #[test]
+fn no_member_is_safe_to_stop_on_the_strength_of_one_that_still_replays() -> Check {
+    let mut traffic = Traffic::new(1, |_| ())?;
+    traffic.go_on(seconds(20))?;
+    let run = &mut traffic.run;
+    let (leader, [a, b, replaying, dead]) = run.leader_and_followers(committee(0))?;
+    run.cut_power(&[dead])?;
+    run.world.stop(replaying, Stop::Crash)?;
+    run.world.machine(replaying).processor_slowness = 5;
+    run.world.start(replaying)?;
+    let safe = |run: &Run| {
+        [leader, a, b, replaying]
+            .map(|node| run.world.status(node).is_some_and(|it| it.safe_to_stop))
+    };
+
+    run.run_for(seconds(2))?;
+    assert!(run.sealed(replaying) + 10 < run.sealed(leader));
+    assert_eq!(safe(run), [false, false, false, true]);
+    run.wait_for(|run| (!run.world.is_healthy(replaying)).then(|| "it stays unhealthy".into()))?;
+    run.world.machine(replaying).processor_slowness = 1;
+    run.run_for(seconds(1))?;
+    assert_eq!(safe(run), [true; 4]);
+    traffic.finish()
+}
+
+#[test]
 fn after_a_power_cut_writes_do_not_wait_for_the_member_that_is_slowest_to_replay() -> Check {
     for (laggard, segments) in committee(0).members().into_iter().zip(SEGMENTS.repeat(3)) {
         let mut traffic = Traffic::new(segments, |_| ())?;
