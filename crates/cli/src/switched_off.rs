@@ -21,8 +21,8 @@ use crate::{output, target::Target};
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a machine has to accept a connection, or a member to answer one request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a member that was not named has to answer, before its committee is given up.
-const GRACE: Duration = Duration::from_secs(2);
+/// How long a committee must look beyond help before it is given up. A member may be slow to answer.
+const GRACE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -149,9 +149,8 @@ async fn revive(
 ) -> Result<()> {
     let members = Seat::ALL.into_iter().filter_map(|seat| member.colleague(seat));
     let (off, others): (Vec<_>, Vec<_>) = members.partition(|node| named.contains(node));
-    let began = Instant::now();
+    let mut stuck_since = None;
     loop {
-        let is_patient = began.elapsed() < GRACE;
         let answers = join_all(others.iter().map(async |&it| client.node(it).status().await)).await;
         let running = Vec::from_iter(answers.into_iter().flatten());
         let (awake, asleep): (Vec<_>, Vec<_>) =
@@ -159,6 +158,7 @@ async fn revive(
         let seats = Vec::from_iter(asleep.into_iter().filter_map(|node: NodeId| node.seat()));
         let outlook = Outlook::of(running.iter());
         let mut obstacle = advice(member, &outlook).unwrap_or("it has no leader yet".into());
+        let was_stuck_since = stuck_since.take();
         match (outlook, awake.first()) {
             (Outlook::Working, _) if excuse(client, &running, &seats).await? => return Ok(()),
             (Outlook::Working, _) => obstacle = "its leader has yet to excuse the named".into(),
@@ -170,9 +170,10 @@ async fn revive(
                     async |it: &Status| client.node(it.node).switched_off(seats.clone()).await;
                 join_all(waiting.map(tell)).await.into_iter().try_for_each(unless_passing)?;
             }
-            _ => ensure!(is_patient, obstacle),
+            _ => stuck_since = was_stuck_since.or(Some(Instant::now())),
         }
-        ensure!(Instant::now() < deadline, obstacle);
+        let is_stuck = stuck_since.is_some_and(|since| since.elapsed() >= GRACE);
+        ensure!(!is_stuck && Instant::now() < deadline, obstacle);
         sleep(POLL_INTERVAL).await;
     }
 }
