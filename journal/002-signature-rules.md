@@ -60,3 +60,7 @@ when the weights are equal.
 
 An owner can make many valid signatures over one message, as under any Ed25519 rules. So nothing is
 identified by its signature: the idempotency key is the payer and the nonce.
+
+## Since then
+
+Processors with AVX-512 IFMA [use a second library](053-cpu-a-payment.md#signatures), which follows the same rules and is three times as fast. The tests above run both.
