@@ -20,6 +20,8 @@ struct Arguments {
 enum Tool {
     /// Run whole ledgers from seeds, with simulated faults, and check every promise.
     Sim(sim::Options),
+    /// Count the bytes and messages that pass between nodes for each payment, in simulated time.
+    Traffic(sim::census::Options),
     /// Crowd a real main shard with the proofs of many played shards.
     Crowd(crowd::Options),
     /// Attack the verifier with tampered blocks.
@@ -41,6 +43,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let progress = progress_bar(options.seeds.end - options.seeds.start);
             publish(&sim::run(&options, &progress), json)
         }
+        Tool::Traffic(options) => publish(&sim::census::run(options)?, json),
         Tool::Scenario(options) => publish(&scenario::run(&options)?, json),
         Tool::Crowd(options) => crowd::main(options, json),
         Tool::Tamper(options) => {

@@ -13,12 +13,14 @@
 //! | `hostile` | in place of the clients and the faults: signed requests with every field at its edges |
 //! | `oracle` | the promises, checked as things happen and again over the whole history |
 //! | `run` | a storm, then a calm in which everything must complete, then an audit |
+//! | `census` | apart from all that: a ledger at full load with no faults, whose traffic is counted |
 //!
 //! A seed replays exactly, so `--trace` shows all that led to a failure. Schedules that are too
 //! deep for chance are written out in `scenarios`, and judged by the same oracle.
 
 mod agenda;
 mod audit;
+pub mod census;
 mod clients;
 mod coverage;
 mod dice;

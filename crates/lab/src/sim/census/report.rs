@@ -1,0 +1,124 @@
+//! What was counted.
+
+use std::{collections::BTreeMap, fmt};
+
+use kedge_ledger::{NodeId, encoded_length};
+use kedge_wire::{Message, ToShard};
+use serde::Serialize;
+
+use super::Options;
+use crate::Findings;
+
+/// A frame's length, and the message's version. The bytes of TLS and TCP are not counted.
+const FRAME_BYTES: u64 = 5;
+
+#[derive(Default)]
+pub(super) struct Tally {
+    /// Those that the real shards acknowledged.
+    pub(super) payments: u64,
+    /// The receipts that the real shards sent, and the bundles that held them.
+    receipts: u64,
+    bundles: u64,
+    /// What passed on behalf of the real shards, and on behalf of all.
+    real: BTreeMap<&'static str, Volume>,
+    common: BTreeMap<&'static str, Volume>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(super) struct Volume {
+    pub(super) bytes: f64,
+    pub(super) messages: f64,
+}
+
+/// The traffic between nodes, for each payment.
+#[derive(Debug, Serialize)]
+pub struct Census {
+    #[serde(flatten)]
+    options: Options,
+    /// How many the real shards acknowledged during the count.
+    payments: u64,
+    /// What they sent during it.
+    receipts: u64,
+    bundles: u64,
+    pub(super) total: Volume,
+    pub(super) kinds: BTreeMap<&'static str, Volume>,
+}
+
+impl Tally {
+    pub(super) fn count(&mut self, real: usize, (from, to): (NodeId, NodeId), message: &Message) {
+        let volumes = match (from, to) {
+            (NodeId::Shard(shard, _), _) | (_, NodeId::Shard(shard, _)) => {
+                if shard.index() >= real {
+                    return;
+                }
+                &mut self.real
+            }
+            _ => &mut self.common,
+        };
+        let bytes = (encoded_length(message) + FRAME_BYTES) as f64;
+        volumes.entry(kind(from, message)).or_default().add(Volume { bytes, messages: 1.0 }, 1.0);
+        if let Message::Shard(ToShard::Receipts(answer)) = message {
+            self.bundles += answer.bundles.len() as u64;
+            self.receipts += answer.bundles.iter().map(|it| it.claim.count() as u64).sum::<u64>();
+        }
+    }
+}
+
+fn kind(from: NodeId, message: &Message) -> &'static str {
+    match message {
+        Message::Committee(_) if matches!(from, NodeId::Main(_)) => "main_log",
+        Message::Committee(_) => "log",
+        Message::Verifier(_) | Message::Shard(ToShard::Segment { .. }) => "proofs",
+        Message::Shard(ToShard::Receipts(_)) => "receipts",
+        Message::Shard(ToShard::Pull(_) | ToShard::Nudge) => "pulls",
+        Message::Main(_) | Message::Shard(ToShard::Anchors(_)) => "anchoring",
+        Message::Shard(ToShard::Moving(_)) => "moving",
+        Message::Shard(_) => "proving",
+        _ => "other",
+    }
+}
+
+impl Volume {
+    fn add(&mut self, other: Self, weight: f64) {
+        self.bytes += other.bytes * weight;
+        self.messages += other.messages * weight;
+    }
+}
+
+impl Census {
+    pub(super) fn new(options: Options, tally: &Tally) -> Self {
+        let Tally { payments, receipts, bundles, .. } = *tally;
+        let (mut total, mut kinds) = (Volume::default(), BTreeMap::<_, Volume>::new());
+        let real_share = options.real as f64 / options.shards as f64;
+        for (volumes, share) in [(&tally.real, 1.0), (&tally.common, real_share)] {
+            for (&kind, &volume) in volumes {
+                kinds.entry(kind).or_default().add(volume, share / payments as f64);
+                total.add(volume, share / payments as f64);
+            }
+        }
+        Self { options, payments, receipts, bundles, total, kinds }
+    }
+}
+
+impl Findings for Census {
+    /// A count means nothing unless the payments were taken, and their receipts moved.
+    fn passed(&self) -> bool {
+        let Options { rate, real, seconds, .. } = self.options;
+        let offered = u64::from(rate) * real as u64 * seconds;
+        self.payments * 10 >= offered * 9 && self.receipts * 4 >= self.payments
+    }
+}
+
+impl fmt::Display for Census {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { options: Options { shards, real, .. }, payments, receipts, bundles, .. } = self;
+        writeln!(out, "{shards} shards, of which {real} real")?;
+        writeln!(out, "{payments} payments, and {receipts} receipts in {bundles} bundles")?;
+        writeln!(out, "{:<10} {:>9} {:>9}", "a payment", "bytes", "messages")?;
+        for (kind, Volume { bytes, messages }) in self.kinds.iter().chain([(&"total", &self.total)])
+        {
+            writeln!(out, "{kind:<10} {bytes:>9.1} {messages:>9.4}")?;
+        }
+        Ok(())
+    }
+}
