@@ -65,16 +65,12 @@ impl Checkpoint {
 
         round.certified(signatures).check(genesis)?;
         let Round { block, tips, roster, .. } = &**round;
-        let listing = round.listing();
-        let is_newest = |Tip { header, .. }: &Tip| {
-            listing.find(header.shard(), header.height()).is_some_and(|(line, _)| line.newest)
-        };
         let is_sound = round.is_in_place()
-            && listing.root() == block.headers
+            && round.listing().root() == block.headers
             && roster.tree().root() == block.registry
             && tips.headers().map(|header| header.shard()).eq(roster.shards())
             && tips.0.iter().all(|tip| tip.anchored_at <= block.height)
-            && tips.0.iter().all(|tip| is_newest(tip) && is_dated(genesis, kept, tip));
+            && tips.0.iter().all(|tip| is_dated(genesis, kept, tip));
         is_sound.then(|| Chain::resume(checkpoint)).ok_or(CheckpointError::State)
     }
 }

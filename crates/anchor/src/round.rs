@@ -36,7 +36,7 @@ impl Round {
             ledger: genesis.id(),
             height: MainHeight(0),
             previous: Hash::EMPTY,
-            headers: Listing::new(genesis.headers()).root(),
+            headers: Listing::origin(genesis).root(),
             registry: roster.tree().root(),
             checkpoint: Hash::EMPTY,
         };
@@ -91,17 +91,17 @@ impl Round {
     }
 
     pub(crate) fn listing(&self) -> Listing {
-        Listing::new(self.tips.headers().chain(self.anchored.iter().copied()))
+        Listing::new(&self.anchored, self.tips.headers())
     }
 
     /// The anchors of the headers that this round anchored.
     pub(crate) fn anchors(&self, signatures: &Quorum) -> Vec<Anchor> {
-        anchors(&self.listing(), &self.certified(signatures), self.anchored.iter().copied())
+        self.listing().anchors(&self.certified(signatures))
     }
 
     /// The anchors of every shard's newest header.
     pub(crate) fn cut(&self, signatures: &Quorum) -> Vec<Anchor> {
-        anchors(&self.listing(), &self.certified(signatures), self.tips.headers())
+        self.listing().cut(&self.certified(signatures))
     }
 
     pub(crate) fn certified(&self, signatures: &Quorum) -> Certified {
@@ -159,25 +159,12 @@ pub fn cut_from_archive(
             unread.entry(earlier).or_default().push(shard);
         }
     }
-    let tips = Vec::from_iter(tips.into_values());
-    let listing = Listing::new(tips.iter().chain(&round.anchored).copied());
-    (listing.root() == round.main.block.headers).then(|| anchors(&listing, &round.main, tips))
+    let listing = Listing::new(&round.anchored, tips.into_values());
+    (listing.root() == round.main.block.headers).then(|| listing.cut(&round.main))
 }
 
 fn hash_of(position: Position, seating: Seating) -> Hash {
     let mut bytes = borsh::to_vec(&position).expect("writing to memory cannot fail");
     bytes.extend(seating.commitment());
     const { Tag::new("kedge/main-position") }.hash(&bytes)
-}
-
-fn anchors(
-    listing: &Listing,
-    main: &Certified,
-    headers: impl IntoIterator<Item = Header>,
-) -> Vec<Anchor> {
-    let anchor = |header: Header| {
-        let (listed, path) = listing.find(header.shard(), header.height())?;
-        Some(Anchor { listed, path, main: main.clone() })
-    };
-    headers.into_iter().filter_map(anchor).collect()
 }

@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use kedge_ledger::{
     Accounts, Amount, Block, BucketSummary, Busy, Candidate, Charter, Clause, Decline, Delivery,
-    Format, Guide, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Run, Sealed,
-    Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
+    Dispatch, Format, Guide, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Run,
+    Sealed, Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
 use kedge_proof::{Proof, Segment, Span};
@@ -110,8 +110,10 @@ impl Story {
         self.keep(&anchor.listed);
         self.keep(&anchor.main.block);
         self.keep(&anchor);
-        let sent = self.ledger.bundles(block, &anchor).into_iter().map(Input::from).collect();
-        (sealed.block, sent)
+        self.keep(&Dispatch::from(&block.header));
+        let sent = self.ledger.bundles(block, &anchor);
+        sent.iter().for_each(|evidence| self.keep(evidence));
+        (sealed.block, sent.into_iter().map(Input::from).collect())
     }
 
     fn keep_sealed(&mut self, Sealed { block, witness, .. }: &Sealed) {

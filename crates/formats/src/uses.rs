@@ -2,7 +2,7 @@
 
 use kedge_ledger::{
     Amendment, Block, Candidate, Charter, Claim, Evidence, Format, Genesis, Orders, Piece, Roster,
-    RosterEvidence, check_pieces,
+    RosterEvidence, Shipment, check_pieces,
 };
 use kedge_proof::{Proof, Segment, verify};
 
@@ -42,6 +42,10 @@ where
     Evidence<T>: Format,
 {
     _ = decoded::<Evidence<T>>(bytes).check(&STORY.ledger.genesis);
+}
+
+pub(crate) fn shipment(bytes: &[u8]) {
+    _ = decoded::<Shipment>(bytes).check(&STORY.ledger.genesis);
 }
 
 pub(crate) fn candidate(bytes: &[u8]) {

@@ -197,7 +197,7 @@ impl Executor {
         let mut coming = piece.inputs.iter().flat_map(|input| match input.sound() {
             Ok(Input::Bundle(it))
                 if it.claim.destination == books.shard
-                    && it.claim.first >= books.channel(it.anchor.header.shard()).received.count =>
+                    && it.claim.first >= books.channel(it.source).received.count =>
             {
                 &it.claim.hand_overs[..]
             }

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BUCKETS, Block, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH,
-    MAX_SHARDS, MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Signature,
+    MAX_SHARDS, MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Shipment, Signature,
     SignatureBatch, Signed, Timestamp, at_most, encoded_length, formats,
 };
 
@@ -27,7 +27,7 @@ pub enum Input {
     /// The operator's new accounts.
     Openings(Signed<Openings>),
     /// Another shard's receipts.
-    Bundle(Arc<Evidence<Bundle>>),
+    Bundle(Arc<Shipment>),
     /// The operator's order to hand buckets over.
     Move(Arc<MoveOrder>),
     /// Another shard's word that it holds some buckets.
@@ -54,7 +54,7 @@ impl Input {
         match self {
             Self::Orders(signed) => signed.body.0.len(),
             Self::Openings(signed) => signed.body.0.len(),
-            Self::Bundle(evidence) => evidence.claim.count(),
+            Self::Bundle(shipment) => shipment.claim.count(),
             Self::Move(order) => order.signed.body.buckets.len(),
             Self::Homes(_) => 1,
         }
@@ -63,7 +63,13 @@ impl Input {
 
 impl From<Evidence<Bundle>> for Input {
     fn from(evidence: Evidence<Bundle>) -> Self {
-        Self::Bundle(Arc::new(evidence))
+        Shipment::from(evidence).into()
+    }
+}
+
+impl From<Shipment> for Input {
+    fn from(shipment: Shipment) -> Self {
+        Self::Bundle(Arc::new(shipment))
     }
 }
 
@@ -139,7 +145,7 @@ impl<I: AsRef<Input>> Piece<I> {
     pub fn moves_buckets(&self) -> bool {
         self.inputs.iter().any(|input| match input.as_ref() {
             Input::Move(_) => true,
-            Input::Bundle(evidence) => !evidence.claim.hand_overs.is_empty(),
+            Input::Bundle(shipment) => !shipment.claim.hand_overs.is_empty(),
             Input::Orders(_) | Input::Openings(_) | Input::Homes(_) => false,
         })
     }
@@ -302,7 +308,10 @@ fn check_later(genesis: &Genesis, input: &Input, batch: &mut SignatureBatch) -> 
             }
             batch.add(signed.signer, &signed.body, signed.signature);
         }
-        Input::Bundle(evidence) => evidence.check_later(genesis, batch)?,
+        Input::Bundle(shipment) => {
+            shipment.check_paths()?;
+            shipment.main.check_later(genesis, batch)?;
+        }
         Input::Homes(evidence) => evidence.check_later(genesis, batch)?,
         Input::Move(order) => {
             let MoveOrder { signed, enrolment } = &**order;

@@ -1,11 +1,11 @@
 //! What the main shard takes in, and what it puts out.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_merkle::{Hash, Path, Tree};
+use kedge_merkle::{Hash, Leaf, Tree};
 
 use crate::{
-    EvidenceError, Format, Genesis, Header, Height, LedgerId, MainHeight, Quorum, QuorumError,
-    Registry, SecretKey, ShardId, Signature, SignatureBatch, VerifierId, at_most, formats,
+    Anchor, Dispatch, EvidenceError, Format, Genesis, Header, LedgerId, MainHeight, Quorum,
+    QuorumError, Registry, SecretKey, Signature, SignatureBatch, VerifierId, at_most, formats,
 };
 
 /// How many verifiers must accept a block.
@@ -155,25 +155,41 @@ pub struct Listed {
     pub newest: bool,
 }
 
-/// The headers that a main block commits to: those that it anchors, and every shard's newest.
+/// The headers that a main block commits to, in a tree of two halves.
+///
+/// The first half has those that it anchors, each after its [`Dispatch`]. They are few and close
+/// together, so most of a path from one is empty. The second half has every shard's newest, in order.
 #[derive(Clone, Debug)]
 pub struct Listing {
-    lines: Vec<Listed>,
+    anchored: Vec<Listed>,
+    newest: Vec<Listed>,
+    /// Where the second half begins.
+    half: usize,
     tree: Tree,
 }
 
+#[expect(clippy::arithmetic_side_effects, reason = "its numbers are the lengths of lists")]
 impl Listing {
-    /// Lists `headers`, in any order and with any repeats.
-    pub fn new(headers: impl IntoIterator<Item = Header>) -> Self {
-        let mut headers: Vec<_> = headers.into_iter().collect();
-        headers.sort_by_key(|header| (header.shard(), header.height()));
-        headers.dedup();
-        let line = |(index, &header): (usize, &Header)| Listed {
+    /// Lists the `anchored` headers, and the `newest` of each shard in their order.
+    pub fn new(anchored: &[Header], newest: impl IntoIterator<Item = Header>) -> Self {
+        let newest =
+            Vec::from_iter(newest.into_iter().map(|header| Listed { header, newest: true }));
+        let line = |&header: &Header| Listed {
             header,
-            newest: headers.get(index + 1).is_none_or(|next| next.shard() != header.shard()),
+            newest: newest.get(header.shard().index()).is_some_and(|it| it.header == header),
         };
-        let lines: Vec<_> = headers.iter().enumerate().map(line).collect();
-        Self { tree: lines.iter().map(Listed::leaf).collect(), lines }
+        let anchored = Vec::from_iter(anchored.iter().map(line));
+        let pair = |line: &Listed| [Dispatch::from(&line.header).leaf(), line.leaf()];
+        let mut leaves = Vec::from_iter(anchored.iter().flat_map(pair));
+        let half = leaves.len().max(newest.len()).next_power_of_two();
+        leaves.resize(half, Leaf::ABSENT);
+        leaves.extend(newest.iter().map(Listed::leaf));
+        Self { anchored, newest, half, tree: leaves.into_iter().collect() }
+    }
+
+    /// What main block 0 lists: it anchors every shard's starting state.
+    pub fn origin(genesis: &Genesis) -> Self {
+        Self::new(&Vec::from_iter(genesis.headers()), genesis.headers())
     }
 
     /// What the main block holds.
@@ -181,11 +197,27 @@ impl Listing {
         self.tree.root()
     }
 
-    /// A listed header, and its path to the root.
-    pub fn find(&self, shard: ShardId, height: Height) -> Option<(Listed, Path)> {
-        let key = |line: &Listed| (line.header.shard(), line.header.height());
-        let index = self.lines.binary_search_by_key(&(shard, height), key).ok()?;
-        Some((self.lines[index], self.tree.path(index as u32)))
+    /// The anchors of the headers that `main` anchors, in their order.
+    pub fn anchors(&self, main: &Certified) -> Vec<Anchor> {
+        self.prove(self.anchored.iter().zip((1..).step_by(2)), main)
+    }
+
+    /// The anchors of every shard's newest header.
+    pub fn cut(&self, main: &Certified) -> Vec<Anchor> {
+        self.prove(self.newest.iter().zip(self.half..), main)
+    }
+
+    fn prove<'a>(
+        &self,
+        lines: impl Iterator<Item = (&'a Listed, usize)>,
+        main: &Certified,
+    ) -> Vec<Anchor> {
+        let anchor = |(&listed, position)| Anchor {
+            listed,
+            path: self.tree.path(position as u32),
+            main: main.clone(),
+        };
+        lines.map(anchor).collect()
     }
 }
 

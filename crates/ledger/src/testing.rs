@@ -117,7 +117,7 @@ impl Setup {
             ledger: genesis.id(),
             height: MainHeight(0),
             previous: Hash::EMPTY,
-            headers: Listing::new(genesis.headers()).root(),
+            headers: Listing::origin(&genesis).root(),
             registry: roster.tree().root(),
             checkpoint: Hash::EMPTY,
         };
@@ -280,7 +280,7 @@ impl Fixture {
     /// Anchors `headers`, unchecked, in one new main block. The anchors are in the same order.
     pub fn anchor(&mut self, headers: &[Header]) -> Vec<Anchor> {
         self.newest.extend(headers.iter().map(|header| (header.shard(), *header)));
-        let listing = Listing::new(headers.iter().chain(self.newest.values()).copied());
+        let listing = Listing::new(headers, self.newest.values().copied());
         self.main = MainBlock {
             height: self.main.height.next(),
             previous: self.main.hash(),
@@ -288,13 +288,7 @@ impl Fixture {
             registry: self.roster.tree().root(),
             ..self.main
         };
-        let main = self.certify(self.main);
-        let anchor = |header: &Header| {
-            let (listed, path) =
-                listing.find(header.shard(), header.height()).expect("it is listed");
-            Anchor { listed, path, main: main.clone() }
-        };
-        headers.iter().map(anchor).collect()
+        listing.anchors(&self.certify(self.main))
     }
 
     /// Anchors one header in a main block of its own.

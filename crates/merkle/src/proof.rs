@@ -53,6 +53,12 @@ impl Path {
         Ok(Hash::root(depth, self.siblings.iter().enumerate().fold(leaf.0, climb)))
     }
 
+    /// The path of the leaf that has the same parent, given the `leaf` at this path's position.
+    pub fn of_neighbour(&self, leaf: Leaf) -> Self {
+        let siblings = [leaf.0].into_iter().chain(self.siblings.iter().skip(1).copied()).collect();
+        Self { position: self.position ^ 1, siblings }
+    }
+
     /// Whether the tree has no leaf after this one.
     pub fn is_last(&self) -> bool {
         let mut levels = self.siblings.iter().zip(0..Position::BITS);

@@ -379,7 +379,7 @@ impl Chain {
         tracing::debug!(%height, took_us, "{}", Counter::UnanchoredUs);
         context.counters.add(Counter::UnanchoredUs, took_us);
         for bundle in recent.block.prove_bundles(&context.genesis.limits) {
-            self.outbox.push(bundle.anchored(anchor.clone()));
+            self.outbox.push(bundle.anchored(anchor.clone()).into());
         }
         let (anchor, block) = (Arc::new(anchor), recent.block.clone());
         let stage = std::mem::replace(&mut recent.stage, Stage::Anchored(anchor.clone()));

@@ -145,7 +145,7 @@ mod tests {
         let seal = Seal::new(Position::default(), Seating::default(), executor.staging());
         let anchor = ledger.anchor_one(Header { checkpoint: seal.hash(), ..block.header });
         let mut outbox = Outbox::default();
-        ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle));
+        ledger.bundles(&block, &anchor).into_iter().for_each(|bundle| outbox.push(bundle.into()));
         let checkpoint = Checkpoint {
             seal,
             anchor: Arc::new(anchor),

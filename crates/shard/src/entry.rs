@@ -64,7 +64,7 @@ impl Entry<Checked> {
                 }
                 Ok(Entry::Seal) => Some(Self::Seal),
                 Ok(Entry::Anchors(mut anchors)) => {
-                    anchors.retain(|anchor| anchor.check(genesis).is_ok());
+                    anchors.retain(|anchor| anchor.has_dispatch() && anchor.check(genesis).is_ok());
                     Some(Self::Anchors(anchors))
                 }
                 Ok(Entry::Settled(evidence)) => {

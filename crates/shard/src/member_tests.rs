@@ -2,7 +2,7 @@
 
 use kedge_committee::{BootId, Position, Term};
 use kedge_ledger::{
-    Format, Header, Piece, ThisThread,
+    Format, Header, Listing, Piece, ThisThread,
     testing::{Fixture, Setup, shard},
 };
 use kedge_wire::{ANCHORS_KEPT, Message};
@@ -92,4 +92,19 @@ fn a_member_that_lacks_an_anchored_block_stops_and_one_that_has_it_does_not() {
     stale.anchor(second);
     assert_eq!([whole.has_diverged, stale.has_diverged], [false, true]);
     assert_eq!(whole.member.chain.finality().height, Height(0));
+}
+
+/// The block's receipts would go out with evidence that no destination takes, and block their channels.
+#[test]
+fn a_genuine_anchor_from_a_cut_is_not_taken() {
+    let mut follower = Follower::new();
+    let header = follower.seal();
+    let anchor = follower.ledger.anchor_one(header);
+    let from_cut = Listing::new(&[header], [header]).cut(&anchor.main).remove(0);
+    assert_eq!(from_cut.check(&follower.ledger.genesis), Ok(()));
+
+    for (anchor, height) in [(from_cut, 0), (anchor, 1)] {
+        follower.commit(&Entry::Anchors(vec![anchor]));
+        assert_eq!(follower.member.chain.finality().height, Height(height));
+    }
 }

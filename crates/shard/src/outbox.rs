@@ -7,8 +7,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Books, Bundle, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId, Ticket,
-    check_inputs,
+    Books, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId, Shipment,
+    Ticket, check_inputs,
 };
 
 /// Replicated state: it changes only as entries are applied.
@@ -19,7 +19,7 @@ pub struct Outbox(BTreeMap<ShardId, Queue>);
 struct Queue {
     /// The reason why the receipts before the first bundle are gone.
     settled: Option<Arc<Evidence<Channel>>>,
-    bundles: VecDeque<Arc<Evidence<Bundle>>>,
+    bundles: VecDeque<Arc<Shipment>>,
 }
 
 impl Queue {
@@ -33,7 +33,7 @@ impl Queue {
 }
 
 impl Outbox {
-    pub(crate) fn push(&mut self, bundle: Evidence<Bundle>) {
+    pub(crate) fn push(&mut self, bundle: Shipment) {
         self.0.entry(bundle.claim.destination).or_default().bundles.push_back(Arc::new(bundle));
     }
 
@@ -60,13 +60,13 @@ impl Outbox {
     /// The first block that sent something which is not known to be final at the other end.
     pub(crate) fn oldest_block(&self) -> Option<Height> {
         let firsts = self.0.values().filter_map(|queue| queue.bundles.front());
-        firsts.map(|bundle| bundle.anchor.header.height()).min()
+        firsts.map(|bundle| bundle.height).min()
     }
 
     /// Every hand-over whose adoption is not known to be final.
     pub(crate) fn hand_overs(&self) -> impl Iterator<Item = (HandOver, Ticket)> {
         self.0.values().flat_map(|queue| &queue.bundles).flat_map(|bundle| {
-            let (source, destination) = (bundle.anchor.header.shard(), bundle.claim.destination);
+            let (source, destination) = (bundle.source, bundle.claim.destination);
             let ticket = move |number| Ticket { source, destination, sequence: Sequence(number) };
             bundle.claim.hand_overs.iter().copied().zip((bundle.claim.first.0..).map(ticket))
         })
@@ -82,7 +82,7 @@ impl Outbox {
         &self,
         destination: ShardId,
         from: Sequence,
-    ) -> impl Iterator<Item = &Arc<Evidence<Bundle>>> {
+    ) -> impl Iterator<Item = &Arc<Shipment>> {
         let bundles = self.0.get(&destination).and_then(|Queue { bundles, .. }| {
             let index = bundles.binary_search_by_key(&from, |bundle| bundle.claim.first).ok()?;
             Some(bundles.range(index..))
@@ -105,10 +105,9 @@ fn is_unbroken(genesis: &Genesis, own: ShardId, peer: ShardId, queue: &Queue) ->
         (settled.anchor.header.shard(), settled.claim.peer) == (peer, own)
             && settled.check(genesis).is_ok()
     };
-    let follow = |next, bundle: &Arc<Evidence<Bundle>>| {
+    let follow = |next, bundle: &Arc<Shipment>| {
         let claim = &bundle.claim;
-        ((bundle.anchor.header.shard(), claim.destination, claim.first) == (own, peer, next))
-            .then(|| claim.end())
+        ((bundle.source, claim.destination, claim.first) == (own, peer, next)).then(|| claim.end())
     };
     queue.settled.as_ref().is_none_or(is_ours)
         && queue.bundles.iter().try_fold(queue.start(), follow).is_some()

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use derive_more::{Debug, From};
 use kedge_committee::{LogIndex, Position};
 use kedge_ledger::{
-    Anchor, BUCKETS, BucketId, BucketMap, Bundle, Candidate, Channel, Edition, Epoch, Evidence,
-    HandOver, Hash, Height, MainHeight, MapPage, NodeId, Parcel, RosterEvidence, Seat, Sequence,
+    Anchor, BUCKETS, BucketId, BucketMap, Candidate, Channel, Edition, Epoch, Evidence, HandOver,
+    Hash, Height, MainHeight, MapPage, NodeId, Parcel, RosterEvidence, Seat, Sequence, Shipment,
     Signature, Verdict, Wanted, at_most, formats,
 };
 use kedge_proof::Span;
@@ -215,7 +215,7 @@ pub struct Pull {
 pub struct Receipts {
     /// Consecutive bundles, if any were ready.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
-    pub bundles: Vec<Arc<Evidence<Bundle>>>,
+    pub bundles: Vec<Arc<Shipment>>,
     /// How many receipts the source knows to be final at the destination.
     pub settled: Sequence,
     /// The source's leader, which hears of anchors first.

@@ -213,7 +213,7 @@ impl Liars {
             0 => transfer.amount = Amount(transfer.amount.0 + 1),
             1 => transfer.payee = transfer.payer,
             2 => drop(bundle.claim.receipts.pop()),
-            3 => bundle.anchor.main.signatures.0[0].1.0[0] ^= 1,
+            3 => bundle.main.signatures.0[0].1.0[0] ^= 1,
             4 => receipts.bundles.insert(index, original),
             _ => {
                 bundle.claim.first = bundle.claim.end();

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, Bundle, Checked, Decline, Delivery, Evidence, Format,
-    Hash, Header, Input, Order, Piece, Receipt, Record, Reference, Sequence, ShardId, Size, Tally,
+    Account, AccountId, Accounts, Amount, Bundle, Checked, Decline, Delivery, Format, Hash, Header,
+    Input, Order, Piece, Receipt, Record, Reference, Sequence, ShardId, Shipment, Size, Tally,
     Ticket, Transfer, bundles, testing::Fixture,
 };
 use kedge_merkle::Tree;
@@ -13,7 +13,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     Random,
-    history::{History, Scene, random_cuts, source},
+    history::{History, Scene, random_cuts},
     vault::Vault,
 };
 
@@ -121,7 +121,7 @@ impl<'a> Forger<'a> {
     pub(super) fn force(&mut self, input: Input) -> Option<()> {
         match &input {
             Input::Orders(signed) => signed.body.0.iter().try_for_each(|&it| self.obey(it))?,
-            Input::Bundle(evidence) => self.receive(source(evidence), &evidence.claim.receipts),
+            Input::Bundle(evidence) => self.receive(evidence.source, &evidence.claim.receipts),
             // It takes the vault's accounts as they are, so it is there that a forger lies.
             Input::Move(_) | Input::Homes(_) => {
                 let piece = self.ledger.piece([input.clone()]);
@@ -253,7 +253,7 @@ impl<'a> Forger<'a> {
 
     /// A genuine bundle that is the next in its channel, and that the rules would take. One from later
     /// in the history may name a payer who does not exist yet, or bring money that has not left yet.
-    pub(super) fn due_bundle(&mut self) -> Option<Evidence<Bundle>> {
+    pub(super) fn due_bundle(&mut self) -> Option<Shipment> {
         let here = self.vault.books.shard;
         let evidence =
             self.bundle(|bundle, next| bundle.destination == here && bundle.first == next)?;
@@ -266,16 +266,13 @@ impl<'a> Forger<'a> {
     /// A genuine bundle that `suits`, which is also told the next number from that bundle's source.
     ///
     /// No honest bundle will follow in this block. It could make good what a false one had claimed.
-    pub(super) fn bundle(
-        &mut self,
-        suits: impl Fn(&Bundle, Sequence) -> bool,
-    ) -> Option<Evidence<Bundle>> {
+    pub(super) fn bundle(&mut self, suits: impl Fn(&Bundle, Sequence) -> bool) -> Option<Shipment> {
         for piece in &mut self.rest {
             piece.inputs.retain(|input| !matches!(input.as_ref(), Input::Bundle(_)));
         }
         let books = &self.vault.books;
-        let suits = |it: &&Evidence<Bundle>| {
-            source(it) != books.shard && suits(&it.claim, books.channel(source(it)).received.count)
+        let suits = |it: &&Shipment| {
+            it.source != books.shard && suits(&it.claim, books.channel(it.source).received.count)
         };
         self.history.bundles.iter().filter(suits).choose(self.random).cloned()
     }

@@ -1,9 +1,9 @@
 //! Honest histories of small ledgers, in which everything that can happen does.
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, BUCKETS, Bundle, Busy, Charter, Checked, Evidence, Format,
-    Genesis, Hash, Input, Limits, Nonce, Order, OrderId, Piece, Record, Reference, Sealed,
-    SecretKey, ShardId, State, Timestamp, Transfer, check_pieces,
+    AccountId, Accounts, Amount, BUCKETS, Busy, Charter, Checked, Format, Genesis, Hash, Input,
+    Limits, Nonce, Order, OrderId, Piece, Record, Reference, Sealed, SecretKey, Shipment, State,
+    Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span};
@@ -26,7 +26,7 @@ pub(super) struct History {
     pub(super) rogue: SecretKey,
     pub(super) scenes: Vec<Scene>,
     /// Every bundle that was ever anchored.
-    pub(super) bundles: Vec<Evidence<Bundle>>,
+    pub(super) bundles: Vec<Shipment>,
 }
 
 /// An honest block, and what its producer knew.
@@ -85,7 +85,9 @@ impl History {
                 states.iter_mut().flat_map(|it| history.grow(it, random)).collect();
             let headers: Vec<_> = blocks.iter().map(|sealed| sealed.block.header).collect();
             for (sealed, anchor) in blocks.iter().zip(history.ledger.anchor(&headers)) {
-                history.bundles.extend(history.ledger.bundles(&sealed.block, &anchor));
+                history.bundles.extend(
+                    history.ledger.bundles(&sealed.block, &anchor).into_iter().map(Shipment::from),
+                );
             }
         }
         history
@@ -169,9 +171,9 @@ impl History {
         Some(match random.random_range(0..20) {
             0..=8 => self.orders(state, random)?,
             9..=14 => {
-                let is_due = |it: &&Evidence<Bundle>| {
+                let is_due = |it: &&Shipment| {
                     (it.claim.destination, it.claim.first)
-                        == (books.shard, books.channel(source(it)).received.count)
+                        == (books.shard, books.channel(it.source).received.count)
                 };
                 self.bundles.iter().filter(is_due).choose(random)?.clone().into()
             }
@@ -207,11 +209,6 @@ impl History {
         };
         Some(self.ledger.orders((standing.nonce.0..).take(count).map(Nonce).map(order)))
     }
-}
-
-/// The shard that sent a bundle.
-pub(super) fn source(evidence: &Evidence<Bundle>) -> ShardId {
-    evidence.anchor.header.shard()
 }
 
 /// The index of the first piece of each of a proof's segments.

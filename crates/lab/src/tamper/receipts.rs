@@ -1,12 +1,12 @@
 //! Lies about money on its way between shards.
 
 use kedge_ledger::{
-    Amount, Bundle, Certified, Evidence, Format, Hash, MAJORITY, MainBlock, Quorum, Receipt,
-    Record, Seat, Transfer, bundles,
+    Amount, Bundle, Certified, Hash, MAJORITY, MainBlock, Quorum, Receipt, Record, Seat, Shipment,
+    Transfer, bundles,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Forger, Forgery, Kind, forger::list, history::source, kind::rejected};
+use super::{Forger, Forgery, Kind, forger::list, kind::rejected};
 
 pub(super) const KINDS: &[Kind] = &[
     Kind::crooked("receipts/invented in a bundle", invent),
@@ -15,6 +15,7 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::crooked("receipts/bundle skipped", skip_bundle),
     Kind::crooked("receipts/one repeated or skipped", miscount),
     Kind::crooked("receipts/meant for another shard", intercept),
+    Kind::crooked("receipts/from another shard or block", misattribute),
     Kind::crooked("receipts/block not anchored", leave_unanchored),
     Kind::crooked("receipts/anchored by a minority", anchor_by_minority),
     Kind::crooked("receipts/anchored by its own shard", anchor_by_source),
@@ -32,8 +33,7 @@ fn false_receipt(forger: &mut Forger, model: Receipt) -> Option<Receipt> {
     Some(Receipt::Credit(Transfer { payee: forger.resident()?.0, amount, ..*model.transfer() }))
 }
 
-/// Hashes are redone from the bundle up, as far as chance has it: even to the main block, which
-/// then lacks only its signatures.
+/// Half of the time the hashes are redone up to the main block, which then lacks only its signatures.
 fn invent(mut forger: Forger) -> Option<Forgery> {
     let mut evidence = forger.due_bundle()?;
     let receipts = &mut evidence.claim.receipts;
@@ -41,12 +41,8 @@ fn invent(mut forger: Forger) -> Option<Forgery> {
     receipts.truncate(forger.random.random_range(0..=receipts.len()));
     receipts.push(invented);
 
-    let (anchor, levels) = (&mut evidence.anchor, forger.random.random_range(0..3));
-    if levels >= 1 {
-        anchor.listed.header.outbox = evidence.path.root(evidence.claim.leaf()).ok()?;
-    }
-    if levels >= 2 {
-        anchor.main.block.headers = anchor.path.root(anchor.listed.leaf()).ok()?;
+    if forger.random.random() {
+        evidence.main.block.headers = evidence.listing_root().ok()?;
     }
     forger.seal_with(evidence.into())
 }
@@ -54,7 +50,7 @@ fn invent(mut forger: Forger) -> Option<Forgery> {
 fn invent_from_nothing(mut forger: Forger) -> Option<Forgery> {
     let model = forger.bundle(|_, _| true)?;
     let invented = false_receipt(&mut forger, model.claim.receipts[0])?;
-    forger.receive(source(&model), &[invented]);
+    forger.receive(model.source, &[invented]);
     forger.seal()
 }
 
@@ -68,7 +64,7 @@ fn skip_bundle(mut forger: Forger) -> Option<Forgery> {
     let here = forger.vault.books.shard;
     let early = forger.bundle(|bundle, next| bundle.destination == here && bundle.first > next)?;
     if forger.random.random() {
-        forger.vault.channel_mut(source(&early)).received.count = early.claim.first;
+        forger.vault.channel_mut(early.source).received.count = early.claim.first;
     }
     forger.seal_with(early.into())
 }
@@ -81,7 +77,7 @@ fn miscount(mut forger: Forger) -> Option<Forgery> {
     if forger.random.random() {
         receipts.extend([receipt; 2]);
     }
-    forger.receive(source(&evidence), &receipts);
+    forger.receive(evidence.source, &receipts);
     forger.show(evidence.into());
     forger.seal()
 }
@@ -92,23 +88,37 @@ fn intercept(mut forger: Forger) -> Option<Forgery> {
     forger.seal_with(other.into())
 }
 
+/// A genuine bundle under the name of another source, for whose channel it would be the next. Or one
+/// that is due, under another height.
+fn misattribute(mut forger: Forger) -> Option<Forgery> {
+    let mut evidence = forger.due_bundle()?;
+    let (books, registry) = (&forger.vault.books, &forger.ledger.genesis.registry);
+    let others = registry.shards().filter(|it| ![books.shard, evidence.source].contains(it));
+    let fitting = others.filter(|&it| books.channel(it).received.count == evidence.claim.first);
+    match fitting.choose(forger.random) {
+        Some(source) => evidence.source = source,
+        None => evidence.height = evidence.height.next(),
+    }
+    forger.seal_with(evidence.into())
+}
+
 /// The source's block is genuine, and the main block, genuine too, is from before it.
 fn leave_unanchored(mut forger: Forger) -> Option<Forgery> {
     let mut evidence = forger.due_bundle()?;
-    let anchors = forger.history.bundles.iter().map(|other| &other.anchor);
-    let earlier = anchors.filter(|it| it.main_height() < evidence.anchor.main_height());
-    evidence.anchor.main = earlier.choose(forger.random)?.main.clone();
+    let mains = forger.history.bundles.iter().map(|other| &other.main);
+    let earlier = mains.filter(|it| it.block.height < evidence.main.block.height);
+    evidence.main = earlier.choose(forger.random)?.clone();
     forger.seal_with(evidence.into())
 }
 
 /// A genuine bundle that is due, under a main block that the main shard never made.
 fn under_own_main_block(
     mut forger: Forger,
-    certify: impl FnOnce(&mut Forger, &Evidence<Bundle>, MainBlock) -> Certified,
+    certify: impl FnOnce(&mut Forger, &Shipment, MainBlock) -> Certified,
 ) -> Option<Forgery> {
     let mut evidence = forger.due_bundle()?;
-    let block = MainBlock { previous: Hash(forger.random.random()), ..evidence.anchor.main.block };
-    evidence.anchor.main = certify(&mut forger, &evidence, block);
+    let block = MainBlock { previous: Hash(forger.random.random()), ..evidence.main.block };
+    evidence.main = certify(&mut forger, &evidence, block);
     forger.seal_with(evidence.into())
 }
 
@@ -127,7 +137,7 @@ fn anchor_by_minority(forger: Forger) -> Option<Forgery> {
 
 fn anchor_by_source(forger: Forger) -> Option<Forgery> {
     under_own_main_block(forger, |forger, evidence, block| {
-        let key = |seat| forger.ledger.keys.member(source(evidence), seat);
+        let key = |seat| forger.ledger.keys.member(evidence.source, seat);
         let sign = |seat| (seat, key(seat).sign(block.ledger, &block));
         Certified { block, signatures: Quorum(Seat::first(MAJORITY).map(sign).collect()) }
     })
@@ -148,7 +158,7 @@ fn anchor_in_twin(forger: Forger) -> Option<Forgery> {
 /// Another position, a position beyond the tree, a level more, or a level less.
 fn forge_path(mut forger: Forger) -> Option<Forgery> {
     let mut evidence = forger.due_bundle()?;
-    let path = if forger.random.random() { &mut evidence.path } else { &mut evidence.anchor.path };
+    let path = if forger.random.random() { &mut evidence.path } else { &mut evidence.listing_path };
     match forger.random.random_range(0..3) {
         0 => path.position ^= 1 << forger.random.random_range(0..=path.siblings.len()),
         1 => path.siblings.push(Hash::EMPTY),

@@ -14,7 +14,7 @@ use rand::{
 
 use super::{
     Attack, Forger, Forgery, Kind,
-    history::{Scene, source, starts},
+    history::{Scene, starts},
     kind::{Expected, rejected},
     vault::Vault,
 };
@@ -355,7 +355,7 @@ fn hide_stale(forger: Forger) -> Option<Forgery> {
 
 fn receive_twice(mut forger: Forger) -> Option<Forgery> {
     let evidence = forger.due_bundle()?;
-    let source = source(&evidence);
+    let source = evidence.source;
     let before = forger.vault.books.channel(source).received;
     let piece = forger.ledger.piece([evidence.into()]);
     forger.execute(piece.clone());

@@ -14,9 +14,9 @@ mod moving;
 use std::collections::BTreeMap;
 
 use crate::{
-    Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Bundle, Busy, Checked,
-    Decline, Delivery, Evidence, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Piece,
-    PublicKey, Receipt, Record, ShardId, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
+    Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Busy, Checked, Decline,
+    Delivery, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Piece, PublicKey, Receipt,
+    Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
 };
 
 /// Some accounts.
@@ -146,7 +146,7 @@ impl OpenBlock {
                 Ok(Input::Openings(signed)) => {
                     voids.extend(signed.body.0.iter().filter_map(|it| step.open(it).err()));
                 }
-                Ok(Input::Bundle(evidence)) => voids.extend(step.receive(evidence).err()),
+                Ok(Input::Bundle(shipment)) => voids.extend(step.receive(shipment).err()),
                 Ok(Input::Move(order)) => {
                     let (buckets, to) = (&order.signed.body.buckets, order.signed.body.destination);
                     voids.extend(buckets.iter().filter_map(|&it| step.hand_over(it, to).err()));
@@ -272,8 +272,8 @@ impl<A: PriorState> Step<'_, A> {
     }
 
     /// Only the next bundle of a channel is taken, which is all that exactly-once needs.
-    fn receive(&mut self, evidence: &Evidence<Bundle>) -> Result<(), Void> {
-        let (source, bundle) = (evidence.anchor.header.shard(), &evidence.claim);
+    fn receive(&mut self, shipment: &Shipment) -> Result<(), Void> {
+        let (source, bundle) = (shipment.source, &shipment.claim);
         let destination = self.block.books.shard;
         if bundle.destination != destination {
             return Err(Void::Elsewhere);

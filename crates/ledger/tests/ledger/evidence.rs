@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Amount, Anchor, Block, Candidate, CandidateError, Claim, Evidence, EvidenceError, Format,
-    Height, Listing, Quorum, QuorumError, Seat, State, VerifierId,
+    Amount, Anchor, Block, Candidate, CandidateError, Claim, Evidence, EvidenceError, Format, Hash,
+    Listing, Quorum, QuorumError, Seat, Shipment, State, VerifierId,
     testing::{Fixture, Setup, account, shard, transfer},
 };
 
@@ -52,6 +52,28 @@ fn a_record_cannot_be_altered() {
 fn a_bundle_cannot_be_altered() {
     let (ledger, _, block, anchor) = paid();
     assert_binding(&ledger, &ledger.bundles(&block, &anchor)[1]);
+}
+
+#[test]
+fn a_shipment_cannot_be_altered() {
+    let (ledger, _, block, anchor) = paid();
+    let shipment = Shipment::from(ledger.bundles(&block, &anchor).remove(1));
+    assert!(shipment.listing_path.siblings.contains(&Hash::EMPTY));
+    assert_every_byte_matters(&shipment, |it| it.check(&ledger.genesis).is_ok());
+    let other = Setup::new(3, [1]).build();
+    assert_eq!(shipment.check(&other.genesis), Err(EvidenceError::WrongLedger));
+}
+
+#[test]
+fn a_shipment_grows_by_a_byte_when_the_shards_double() {
+    let length = |shards| {
+        let mut ledger = Setup::new(shards, [50]).build();
+        let pay = ledger.pay(transfer(0, 0, 1, 10));
+        let block = ledger.block(&mut ledger.origin(shard(0)), [pay]).block;
+        let anchor = ledger.anchor_one(block.header);
+        Shipment::from(ledger.bundles(&block, &anchor).remove(0)).encode().len()
+    };
+    assert_eq!(length(64), length(32) + 1);
 }
 
 #[test]
@@ -120,15 +142,19 @@ fn a_candidate_needs_its_committee_and_two_verifiers() {
 
 #[test]
 fn a_listing_marks_only_the_newest_header_of_each_shard() {
-    let (ledger, _, block, _) = paid();
-    let listing = Listing::new([block.header; 2].into_iter().chain(ledger.genesis.headers()));
-    let newest = |number, height| {
-        let (listed, path) = listing.find(shard(number), Height(height))?;
-        assert_eq!(path.root(listed.leaf()), Ok(listing.root()));
-        Some(listed.newest)
+    let (ledger, _, block, anchor) = paid();
+    let [older, other] = [0, 1].map(|number| ledger.genesis.header(shard(number)));
+    let listing = Listing::new(&[older, block.header], [block.header, other]);
+    let lines = |anchors: Vec<Anchor>| {
+        assert!(anchors.iter().all(|it| it.path.root(it.listed.leaf()) == Ok(listing.root())));
+        Vec::from_iter(anchors.iter().map(|it| (it.header, it.newest, it.path.is_last())))
     };
-    assert_eq!([newest(0, 0), newest(0, 1), newest(1, 0)], [false, true, true].map(Some));
-    assert_eq!(newest(1, 1), None);
+    let anchored = [(older, false, false), (block.header, true, false)];
+    assert_eq!(lines(listing.anchors(&anchor.main)), anchored);
+    assert_eq!(
+        lines(listing.cut(&anchor.main)),
+        [(block.header, true, false), (other, true, true)]
+    );
 }
 
 /// If this fails, docs/evidence.md needs changing too. `KEDGE_PIN=1` then writes the file afresh.

@@ -53,6 +53,7 @@ impl Anchoring {
             let next = self.reached.next();
             if anchor.header.height() == next
                 && chain.has_unanchored(&anchor.header)
+                && anchor.has_dispatch()
                 && anchor.check(&context.genesis).is_ok()
             {
                 self.reached = next;

@@ -112,8 +112,8 @@ impl Arrivals {
         from: (ShardId, Seat),
         bundle: &Checked,
     ) -> bool {
-        let Input::Bundle(evidence) = bundle.as_ref() else { return true };
-        let bundle = &evidence.claim;
+        let Input::Bundle(shipment) = bundle.as_ref() else { return true };
+        let bundle = &shipment.claim;
         if bundle.hand_overs.is_empty()
             || bundle.first < chain.books().channel(from.0).received.count
         {

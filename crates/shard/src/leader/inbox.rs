@@ -200,8 +200,8 @@ impl Inbox {
 impl Source {
     /// Keeps `bundle` if it is the next of this channel.
     fn take(&mut self, context: &Context, bundle: Checked) -> bool {
-        let Ok(Input::Bundle(evidence)) = bundle.sound() else { return false };
-        let (source, claim) = (evidence.anchor.header.shard(), &evidence.claim);
+        let Ok(Input::Bundle(shipment)) = bundle.sound() else { return false };
+        let (source, claim) = (shipment.source, &shipment.claim);
         if (source, claim.destination, claim.first) != (self.shard, context.shard, self.next) {
             return false;
         }

@@ -11,7 +11,7 @@ use std::{
 
 use kedge_ledger::{
     ACCEPTANCES, Amount, Anchor, Books, Bundle, Candidate, Channel, Evidence, Format, Hash, Header,
-    Inclusion, NodeId, Receipt, Seat, Sequence, ShardId, Tally, Transfer, VerifierId,
+    Inclusion, NodeId, Receipt, Seat, Sequence, ShardId, Shipment, Tally, Transfer, VerifierId,
     testing::Fixture,
 };
 use kedge_merkle::Tree;
@@ -42,7 +42,7 @@ pub(super) struct StandIn {
 struct Peer {
     /// The member that pulls, the seat that it pulls from, and when that last answered.
     puller: Option<(NodeId, Seat, Time)>,
-    unsent: Vec<Arc<Evidence<Bundle>>>,
+    unsent: Vec<Arc<Shipment>>,
     settled: Sequence,
     anchored_channel: Option<Evidence<Channel>>,
     owes_settlement: bool,
@@ -185,7 +185,7 @@ impl StandIn {
         }
         let shown = self.unanchored.pop_front().into_iter().flatten();
         for (peer, (bundle, channel)) in self.peers.iter_mut().zip(shown) {
-            peer.unsent.extend(bundle.map(|it| Arc::new(it.anchored(anchor.clone()))));
+            peer.unsent.extend(bundle.map(|it| Arc::new(it.anchored(anchor.clone()).into())));
             peer.anchored_channel = Some(channel.anchored(anchor.clone()));
         }
     }

@@ -7,8 +7,8 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{
-    Account, Amount, Anchor, BucketSummary, Claim, Format, Genesis, Header, Input, NodeId, Order,
-    Parcel, Receipt, Record, Residents, Staging, State, testing::Keys,
+    Account, Amount, Anchor, BucketSummary, Format, Genesis, Header, Input, NodeId, Order, Parcel,
+    Receipt, Record, Residents, Staging, State, testing::Keys,
 };
 use kedge_merkle::Tree;
 use kedge_proof::{Proof, Segment};
@@ -145,15 +145,15 @@ impl Forger {
         Some(())
     }
 
-    /// A receipt for a unit more, under a header that has it.
+    /// A receipt for a unit more, and at times under a main block that lists it.
     fn bundle(&mut self, receipts: &mut Receipts) -> Option<Injected> {
         let mut bundle = Arc::unwrap_or_clone(receipts.bundles.first()?.clone());
         let (Receipt::Credit(transfer) | Receipt::Return(transfer)) =
             bundle.claim.receipts.first_mut()?;
         transfer.amount = transfer.amount.checked_add(Amount(1))?;
-        let outbox = bundle.path.root(bundle.claim.leaf_at(bundle.path.position).ok()?).ok()?;
-        let header = Header { outbox, ..bundle.anchor.header };
-        self.reanchor(&mut bundle.anchor, header)?;
+        if self.dice.percent(50) {
+            bundle.main.block.headers = bundle.listing_root().ok()?;
+        }
         receipts.bundles[0] = bundle.into();
         Some(Injected::ForgedBundleRehashed)
     }

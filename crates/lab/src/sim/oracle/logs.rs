@@ -155,7 +155,7 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             .collect(),
         Input::Homes(_) => Vec::new(),
         Input::Bundle(bundle) => {
-            let source = bundle.anchor.header.shard();
+            let source = bundle.source;
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };
             (bundle.claim.first.0..bundle.claim.end().0).map(ticket).map(Item::Receipt).collect()
         }
