@@ -22,7 +22,7 @@ pub struct LedgerId(pub Hash);
 pub struct Limits {
     /// The most orders, openings and receipts in a block, void ones included.
     pub block_operations: u64,
-    /// The most bytes of encoded pieces in a block.
+    /// The most bytes in a block, by the [size](crate::Piece::size) of its pieces.
     pub block_bytes: u64,
     /// The most receipts in a bundle.
     pub bundle_receipts: u64,

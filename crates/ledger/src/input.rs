@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    io,
     iter::Sum,
     ops::{Add, Range},
     sync::Arc,
@@ -14,6 +13,8 @@ use crate::{
     BUCKETS, Block, BucketId, Bundle, Evidence, EvidenceError, Genesis, Limits, MAX_BATCH,
     MAX_SHARDS, MapPage, MoveOrder, Openings, Orders, QuorumError, ShardId, Shipment, Signature,
     SignatureBatch, Signed, Timestamp, at_most, encoded_length, formats,
+    piece_bytes::{read_inputs, write_inputs},
+    shipment::MainBlocks,
 };
 
 /// The most operations that a block of any ledger can hold, and so a bound on most lists.
@@ -130,8 +131,8 @@ pub struct Piece<I = Input> {
     #[borsh(deserialize_with = "at_most::<{ MAX_SHARDS + BUCKETS }, _>")]
     pub busy: Vec<Busy>,
     /// The inputs, in the order that they execute.
-    #[borsh(deserialize_with = "at_most::<MAX_OPERATIONS, _>")]
-    #[borsh(bound(deserialize = "I: BorshDeserialize"))]
+    #[borsh(serialize_with = "write_inputs", deserialize_with = "read_inputs")]
+    #[borsh(bound(serialize = "I: AsRef<Input>", deserialize = "I: From<Input>"))]
     pub inputs: Vec<I>,
 }
 
@@ -159,7 +160,7 @@ impl<I: AsRef<Input>> Piece<I> {
         orders.flat_map(|order| order.signed.body.buckets.iter().map(|it| it.0))
     }
 
-    /// How much of a block it takes up.
+    /// How much of a block it takes up. Each input counts in full, whatever it shares with another.
     pub fn size(&self) -> Size {
         let inputs: u64 = self.inputs.iter().map(|input| encoded_length(input.as_ref())).sum();
         let frame = encoded_length(&(self.time, &self.busy, 0u32));
@@ -236,13 +237,6 @@ impl AsRef<Input> for Input {
     }
 }
 
-/// Encodes as the bare input: whoever reads it must check it for themselves.
-impl BorshSerialize for Checked {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.input.serialize(writer)
-    }
-}
-
 /// What checking found in a block's inputs, by piece and input. With it, a member can execute its own
 /// block again without checking the signatures again. An honest leader's blocks have no flaws.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -263,13 +257,13 @@ impl Flaws {
 /// Checks every signature and all evidence, in one batch. The result keeps the order.
 pub fn check_inputs(genesis: &Genesis, inputs: impl IntoIterator<Item = Input>) -> Vec<Checked> {
     let mut batch = SignatureBatch::new(genesis.id());
-    let mut checked = Vec::new();
+    let (mut checked, mut mains) = (Vec::new(), MainBlocks::default());
     for input in inputs {
         batch.start_group(checked.len());
-        let flaw = check_later(genesis, &input, &mut batch).err();
+        let flaw = check_later(genesis, &input, (&mut mains, checked.len()), &mut batch).err();
         checked.push(Checked { input, flaw });
     }
-    for index in batch.invalid_groups() {
+    for index in mains.with_sharers(batch.invalid_groups()) {
         checked[index].flaw = Some(match checked[index].input {
             Input::Bundle(_) | Input::Homes(_) => {
                 EvidenceError::from(QuorumError::Signature).into()
@@ -293,7 +287,12 @@ pub fn check_pieces(genesis: &Genesis, mut pieces: Vec<Piece>) -> Vec<Piece<Chec
     pieces.into_iter().zip(lengths).map(refill).collect()
 }
 
-fn check_later(genesis: &Genesis, input: &Input, batch: &mut SignatureBatch) -> Result<(), Flaw> {
+fn check_later(
+    genesis: &Genesis,
+    input: &Input,
+    (mains, index): (&mut MainBlocks, usize),
+    batch: &mut SignatureBatch,
+) -> Result<(), Flaw> {
     if !(1..=MAX_BATCH).contains(&input.len()) {
         return Err(Flaw::BatchSize);
     }
@@ -310,7 +309,7 @@ fn check_later(genesis: &Genesis, input: &Input, batch: &mut SignatureBatch) -> 
         }
         Input::Bundle(shipment) => {
             shipment.check_paths()?;
-            shipment.main.check_later(genesis, batch)?;
+            mains.check_later(genesis, (index, &shipment.main), batch)?;
         }
         Input::Homes(evidence) => evidence.check_later(genesis, batch)?,
         Input::Move(order) => {

@@ -33,6 +33,7 @@ mod moves;
 mod node_id;
 mod order;
 mod overlay;
+mod piece_bytes;
 mod receipt;
 mod record;
 mod registry;

@@ -4,14 +4,17 @@
 //! the destination, to four followers and to two verifiers. So that evidence leaves the header out.
 //! A main block lists the [`Dispatch`] of each block that it anchors, and the path leads through that.
 
-use std::io::{self, Read, Write};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Read, Write},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, MAX_DEPTH, Path, Position};
 
 use crate::{
-    Anchor, Bundle, Certified, Evidence, EvidenceError, Format, Genesis, Header, Height, ShardId,
-    at_most, formats,
+    Anchor, Bundle, Certified, Evidence, EvidenceError, Format, Genesis, Header, Height,
+    MainHeight, ShardId, SignatureBatch, at_most, formats,
 };
 
 /// All that a destination needs to know of a header.
@@ -119,6 +122,43 @@ impl Anchor {
 
     fn dispatch_path(&self) -> Path {
         self.path.of_neighbour(self.listed.leaf())
+    }
+}
+
+/// The main blocks of the bundles in one batch. The signatures of each are checked once.
+#[derive(Default)]
+pub(crate) struct MainBlocks {
+    /// Each with the input in whose group its signatures are.
+    added: BTreeMap<MainHeight, (Certified, usize)>,
+    /// Inputs that rely on the group of an earlier one, each with that one.
+    sharers: Vec<(usize, usize)>,
+}
+
+impl MainBlocks {
+    pub(crate) fn check_later(
+        &mut self,
+        genesis: &Genesis,
+        (index, main): (usize, &Certified),
+        batch: &mut SignatureBatch,
+    ) -> Result<(), EvidenceError> {
+        match self.added.get(&main.block.height) {
+            Some((added, earlier)) if added == main => self.sharers.push((index, *earlier)),
+            _ => {
+                main.check_later(genesis, batch)?;
+                self.added.insert(main.block.height, (main.clone(), index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to the `invalid` inputs those that relied on one of them.
+    pub(crate) fn with_sharers(self, mut invalid: BTreeSet<usize>) -> BTreeSet<usize> {
+        for (index, earlier) in self.sharers {
+            if invalid.contains(&earlier) {
+                invalid.insert(index);
+            }
+        }
+        invalid
     }
 }
 

@@ -12,7 +12,7 @@ use kedge_wire::MAX_ITEMS;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry<I = Input> {
     /// Adds to the open block.
-    Piece(Piece<I>),
+    Piece(#[borsh(bound(serialize = "I: AsRef<Input>", deserialize = "I: From<Input>"))] Piece<I>),
     /// Closes the open block, unless it is empty.
     Seal,
     /// These blocks are final. It is in the log so that replaying never needs the main shard.
