@@ -18,16 +18,27 @@ pub(crate) const QUIET_HOLD: Duration = millis(10_000);
 /// How long a destination that has receipts coming may go without a pull before it is nudged. Its
 /// quiet pull may be lost, or be with an earlier leader.
 const NUDGE_AFTER: Duration = millis(200);
+/// How long a pull stands with the leader, which answers it once for each block. It ends with the
+/// first answer after that, so the leader soon stops sending to a member that no longer asks.
+const LEASE: Duration = millis(2000);
+/// A pull also ends once this part of its window, or of the channel's limit, may be uncredited. The
+/// next pull tells how much really is, long before either of those could hold payments up.
+const RENEWAL_PART: u64 = 4;
 /// A follower soon answers, to point at the leader.
 const FOLLOWER_HOLD: Duration = millis(50);
 /// The most bundles in one answer.
 const MAX_BUNDLES: usize = 64;
 
 struct Held {
-    from: Sequence,
-    window: u32,
+    /// The first receipt that has not been sent, and the first that is not welcome.
+    next: Sequence,
+    end: Sequence,
     is_quiet: bool,
+    /// When the pull came, or was last answered.
     since: Moment,
+    /// It ends with the first answer that reaches this receipt, or this time.
+    renew_from: Sequence,
+    renew_at: Moment,
 }
 
 #[derive(Default)]
@@ -41,8 +52,17 @@ pub(crate) struct Pulls {
 
 impl Pulls {
     pub(crate) fn hold(&mut self, context: &Context, asker: (ShardId, Seat), pull: &Pull) {
-        let Pull { from, window, is_quiet, .. } = *pull;
-        self.held.insert(asker, Held { from, window, is_quiet, since: context.now });
+        let Pull { from, window, is_quiet, credited, .. } = *pull;
+        let room = context.settings.limits.channel_receipts.min(window.into());
+        let held = Held {
+            next: from,
+            end: from.plus(window.into()),
+            is_quiet,
+            since: context.now,
+            renew_from: credited.plus(room / RENEWAL_PART),
+            renew_at: context.now + LEASE,
+        };
+        self.held.insert(asker, held);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -57,16 +77,24 @@ impl Pulls {
                 (true, false) => LEADER_HOLD,
                 (true, true) => QUIET_HOLD,
             };
-            let end = held.from.plus(held.window.into());
-            let ready = outbox.bundles_from(destination, held.from).take(MAX_BUNDLES);
-            let bundles: Vec<_> = ready.take_while(|it| it.claim.first < end).cloned().collect();
+            let ready = outbox.bundles_from(destination, held.next).take(MAX_BUNDLES);
+            let bundles: Vec<_> =
+                ready.take_while(|it| it.claim.first < held.end).cloned().collect();
             if bundles.is_empty() && context.now.since(held.since) < hold {
                 return true;
             }
-            let receipts = Receipts { bundles, settled: outbox.settled(destination), leader };
+            held.next = bundles.last().map_or(held.next, |it| it.claim.end());
+            held.since = context.now;
+            let stands = is_leader
+                && !held.is_quiet
+                && bundles.len() < MAX_BUNDLES
+                && held.next < held.renew_from
+                && context.now < held.renew_at;
+            let (next, settled) = (stands.then_some(held.next), outbox.settled(destination));
+            let receipts = Receipts { bundles, next, settled, leader };
             context.send(NodeId::Shard(destination, seat), ToShard::Receipts(receipts));
             self.answered_at.insert(destination, context.now);
-            false
+            stands
         });
         if is_leader && context.now >= self.nudge_at {
             self.nudge_at = context.now + NUDGE_AFTER;

@@ -194,7 +194,8 @@ pub struct Pulse {
     pub declines_turns: bool,
 }
 
-/// Asks for anchored receipts. If there are none, the answer is held back for a while.
+/// Asks for anchored receipts. If there are none, the answer is held back for a while. A leader may
+/// go on answering for a few blocks, until one of its answers says that the pull [has ended](Receipts::next).
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Pull {
     /// The first receipt that is wanted.
@@ -216,6 +217,8 @@ pub struct Receipts {
     /// Consecutive bundles, if any were ready.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub bundles: Vec<Arc<Shipment>>,
+    /// If the pull still stands, the receipt that the next answer will begin with.
+    pub next: Option<Sequence>,
     /// How many receipts the source knows to be final at the destination.
     pub settled: Sequence,
     /// The source's leader, which hears of anchors first.

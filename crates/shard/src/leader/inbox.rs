@@ -1,7 +1,8 @@
 //! Pulling receipts from the other shards, and putting them in the log.
 //!
-//! There is always one pull waiting at each source, unless its window is full. Whatever is lost or
-//! repeated on the way, the transition function takes only the next bundle of a channel.
+//! There is always one pull standing at each source, unless its window is full. Each answer says where
+//! the next will begin, so one that is lost shows as a gap, and the source is pulled again. Whatever is
+//! lost or repeated on the way, the transition function takes only the next bundle of a channel.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -82,12 +83,13 @@ impl Inbox {
         &mut self,
         context: &mut Context,
         (shard, seat): (ShardId, Seat),
-        Receipts { bundles, settled, leader }: Receipts,
+        Receipts { bundles, next, settled, leader }: Receipts,
     ) {
         let Some(source) = self.source(shard) else { return };
         let is_idle = bundles.is_empty() && settled == source.next && leader == Some(seat);
         source.empty_answers = if is_idle { source.empty_answers.saturating_add(1) } else { 0 };
-        let fresh = bundles.into_iter().skip_while(|it| it.claim.first < source.next);
+        let has_gap = bundles.first().is_some_and(|it| it.claim.first > source.next);
+        let fresh = bundles.into_iter().skip_while(|it| has_gap || it.claim.first < source.next);
         let checked = check_inputs(&context.genesis, fresh.map(Input::Bundle));
         let all_good = checked.into_iter().all(|bundle| source.take(context, bundle));
         source.avoided[seat.index()].take_if(|_| all_good);
@@ -98,7 +100,12 @@ impl Inbox {
             context.counters.count(Counter::BundlesRefused);
             return source.give_up(context);
         }
-        (source.is_pulling, source.until, source.settled) = (false, context.now, settled);
+        source.settled = settled;
+        if next == Some(source.next) {
+            source.until = context.now + LEADER_HOLD + PATIENCE;
+            return;
+        }
+        (source.is_pulling, source.until) = (false, context.now);
         source.seat = match leader {
             Some(leader) if source.avoided[leader.index()].is_none() => leader,
             Some(leader) => {

@@ -20,8 +20,9 @@ use kedge_wire::{Message, Pull, Reach, Receipts, ToMain, ToShard};
 use crate::sim::agenda::{Time, millis};
 
 const LEADER: Seat = Seat::ALL[0];
-/// As a real leader, it gives an empty answer after this long.
+/// As a real leader does, it gives an empty answer after the first, and ends a pull after the second.
 const HOLD: Duration = millis(600);
+const LEASE: Duration = millis(2000);
 
 pub(super) struct StandIn {
     books: Books,
@@ -42,7 +43,9 @@ pub(super) struct StandIn {
 struct Peer {
     /// The member that pulls, the seat that it pulls from, and when that last answered.
     puller: Option<(NodeId, Seat, Time)>,
+    pulled_at: Time,
     unsent: Vec<Arc<Shipment>>,
+    sent: Sequence,
     settled: Sequence,
     anchored_channel: Option<Evidence<Channel>>,
     owes_settlement: bool,
@@ -90,7 +93,7 @@ impl StandIn {
                 let peer = &mut self.peers[shard.index()];
                 let is_first = peer.puller.is_none();
                 let answered_at = peer.puller.map_or(now, |it| it.2);
-                peer.puller = Some((from, seat, answered_at));
+                (peer.puller, peer.pulled_at) = (Some((from, seat, answered_at)), now);
                 if let Some(evidence) = pull.settled {
                     (peer.settled, peer.owes_settlement) = (evidence.claim.received.count, true);
                 }
@@ -122,7 +125,9 @@ impl StandIn {
             {
                 *answered_at = now;
                 let (bundles, settled) = (std::mem::take(&mut peer.unsent), peer.settled);
-                let receipts = Receipts { bundles, settled, leader: Some(*seat) };
+                peer.sent = bundles.last().map_or(peer.sent, |it| it.claim.end());
+                let next = (now < peer.pulled_at + LEASE).then_some(peer.sent);
+                let receipts = Receipts { bundles, next, settled, leader: Some(*seat) };
                 self.messages.push((*seat, *puller, ToShard::Receipts(receipts).into()));
             }
         }

@@ -36,7 +36,12 @@ fn extremes() -> Vec<Message> {
             ..Pulse::default()
         }),
         ToShard::Pull(pull),
-        ToShard::Receipts(Receipts { bundles: Vec::new(), settled: sequence, leader: None }),
+        ToShard::Receipts(Receipts {
+            bundles: Vec::new(),
+            next: Some(sequence),
+            settled: sequence,
+            leader: None,
+        }),
         ToShard::Moving(Moving::Epochs(MAX)),
     ];
     let parts = vec![(vec![0].into(), true); 2];
