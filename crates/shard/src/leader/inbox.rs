@@ -25,8 +25,11 @@ const PATIENCE: Duration = millis(300);
 const QUIET_AFTER: u32 = 4;
 /// The pause before trying the next member when one cannot be reached.
 const RETRY: Duration = millis(20);
-/// How often a source is shown what it may forget.
-const SETTLE_INTERVAL: Duration = millis(2000);
+/// How often a source is shown what it may forget. That costs a log entry of over a kilobyte, so with
+/// many sources each gets its turn less often. The upper limit bounds what their outboxes hold.
+const SETTLE_GAP: Duration = millis(40);
+const SHORTEST_SETTLE_INTERVAL: Duration = millis(2000);
+const LONGEST_SETTLE_INTERVAL: Duration = millis(10_000);
 
 struct Source {
     shard: ShardId,
@@ -63,7 +66,7 @@ impl Inbox {
 
     /// Starts pulling from the shards that have been admitted since it last looked.
     pub(crate) fn add_sources(&mut self, context: &Context, chain: &Chain) {
-        let source = |shard| Source {
+        let source = |shard: ShardId| Source {
             shard,
             fetched: VecDeque::new(),
             next: chain.books().channel(shard).received.count,
@@ -73,7 +76,7 @@ impl Inbox {
             until: context.now,
             avoided: Default::default(),
             settled: Sequence(0),
-            settle_at: context.now + SETTLE_INTERVAL,
+            settle_at: context.now + settle_interval(shard.index()),
         };
         let others = context.roster.shards().filter(|&shard| shard != context.shard);
         self.sources.extend(others.skip(self.sources.len()).map(source));
@@ -259,7 +262,7 @@ impl Source {
         }
         let mut settled = None;
         if credited > self.settled && context.now >= self.settle_at {
-            self.settle_at = context.now + SETTLE_INTERVAL;
+            self.settle_at = context.now + settle_interval(context.roster.committees.len());
             settled = chain.anchored_channel(self.shard).map(Box::new);
         }
         // A quiet pull is held for long, and one for nothing would delay the resumption.
@@ -270,4 +273,8 @@ impl Source {
         let hold = if is_quiet { QUIET_HOLD } else { LEADER_HOLD };
         (self.is_pulling, self.until) = (true, context.now + hold + PATIENCE);
     }
+}
+
+fn settle_interval(shards: usize) -> Duration {
+    (SETTLE_GAP * shards as u32).clamp(SHORTEST_SETTLE_INTERVAL, LONGEST_SETTLE_INTERVAL)
 }
