@@ -249,7 +249,7 @@ impl Shape {
         Assignment::new("gateway.batch_wait_us", SHARED_GROUP_COMMIT_US).apply(&mut settings);
         Assignment::new("gateway.plain_on_loopback", true).apply(&mut settings);
         // Dialling over loopback takes no time, and 64 shards would need 100,000 connections.
-        Assignment::new("links.standby", false).apply(&mut settings);
+        Assignment::new("links.standby_shards", 0).apply(&mut settings);
         Topology {
             edition: Edition(0),
             main: committee(),

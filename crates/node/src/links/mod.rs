@@ -7,8 +7,9 @@
 //! - **Sending never waits.** A message is dropped if its link's queue is full or its peer cannot
 //!   be reached. The protocol asks again.
 //! - **Consensus links to colleagues always stand,** so that a colleague's death is noticed even in
-//!   silence. So does a control link to every other node, so that a new leader has nobody to dial.
-//!   The rest are dialled when first needed.
+//!   silence. The rest are dialled when they are needed, and closed when they have long been idle.
+//! - **A small ledger keeps its links,** and a control link stands between any two of its nodes, so
+//!   that a new leader has nobody to dial. In a large one, those would be too many.
 //! - **`LinkDown` means that the peer's machine said so,** by closing, resetting or refusing a
 //!   connection that we dialled. It is repeated for each refusal, so a dead peer's last messages
 //!   cannot outlast the news. A timeout is never reported.
@@ -35,7 +36,7 @@ use std::{
     time::Duration,
 };
 
-use kedge_ledger::{Genesis, NodeId, SEATS, Seat};
+use kedge_ledger::{Genesis, NodeId, SEATS, Seat, ShardId};
 use kedge_service::{Counter, Counters, Gauges, Status};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
@@ -59,8 +60,10 @@ pub struct LinkSettings {
     /// How long a peer's machine may stay silent before it is dialled afresh. It must be well above
     /// the longest round trip.
     pub stall_ms: NonZeroU32,
-    /// Whether to keep a link to every node of the ledger, needed or not.
-    pub standby: bool,
+    /// In a ledger of at most this many shards, a link to every node is kept, needed or not.
+    pub standby_shards: u16,
+    /// In a larger one, a link that has carried nothing for this long is closed.
+    pub idle_ms: NonZeroU32,
 }
 
 impl Default for LinkSettings {
@@ -70,7 +73,8 @@ impl Default for LinkSettings {
             send_queue_bytes: of(16 << 20),
             receive_queue_bytes: of(32 << 20),
             stall_ms: of(1000),
-            standby: true,
+            standby_shards: 64,
+            idle_ms: of(60_000),
         }
     }
 }
@@ -78,6 +82,10 @@ impl Default for LinkSettings {
 impl LinkSettings {
     fn stall(&self) -> Duration {
         Duration::from_millis(self.stall_ms.get().into())
+    }
+
+    fn idle(&self) -> Duration {
+        Duration::from_millis(self.idle_ms.get().into())
     }
 }
 
@@ -120,6 +128,14 @@ impl Endpoint {
             sent_bytes,
             received_bytes,
         })
+    }
+
+    /// Whether the ledger is small enough for standby links. It may outgrow them while this runs.
+    fn stands_by(&self) -> bool {
+        let most = usize::from(self.settings.standby_shards);
+        let is_listed =
+            |shard| self.addresses.borrow().contains_key(&NodeId::Shard(shard, Seat::ALL[0]));
+        self.genesis.origins.len() <= most && !ShardId::new(most as u64).is_ok_and(is_listed)
     }
 
     fn caller(&self, peer: NodeId) -> watch::Sender<Option<Instance>> {
@@ -190,8 +206,8 @@ impl Links {
 
     fn stand_by(&mut self) {
         let listed: Vec<_> = self.addresses.borrow_and_update().keys().copied().collect();
-        let Endpoint { node, settings, .. } = *self.endpoint;
-        for peer in listed.into_iter().filter(|&peer| settings.standby && peer != node) {
+        let (node, stands_by) = (self.endpoint.node, self.endpoint.stands_by());
+        for peer in listed.into_iter().filter(|&peer| stands_by && peer != node) {
             self.link(peer, Traffic::Control);
         }
     }

@@ -77,8 +77,18 @@ impl Outbound {
         let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
         let caller = endpoint.caller(peer).subscribe();
         let ends = Ends::default();
-        let link =
-            Link { endpoint, peer, traffic, caller, queue, ends: ends.clone(), complaint: None };
+        let watches_colleague =
+            traffic == Traffic::Consensus && endpoint.node.seat_of(peer).is_some();
+        let link = Link {
+            endpoint,
+            peer,
+            traffic,
+            watches_colleague,
+            caller,
+            queue,
+            ends: ends.clone(),
+            complaint: None,
+        };
         runtime.spawn(link.run());
         Self { sender, queued_bytes, limit_bytes, ends }
     }
@@ -142,13 +152,15 @@ impl Queue {
         while self.pop_if(|queued| queued.since + age <= now).is_some() {}
     }
 
-    /// Writes messages as they come. Those that are waiting together share a write.
+    /// Writes messages as they come, until none has come for `idle`. Those that are waiting together
+    /// share a write.
     async fn write_to(
         &mut self,
         mut stream: impl AsyncWrite + Unpin,
         sent_bytes: &AtomicU64,
+        idle: Duration,
     ) -> Result<(), LinkError> {
-        while self.wait().await {
+        while timeout(idle, self.wait()).await == Ok(true) {
             let mut frames = Vec::new();
             while frames.len() < STEP_BYTES
                 && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
@@ -176,6 +188,8 @@ struct Link {
     endpoint: Arc<Endpoint>,
     peer: NodeId,
     traffic: Traffic,
+    /// Whether its end is how a colleague's death is noticed, so that it must always stand.
+    watches_colleague: bool,
     /// Changes whenever the peer dials us, which shows that it is worth dialling.
     caller: watch::Receiver<Option<Instance>>,
     queue: Queue,
@@ -189,8 +203,9 @@ impl Link {
         let mut pause = Duration::ZERO;
         while self.is_wanted().await {
             let began = Instant::now();
-            let Err(error) = self.connect_and_send().await else { return };
+            let result = self.connect_and_send().await;
             *self.ends.lock() = None;
+            let Err(error) = result else { continue };
             self.report(&error).await;
 
             pause = if began.elapsed() > LONGEST_PAUSE {
@@ -208,10 +223,8 @@ impl Link {
     /// Waits until it is time to dial. Returns `false` if it never will be again.
     async fn is_wanted(&mut self) -> bool {
         match self.traffic {
-            Traffic::Consensus if self.endpoint.node.seat_of(self.peer).is_some() => {
-                !self.queue.receiver.is_closed()
-            }
-            Traffic::Control if self.endpoint.settings.standby => {
+            _ if self.watches_colleague => !self.queue.receiver.is_closed(),
+            Traffic::Control if self.endpoint.stands_by() => {
                 let pause = STANDBY_PAUSE.mul_f32(rand::random());
                 timeout(pause, self.queue.wait()).await.unwrap_or(true)
             }
@@ -219,7 +232,7 @@ impl Link {
         }
     }
 
-    /// Succeeds only when the core has dropped the link.
+    /// Succeeds when the link has fallen idle and need not stand, or the core has dropped it.
     async fn connect_and_send(&mut self) -> Result<(), LinkError> {
         let dialled = self.dial().await;
         let (stream, instance) =
@@ -231,12 +244,21 @@ impl Link {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }
 
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, mut writer) = tokio::io::split(stream);
+        let Self { endpoint, queue, watches_colleague, .. } = self;
+        let write = async {
+            loop {
+                queue.write_to(&mut writer, &endpoint.sent_bytes, endpoint.settings.idle()).await?;
+                if queue.receiver.is_closed() || !(*watches_colleague || endpoint.stands_by()) {
+                    return Ok(());
+                }
+            }
+        };
         tokio::select! {
             biased;
             Err(error) = hang_up(reader) => Err(error),
             () = restart(&mut self.caller, instance) => Err(LinkError::Restarted),
-            result = self.queue.write_to(writer, &self.endpoint.sent_bytes) => result,
+            result = write => result,
         }
     }
 

@@ -63,7 +63,7 @@ impl Network {
             // So patient that a slow machine loses no message.
             settings: LinkSettings {
                 stall_ms: 600_000.try_into().unwrap(),
-                standby: false,
+                standby_shards: 0,
                 ..Default::default()
             },
             addresses: Default::default(),
@@ -415,7 +415,7 @@ fn a_handshake_is_of_the_cheap_kind_and_takes_no_second_try() {
 #[test]
 fn a_node_stands_by_with_a_link_to_every_other_even_one_that_is_listed_later() {
     let mut network = Network::new();
-    network.settings.standby = true;
+    network.settings.standby_shards = 2;
     let first = network.start("shard-1-0");
     let mut node = network.start("shard-0-0");
     let later = network.start("shard-1-1");
@@ -427,4 +427,41 @@ fn a_node_stands_by_with_a_link_to_every_other_even_one_that_is_listed_later() {
             *peer.links.endpoint.caller(name("shard-0-0")).borrow()
         });
     }
+}
+
+#[test]
+fn a_node_of_a_large_ledger_stands_by_only_with_its_colleagues() {
+    let dialled = |shards: usize| {
+        let mut network = Network::new();
+        network.settings.standby_shards = LinkSettings::default().standby_shards;
+        let members =
+            ShardId::first(shards).flat_map(|it| Seat::ALL.map(|seat| NodeId::Shard(it, seat)));
+        let nodes = members.chain(Seat::ALL.map(NodeId::Main));
+        network.addresses.send_replace(nodes.map(|node| (node, String::new())).collect());
+        network.start("shard-0-0").links.outbound.len()
+    };
+    assert_eq!([64, 65, 256, 1024].map(dialled), [4 + 324, 4, 4, 4]);
+}
+
+#[test]
+fn an_idle_link_is_closed_unreported_and_dialled_again_but_a_colleagues_stands() {
+    let mut network = Network::new();
+    network.settings.idle_ms = 50.try_into().unwrap();
+    let _colleagues =
+        ["shard-0-1", "shard-0-2", "shard-0-3", "shard-0-4"].map(|it| network.start(it));
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("shard-1-0"));
+    let standing = eventually(|| {
+        std::thread::sleep(POLL);
+        sender.links.consensus_connections()[1]
+    });
+
+    for number in 0..3 {
+        sender.send("shard-1-0", control(number));
+        receiver.expect_message("shard-0-0", &control(number));
+        eventually(|| {
+            assert!(sender.poll().is_none() && receiver.poll().is_none());
+            (!sender.links.outbound[&(name("shard-1-0"), Traffic::Control)].is_up()).then_some(())
+        });
+    }
+    assert_eq!(sender.links.consensus_connections()[1], Some(standing));
 }
