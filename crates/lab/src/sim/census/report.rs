@@ -1,9 +1,12 @@
 //! What was counted.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
-use kedge_ledger::{NodeId, encoded_length};
-use kedge_wire::{Message, ToShard};
+use kedge_ledger::{NodeId, SEATS, Seat, encoded_length, testing::shard};
+use kedge_wire::{Message, ToShard, Traffic};
 use serde::Serialize;
 
 use super::Options;
@@ -22,6 +25,8 @@ pub(super) struct Tally {
     /// What passed on behalf of the real shards, and on behalf of all.
     real: BTreeMap<&'static str, Volume>,
     common: BTreeMap<&'static str, Volume>,
+    /// Every connection that carried something, also from a stand-in.
+    links: BTreeSet<(NodeId, NodeId, Traffic)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -40,12 +45,15 @@ pub struct Census {
     /// What they sent during it.
     receipts: u64,
     bundles: u64,
+    /// How many connections carried something to or from each seat of shard 0, from the fewest up.
+    links_in_use: [usize; SEATS],
     pub(super) total: Volume,
     pub(super) kinds: BTreeMap<&'static str, Volume>,
 }
 
 impl Tally {
     pub(super) fn count(&mut self, real: usize, (from, to): (NodeId, NodeId), message: &Message) {
+        self.links.insert((from, to, message.traffic()));
         let volumes = match (from, to) {
             (NodeId::Shard(shard, _), _) | (_, NodeId::Shard(shard, _)) => {
                 if shard.index() >= real {
@@ -96,7 +104,13 @@ impl Census {
                 total.add(volume, share / payments as f64);
             }
         }
-        Self { options, payments, receipts, bundles, total, kinds }
+        let links = |seat| {
+            let member = NodeId::Shard(shard(0), seat);
+            tally.links.iter().filter(|(from, to, _)| [*from, *to].contains(&member)).count()
+        };
+        let mut links_in_use = Seat::ALL.map(links);
+        links_in_use.sort();
+        Self { options, payments, receipts, bundles, links_in_use, total, kinds }
     }
 }
 
@@ -114,6 +128,7 @@ impl fmt::Display for Census {
         let Self { options: Options { shards, real, .. }, payments, receipts, bundles, .. } = self;
         writeln!(out, "{shards} shards, of which {real} real")?;
         writeln!(out, "{payments} payments, and {receipts} receipts in {bundles} bundles")?;
+        writeln!(out, "the members of a shard use {:?} connections", self.links_in_use)?;
         writeln!(out, "{:<10} {:>9} {:>9}", "a payment", "bytes", "messages")?;
         for (kind, Volume { bytes, messages }) in self.kinds.iter().chain([(&"total", &self.total)])
         {
