@@ -44,9 +44,10 @@ fn a_cut_is_every_shards_newest_header_in_one_certified_main_block() {
     let mut state = ledger.origin(shard(0));
     let [old, new] = [0, 1]
         .map(|nonce| ledger.block(&mut state, [ledger.pay(transfer(0, nonce, 1, 1))]).block.header);
-    let idle = ledger.genesis.headers().last().unwrap();
-    let [old, new, idle] = ledger.anchor(&[old, new, idle]).try_into().unwrap();
-    let later = ledger.anchor_one(idle.header);
+    let old = ledger.anchor(&[old, new]).remove(0);
+    let [new, idle] = ledger.cut().try_into().unwrap();
+    ledger.anchor(&[]);
+    let later = ledger.cut().remove(1);
     let mut forged = new.clone();
     forged.listed.header.state.balances.0 += 1;
 
@@ -65,8 +66,8 @@ fn a_cut_has_every_shard_that_had_been_admitted() {
     let mut ledger = Setup::new(1, [100]).build();
     for shards in 2..=9 {
         ledger.admit();
-        let headers: Vec<_> = (0..shards).map(|it| ledger.genesis.header(shard(it))).collect();
-        let mut anchors = ledger.anchor(&headers);
+        let mut anchors = ledger.cut();
+        assert_eq!(anchors.len(), shards);
         assert!(Cut::check(&ledger.genesis, anchors.clone()).is_some());
         while anchors.pop().is_some() {
             assert_eq!(Cut::check(&ledger.genesis, anchors.clone()), None);

@@ -113,16 +113,17 @@ impl Setup {
         };
         let genesis = Genesis::new(charter).expect("the setup makes sense");
         let roster = Roster::origin(&genesis);
+        let listing = Listing::origin(&genesis);
         let main = MainBlock {
             ledger: genesis.id(),
             height: MainHeight(0),
             previous: Hash::EMPTY,
-            headers: Listing::origin(&genesis).root(),
+            headers: listing.root(),
             registry: roster.tree().root(),
             checkpoint: Hash::EMPTY,
         };
         let newest = genesis.headers().map(|header| (header.shard(), header)).collect();
-        Fixture { genesis, keys, origins, roster, main, newest }
+        Fixture { genesis, keys, origins, roster, main, listing, newest }
     }
 }
 
@@ -201,6 +202,7 @@ pub struct Fixture {
     origins: Vec<State>,
     roster: Roster,
     main: MainBlock,
+    listing: Listing,
     newest: BTreeMap<ShardId, Header>,
 }
 
@@ -280,15 +282,20 @@ impl Fixture {
     /// Anchors `headers`, unchecked, in one new main block. The anchors are in the same order.
     pub fn anchor(&mut self, headers: &[Header]) -> Vec<Anchor> {
         self.newest.extend(headers.iter().map(|header| (header.shard(), *header)));
-        let listing = Listing::new(headers, self.newest.values().copied());
+        self.listing = Listing::new(headers, self.newest.values().copied());
         self.main = MainBlock {
             height: self.main.height.next(),
             previous: self.main.hash(),
-            headers: listing.root(),
+            headers: self.listing.root(),
             registry: self.roster.tree().root(),
             ..self.main
         };
-        listing.anchors(&self.certify(self.main))
+        self.listing.anchors(&self.certify(self.main))
+    }
+
+    /// The anchors of every shard's newest header, in the newest main block.
+    pub fn cut(&self) -> Vec<Anchor> {
+        self.listing.cut(&self.certify(self.main))
     }
 
     /// Anchors one header in a main block of its own.

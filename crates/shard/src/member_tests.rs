@@ -2,7 +2,7 @@
 
 use kedge_committee::{BootId, Position, Term};
 use kedge_ledger::{
-    Format, Header, Listing, Piece, ThisThread,
+    Format, Header, Piece, ThisThread,
     testing::{Fixture, Setup, shard},
 };
 use kedge_wire::{ANCHORS_KEPT, Message};
@@ -100,7 +100,7 @@ fn a_genuine_anchor_from_a_cut_is_not_taken() {
     let mut follower = Follower::new();
     let header = follower.seal();
     let anchor = follower.ledger.anchor_one(header);
-    let from_cut = Listing::new(&[header], [header]).cut(&anchor.main).remove(0);
+    let from_cut = follower.ledger.cut().remove(0);
     assert_eq!(from_cut.check(&follower.ledger.genesis), Ok(()));
 
     for (anchor, height) in [(from_cut, 0), (anchor, 1)] {

@@ -99,17 +99,12 @@ impl World {
 
     /// Anchors every block in one main block, and tells no shard.
     pub(crate) fn anchor_quietly(&mut self) {
-        let mut headers: Vec<_> = self.ledger.genesis.headers().collect();
-        let shards = headers.len();
-        for (index, shard) in self.shards.iter().enumerate() {
-            headers[index] = shard.blocks.last().map_or(headers[index], |block| block.header);
-            headers.extend(shard.blocks[shard.anchors.len()..].iter().map(|block| block.header));
-        }
-        let mut anchors = self.ledger.anchor(&headers);
-        for anchor in anchors.split_off(shards) {
+        let unanchored = self.shards.iter().flat_map(|it| &it.blocks[it.anchors.len()..]);
+        let headers = Vec::from_iter(unanchored.map(|block| block.header));
+        for anchor in self.ledger.anchor(&headers) {
             self.shards[anchor.header.shard().index()].anchors.push(anchor);
         }
-        self.cuts.push(anchors);
+        self.cuts.push(self.ledger.cut());
     }
 
     pub(crate) fn anchor(&mut self) {
