@@ -9,6 +9,8 @@
 mod fleet;
 mod report;
 mod stand_in;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 use kedge_ledger::NodeId;
 use kedge_service::Counter;
 
-use super::{Check, Committee, Mode, Plan, Run, committee, in_both_modes, ticket};
+use super::{Check, Committee, Cue, Mode, Plan, Run, committee, in_both_modes, ticket};
 use crate::sim::agenda::{Time, millis, seconds};
 
 const PASSED: Counter = Counter::LeadsPassedForLinks;
+const TROUBLE: [Counter; 2] = [Counter::BundlesRefused, Counter::PullsUnanswered];
 
 impl Run {
     fn outsiders(&self, committee: Committee) -> Vec<NodeId> {
@@ -66,6 +67,36 @@ fn credits_get_round_one_lost_link_until_a_leader_has_moved_away_from_it() -> Ch
     run.run_for(seconds(20))?;
     assert_ne!((run.leader(committee(0))?, run.leader(committee(1))?), (source, destination));
     run.finish()
+}
+
+/// A standing pull is not renewed after each answer, so only the next answer can show the loss. That
+/// may be an empty one, or have later receipts.
+#[test]
+fn a_lost_answer_is_asked_for_again_and_the_source_is_not_blamed() -> Check {
+    for pays_again in [false, true] {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let (source, destination) = (run.leader(committee(0))?, run.leader(committee(1))?);
+        let trouble = |run: &Run| TROUBLE.map(|counter| run.count(counter));
+        // Each round takes about a second, so the losses fall at many points of a pull's life.
+        let mut unnoticed = 0;
+        for _ in 0..6 {
+            run.longest_credit(1, 0, 1)?;
+            let (before, lost) = (trouble(&run), ticket(run.pay(0, 1)?));
+            run.await_cue(Cue::Anchor, &Committee::Main.members())?;
+            run.world.network.cut(&[source], &[destination], run.world.now + millis(30));
+            run.run_for(millis(30))?;
+            assert!(!run.has_arrived(lost)?);
+            if pays_again {
+                run.pay(0, 1)?;
+            }
+            assert!(run.await_arrival(lost)? < seconds(1));
+            assert_eq!(trouble(&run)[0], before[0]);
+            unnoticed += u32::from(trouble(&run) == before);
+        }
+        assert!(unnoticed >= 3, "only {unnoticed} losses were mended without a timeout");
+        run.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
