@@ -111,7 +111,8 @@ fn leave_unanchored(mut forger: Forger) -> Option<Forgery> {
     forger.seal_with(evidence.into())
 }
 
-/// A genuine bundle that is due, under a main block that the main shard never made.
+/// A genuine bundle that is due, under a main block that the main shard never made. At times a void
+/// copy goes first, so that the one which counts only shares its main block.
 fn under_own_main_block(
     mut forger: Forger,
     certify: impl FnOnce(&mut Forger, &Shipment, MainBlock) -> Certified,
@@ -119,6 +120,9 @@ fn under_own_main_block(
     let mut evidence = forger.due_bundle()?;
     let block = MainBlock { previous: Hash(forger.random.random()), ..evidence.main.block };
     evidence.main = certify(&mut forger, &evidence, block);
+    if forger.random.random() {
+        forger.show(evidence.clone().into());
+    }
     forger.seal_with(evidence.into())
 }
 

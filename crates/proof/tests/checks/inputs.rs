@@ -117,7 +117,7 @@ fn an_account_opens_once_and_at_home() {
 
 #[test]
 fn a_bundle_needs_evidence() {
-    is_void(Flaw::from(EvidenceError::NotInBlock), |ledger| {
+    is_void(Flaw::from(EvidenceError::NotInMainBlock), |ledger| {
         let mut evidence = bundle(ledger);
         evidence.claim.receipts.push(evidence.claim.receipts[0]);
         evidence.into()

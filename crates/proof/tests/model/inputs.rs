@@ -160,7 +160,7 @@ impl World {
                     Some(hand_over) => hand_over.summary.total.0 ^= 1,
                     None => evidence.claim.receipts.push(evidence.claim.receipts[0]),
                 }
-                (evidence.into(), EvidenceError::NotInBlock.into())
+                (evidence.into(), EvidenceError::NotInMainBlock.into())
             }
             Junk::UncertifiedBundle => {
                 let mut evidence = next_bundle()?;

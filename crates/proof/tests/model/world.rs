@@ -126,9 +126,10 @@ impl World {
         let (inputs, meanings): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let genesis = &self.ledger.genesis;
         let operations = inputs.iter().map(operations).sum::<u64>().max(1);
+        let bytes = borsh::to_vec(&(Timestamp(7), &busy, &inputs)).unwrap().len() as u64;
         let piece =
             Piece { time: Timestamp(7), busy: busy.clone(), inputs: check_inputs(genesis, inputs) };
-        let size = Size { operations, bytes: borsh::to_vec(&piece).unwrap().len() as u64 };
+        let size = Size { operations, bytes };
         let (limits, shard) = (genesis.limits, &mut self.shards[at]);
         let too_many = |size: Size| size.operations > limits.block_operations;
         let too_long = |size: Size| size.bytes > limits.block_bytes;
