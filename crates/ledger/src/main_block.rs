@@ -168,7 +168,6 @@ pub struct Listing {
     tree: Tree,
 }
 
-#[expect(clippy::arithmetic_side_effects, reason = "its numbers are the lengths of lists")]
 impl Listing {
     /// Lists the `anchored` headers, and the `newest` of each shard in their order.
     pub fn new(anchored: &[Header], newest: impl IntoIterator<Item = Header>) -> Self {

@@ -30,13 +30,16 @@ pub(super) struct StandIn {
     /// The destinations of the open block, with the receipts for those that are real.
     open: BTreeMap<ShardId, Vec<Receipt>>,
     /// For each unanchored block, what it shows to each real shard.
-    unanchored: VecDeque<Vec<(Option<Inclusion<Bundle>>, Inclusion<Channel>)>>,
+    unanchored: VecDeque<Vec<Shown>>,
     peers: Vec<Peer>,
     next_seal: Time,
     interval: Duration,
     /// Each from one of its seats.
     messages: Vec<(Seat, NodeId, Message)>,
 }
+
+/// A block's bundle for one real shard, if it has one, and their channel after that block.
+type Shown = (Option<Inclusion<Bundle>>, Inclusion<Channel>);
 
 /// A real shard.
 #[derive(Default)]
@@ -107,7 +110,9 @@ impl StandIn {
                         count(&mut self.books.channels[shard.index()].received, &bundle.claim);
                     self.books.balances = Amount(self.books.balances.0 + total);
                 }
-                self.pull(from, shard);
+                if receipts.next.is_none() {
+                    self.pull(from, shard);
+                }
             }
             _ => {}
         }
