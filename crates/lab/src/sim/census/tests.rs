@@ -16,7 +16,13 @@ fn a_shard_sends_as_much_among_stand_ins_as_among_real_shards() {
     assert!((0.95..1.05).contains(&(played.messages / whole.messages)), "{played:?} and {whole:?}");
 }
 
-/// With a header and a main block in every bundle, and a pull for each, it was over 9,000 bytes.
+#[test]
+fn one_pull_serves_for_several_blocks() {
+    let kinds = count(3, 3, 100).kinds;
+    assert!(kinds["pulls"].messages * 3.0 < kinds["receipts"].messages, "{kinds:?}");
+}
+
+/// A header and a main block in every bundle would make it about twice as many bytes.
 #[test]
 fn a_further_shard_costs_each_block_a_few_kilobytes_and_little_more_than_one_message() {
     const RATE: u32 = 1500;
