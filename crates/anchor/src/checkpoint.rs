@@ -20,7 +20,7 @@ pub struct Checkpoint {
     pub(crate) kept: Kept,
 }
 
-formats!(Checkpoint = "main-checkpoint" version 2);
+formats!(Checkpoint = "main-checkpoint" version 3);
 
 /// Why some bytes are not a checkpoint of this ledger's main shard.
 #[derive(Debug, thiserror::Error)]
@@ -209,7 +209,9 @@ mod tests {
 
     #[test]
     fn a_checkpoint_carries_the_seating_at_its_position_and_no_other() {
-        let one_excused: Seating = borsh::from_slice(&[0, 0, 0, 0, 2]).unwrap();
+        let (duties, generations) = ([0, 0, 0, 0, 2], [0; 5 * 8]);
+        let one_excused: Seating =
+            borsh::from_slice(&[&duties[..], &generations].concat()).unwrap();
         let mut story = Story::new();
         story.chain.seating = one_excused;
         assert_eq!(story.read(|_, _| ()).unwrap().seating(), Seating::default());

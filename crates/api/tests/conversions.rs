@@ -3,7 +3,7 @@
 use std::{fmt::Debug, sync::LazyLock, time::Duration};
 
 use kedge_api::{Error, Grant, MAX_REQUEST_BYTES, Malformed, Scope, Token, TokenError, proto};
-use kedge_ledger::{testing::*, *};
+use kedge_ledger::{Generation, testing::*, *};
 use kedge_service::Counter;
 use kedge_service::*;
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -82,15 +82,9 @@ fn requests() -> Vec<Request> {
     queries.into_iter().map(Request::Query).chain(others).collect()
 }
 
-fn replies() -> Vec<Reply> {
-    let mut ledger = LEDGER.clone();
-    let mut state = ledger.origin(shard(0));
-    let block = ledger.block(&mut state, [ledger.pay(transfer(0, 0, 1, 30))]).block;
-    let anchor = ledger.anchor_one(block.header);
-    let (records, next) = (records(), Place { height: Height(9), index: 1 });
-    let lines = records.iter().map(|&recorded| Line { recorded, balance: Amount(4) }).collect();
+fn status() -> Status {
     let histogram = |sum_us| Histogram { counts: std::array::from_fn(|it| it as u64), sum_us };
-    let status = Status {
+    Status {
         node: NodeId::Shard(shard(3), Seat::ALL[4]),
         readiness: Readiness::FillingHistory,
         waiting_for: Some("block 3".into()),
@@ -101,6 +95,8 @@ fn replies() -> Vec<Reply> {
         zone: Some("east".into()),
         drained: true,
         linked: vec![Seat::ALL[0], Seat::ALL[3]],
+        generation: Generation(7),
+        seated_generations: [0, 7, 0, 0, 9].map(Generation).into(),
         excused: vec![Seat::ALL[4]],
         called: vec![Seat::ALL[3]],
         awaited: vec![Seat::ALL[2]],
@@ -116,7 +112,16 @@ fn replies() -> Vec<Reply> {
         gauges: Gauges([("reads".into(), Gauge { used: 2, limit: 5 })].into()),
         waits: Waits { acknowledged: histogram(1), finality: histogram(2) },
         certificate_expiry: Some(Timestamp(9)),
-    };
+    }
+}
+
+fn replies() -> Vec<Reply> {
+    let mut ledger = LEDGER.clone();
+    let mut state = ledger.origin(shard(0));
+    let block = ledger.block(&mut state, [ledger.pay(transfer(0, 0, 1, 30))]).block;
+    let anchor = ledger.anchor_one(block.header);
+    let (records, next) = (records(), Place { height: Height(9), index: 1 });
+    let lines = records.iter().map(|&recorded| Line { recorded, balance: Amount(4) }).collect();
     vec![
         Reply::Orders(vec![
             Answer::Recorded(records[6]),
@@ -145,7 +150,7 @@ fn replies() -> Vec<Reply> {
         Reply::BalanceInclusion(None),
         Reply::BalanceInclusion(state.sealed().prove_balance(account(0)).map(Box::new)),
         Reply::Cut(vec![anchor]),
-        Reply::Status(status.into()),
+        Reply::Status(status().into()),
         Reply::Map { map: BucketMap::dealt(3), populations: (0..).take(BUCKETS).collect() },
         Reply::Included(true),
         Reply::Departure(None),

@@ -256,7 +256,7 @@ impl Committee {
             Some(Readiness::CatchingUp) => 'c',
             Some(Readiness::Waiting) => 'w',
             Some(Readiness::Empty) => 'e',
-            None => '-',
+            Some(Readiness::Replaced) | None => '-',
         }
     }
 }

@@ -5,7 +5,7 @@ mod receive;
 mod seats;
 
 use bytes::Bytes;
-use kedge_ledger::Seat;
+use kedge_ledger::{Generation, Seat};
 
 use crate::election::Election;
 use crate::leadership::Leadership;
@@ -28,6 +28,7 @@ pub struct NotLeader;
 /// One member's part in its committee, for one boot.
 pub struct Committee {
     seat: Seat,
+    generation: Generation,
     boot: BootId,
     timing: Timing,
     clock: Clock,
@@ -59,6 +60,7 @@ impl Committee {
     /// If `timing` would not pass [`Timing::validate`].
     pub fn start(
         seat: Seat,
+        generation: Generation,
         boot: BootId,
         timing: Timing,
         durable: Durable,
@@ -69,6 +71,7 @@ impl Committee {
         let replica = Replica::start(seat, durable, seating);
         let mut committee = Committee {
             seat,
+            generation,
             boot,
             timing,
             clock: Clock::start(now, &timing),
@@ -360,6 +363,10 @@ impl Committee {
         let now = self.clock.uptime();
         self.follow_role();
         for (to, term, body) in self.replica.take_messages() {
+            // Seat rules 4 and 7: the machine that was last heard may not be the seat's member.
+            if matches!(body, RaftBody::Append { .. }) && !self.is_named(to) {
+                continue;
+            }
             if body == (RaftBody::PreVote { granted: true }) {
                 self.election.granted_pre_vote(now);
             }
@@ -395,12 +402,13 @@ impl Committee {
     }
 
     fn own_answer(&self) -> Answer {
-        (self.own_floor(), self.seating())
+        (self.own_floor(), self.seating(), self.generation)
     }
 
-    /// Whether it may become the leader (rule 5, and seat rule 5).
+    /// Whether it may become the leader (rule 5, and seat rules 5 and 7).
     fn may_stand(&self) -> bool {
-        self.is_ready() && self.seating().is_active(self.seat)
+        let seating = self.seating();
+        self.is_ready() && seating.is_active(self.seat) && seating.names(self.seat, self.generation)
     }
 
     /// Stops standing by `seat` if it is our leader, because it may have died.
@@ -431,6 +439,7 @@ impl Committee {
             sender_is_serving: self.is_serving,
             sender_is_short_of_disk: self.is_short_of_disk,
             sender_is_stopping: self.is_stopping,
+            sender_generation: self.generation,
             advice: self.advice_for(to),
             body,
         };

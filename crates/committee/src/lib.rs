@@ -23,8 +23,9 @@
 //!   sender's seat is known, and members do not lie. A message that makes no sense is dropped.
 //! - Any number of members may crash and lose their unsynced writes. At most two at a time are
 //!   *damaged*: back with an old or empty disk, and not yet ready again.
-//! - No two starts have the same boot id, and a seat runs one process at a time. Two at once are
-//!   *twins*, which are reported but not survived.
+//! - No two starts have the same boot id, and one generation of a seat runs one process at a time.
+//!   Two at once are *twins*, which are reported but not survived. A machine that replaces another
+//!   is given a later generation, and the two may then run at once.
 //!
 //! # When it makes progress
 //!

@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use derive_more::Display;
+use kedge_ledger::Generation;
 
 use crate::log::{LogIndex, MAX_PAYLOAD_BYTES, Position, Term};
 use crate::seating::Seating;
@@ -43,6 +44,7 @@ pub struct Message {
     pub(crate) sender_is_serving: bool,
     pub(crate) sender_is_short_of_disk: bool,
     pub(crate) sender_is_stopping: bool,
+    pub(crate) sender_generation: Generation,
     /// Present if the sender leads.
     pub(crate) advice: Option<StopAdvice>,
     pub(crate) body: Body,
@@ -212,6 +214,15 @@ impl RaftBody {
     pub(crate) fn waits_for_disk(&self) -> bool {
         use MessageKind::{AppendReply, AskVote, PreVote, Vote};
         matches!(self.kind(), AppendReply | PreVote | AskVote | Vote)
+    }
+
+    /// Whether this answers a leader or a candidate, which could count it towards a majority.
+    pub(crate) fn is_reply(&self) -> bool {
+        use RaftBody::{Appended, HeartbeatReply, Mismatch, PreVote, Vote};
+        matches!(
+            self,
+            Appended { .. } | Mismatch { .. } | HeartbeatReply | PreVote { .. } | Vote { .. }
+        )
     }
 
     fn kind(&self) -> MessageKind {

@@ -45,7 +45,7 @@ pub enum Output {
         /// An older checkpoint than this would not be enough.
         at_least: LogIndex,
     },
-    /// Two processes have held this seat at once. No promise holds until one of them is stopped.
+    /// Two processes of one generation have held this seat at once. No promise holds until one of them is stopped.
     Twin {
         /// The seat.
         seat: Seat,

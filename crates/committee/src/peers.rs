@@ -2,17 +2,20 @@
 //!
 //! Hearing two boots in turn proves nothing, because old messages can arrive late. Nor does one
 //! answer to a challenge, because we cannot tell which boot is the older. But if both answer a
-//! challenge made after both were heard, each was running after the other had started.
+//! challenge made after both were heard, each was running after the other had started. Boots of
+//! different generations are different members, and so are never twins (seat rule 7).
 
 use std::time::Duration;
 
-use kedge_ledger::{SEATS, Seat};
+use kedge_ledger::{Generation, SEATS, Seat};
 
 use crate::message::{BootId, Question};
 use crate::time::Uptime;
 
 /// How many heartbeats a challenge is repeated for, after the last change of boot.
 const CHALLENGE_REPEATS: u32 = 10;
+/// How long a generation is remembered as the newest after its last word.
+const NEWEST_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -23,6 +26,10 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     boot: Option<BootId>,
+    generation: Generation,
+    /// The latest generation that has spoken lately, and when it last did. An older machine that
+    /// talks over it does not hide it.
+    newest: (Generation, Uptime),
     is_ready: bool,
     is_serving: bool,
     is_short_of_disk: bool,
@@ -46,14 +53,24 @@ struct Suspicion {
 
 impl Peers {
     /// Notes a message from `boot`. Returns whether that is a change of boot, as the first is.
-    pub(crate) fn hear(&mut self, now: Uptime, seat: Seat, boot: BootId, is_ready: bool) -> bool {
+    pub(crate) fn hear(
+        &mut self,
+        now: Uptime,
+        seat: Seat,
+        (boot, generation): (BootId, Generation),
+        is_ready: bool,
+    ) -> bool {
         let peer = &mut self.seats[seat.index()];
+        let is_same_member = std::mem::replace(&mut peer.generation, generation) == generation;
+        if generation >= peer.newest.0 || now > peer.newest.1 + NEWEST_LASTS {
+            peer.newest = (generation, now);
+        }
         let before = peer.boot.replace(boot);
         let changed = before != Some(boot);
         peer.is_ready = is_ready || (peer.is_ready && !changed);
         (peer.spoke_at, peer.link_down, peer.is_reported_gone) = (Some(now), None, false);
 
-        if let Some(before) = before.filter(|_| changed) {
+        if let Some(before) = before.filter(|_| changed && is_same_member) {
             let boots = [before.min(boot), before.max(boot)];
             peer.suspicion.take_if(|suspicion| suspicion.boots != boots);
             let suspicion = peer.suspicion.get_or_insert_with(|| Suspicion {
@@ -127,6 +144,17 @@ impl Peers {
 
     pub(crate) fn boot(&self, seat: Seat) -> Option<BootId> {
         self.seats[seat.index()].boot
+    }
+
+    /// The generation of the boot that was last heard from `seat`.
+    pub(crate) fn generation(&self, seat: Seat) -> Generation {
+        self.seats[seat.index()].generation
+    }
+
+    /// The latest generation of `seat` that has spoken lately, if any has.
+    pub(crate) fn newest(&self, now: Uptime, seat: Seat) -> Option<Generation> {
+        let (generation, at) = self.seats[seat.index()].newest;
+        (now <= at + NEWEST_LASTS).then_some(generation)
     }
 
     /// Whether the seat has said that it is ready, and its link has not gone down since it spoke.

@@ -1,6 +1,6 @@
 //! One boot's way from silence to readiness (rules 3 to 6, and 9).
 
-use kedge_ledger::{MAJORITY, SEATS, Seat};
+use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 use crate::log::{Position, WriteId};
 use crate::message::{Floor, Question, RaftBody};
@@ -14,8 +14,8 @@ const FLOOR_PATIENCE_BEATS: u32 = 15;
 /// How many heartbeats the operator's word holds, if its roll call has not ended by then.
 const WORD_LIFE_BEATS: u32 = 15;
 
-/// A member's term and log, and the last seating in that log.
-pub(crate) type Answer = (Floor, Seating);
+/// A member's term and log, the last seating in that log, and the member's generation.
+pub(crate) type Answer = (Floor, Seating, Generation);
 
 pub(crate) struct Rejoin {
     seat: Seat,
@@ -144,7 +144,7 @@ impl Rejoin {
     fn best_answer(&self, own: Answer) -> Option<Floor> {
         let is_over = self.unanswered(own).is_empty() || self.may_end_on_word(own);
         let answers = self.answers.as_ref().filter(|_| is_over)?;
-        Some(answers.iter().flatten().fold(own.0, |best, (answer, _)| Floor {
+        Some(answers.iter().flatten().fold(own.0, |best, (answer, ..)| Floor {
             term: best.term.max(answer.term),
             log: best.log.max(answer.log),
         }))
@@ -155,7 +155,7 @@ impl Rejoin {
     fn may_end_on_word(&self, own: Answer) -> bool {
         let Some(word) = &self.word else { return false };
         let ((answers, seating), unanswered) = (self.tally(own), self.unanswered(own));
-        let is_empty = |(floor, _): Answer| floor.log == Position::default();
+        let is_empty = |(floor, ..): Answer| floor.log == Position::default();
         let empty = self.seat.others().filter(|it| answers[it.index()].is_some_and(is_empty));
         let damaged = empty.count() + usize::from(self.is_known_damaged());
         let is_at_hand = |seat: &Seat| answers[seat.index()].is_some() && seating.is_active(*seat);
@@ -176,11 +176,18 @@ impl Rejoin {
         Seat::ALL.into_iter().filter(is_missing).collect()
     }
 
-    /// The answers so far, with our `own` among them, and the seating of the best log.
+    /// The answers that count so far, with our `own` among them, and the seating of the best log.
     fn tally(&self, own: Answer) -> ([Option<Answer>; SEATS], Seating) {
         let mut answers = self.answers.unwrap_or_default();
         answers[self.seat.index()] = Some(own);
-        let (_, seating) = answers.into_iter().flatten().max_by_key(|it| it.0.log).unwrap_or(own);
+        let (_, seating, _) =
+            answers.into_iter().flatten().max_by_key(|it| it.0.log).unwrap_or(own);
+        // Only the generation that the seating names can answer for a seat (seat rule 7). Empty
+        // disks give no floor whoever holds them, and the operator must be told of them.
+        let are_empty = answers.iter().flatten().all(|it| it.0.is_empty());
+        for seat in Seat::ALL {
+            answers[seat.index()].take_if(|it| !seating.names(seat, it.2) && !are_empty);
+        }
         (answers, seating)
     }
 

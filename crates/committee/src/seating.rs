@@ -1,14 +1,14 @@
-//! Which seats count, and which must answer a roll call.
+//! Which seats count, which must answer a roll call, and which machine holds each.
 //!
 //! `docs/seats.md` has the rules. Comments in this crate refer to them as "seat rule 1" and so on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kedge_ledger::{MAJORITY, SEATS, Seat};
+use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 /// How the payload of a seating begins. The last byte is the version of what follows. No format of
 /// an application begins with a zero, because its versions count from 1.
-const MARK: &[u8] = b"\0kedge/seating\x01";
+const MARK: &[u8] = b"\0kedge/seating\x02";
 
 /// What is expected of one seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,9 +22,12 @@ pub enum Duty {
     Excused,
 }
 
-/// Each seat's duty. The default is that of genesis, at which all five are active.
+/// Each seat's duty and generation. The default is that of genesis: all active, in generation 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Seating([Duty; SEATS]);
+pub struct Seating {
+    duties: [Duty; SEATS],
+    generations: [Generation; SEATS],
+}
 
 impl Seating {
     /// The seating that an entry's payload holds, if it is one.
@@ -41,7 +44,22 @@ impl Seating {
 
     /// The duty of `seat`.
     pub fn duty(self, seat: Seat) -> Duty {
-        self.0[seat.index()]
+        self.duties[seat.index()]
+    }
+
+    /// The generation of the machine that holds each seat.
+    pub fn generations(self) -> [Generation; SEATS] {
+        self.generations
+    }
+
+    /// Whether the machine of this generation is the one that holds `seat` (seat rule 7).
+    pub fn names(self, seat: Seat, generation: Generation) -> bool {
+        self.generations[seat.index()] == generation
+    }
+
+    /// Whether a later machine than that of this generation holds `seat`.
+    pub fn supersedes(self, seat: Seat, generation: Generation) -> bool {
+        self.generations[seat.index()] > generation
     }
 
     /// Whether `seat` counts.
@@ -64,7 +82,7 @@ impl Seating {
 
     /// Moves `seat` one step towards active (seat rule 2).
     pub(crate) fn step_up(&mut self, seat: Seat) {
-        self.0[seat.index()] = match self.duty(seat) {
+        self.duties[seat.index()] = match self.duty(seat) {
             Duty::Excused => Duty::Called,
             Duty::Called | Duty::Active => Duty::Active,
         };
@@ -72,15 +90,26 @@ impl Seating {
 
     /// Moves `seat` one step towards excused, unless it is one of the last three (seat rule 2).
     pub(crate) fn step_down(&mut self, seat: Seat) {
-        self.0[seat.index()] = match self.duty(seat) {
+        self.duties[seat.index()] = match self.duty(seat) {
             Duty::Active if self.count_active() <= MAJORITY => Duty::Active,
             Duty::Active => Duty::Called,
             Duty::Called | Duty::Excused => Duty::Excused,
         };
     }
 
+    /// Moves `seat` one step towards a machine of a later generation: down until it is excused, and
+    /// only then up, under the new generation (seat rule 7).
+    pub(crate) fn step_towards(&mut self, seat: Seat, successor: Generation) {
+        if self.excuses(seat) {
+            self.generations[seat.index()] = successor;
+            self.step_up(seat);
+        } else {
+            self.step_down(seat);
+        }
+    }
+
     fn count_active(self) -> usize {
-        self.0.iter().filter(|duty| **duty == Duty::Active).count()
+        self.duties.iter().filter(|duty| **duty == Duty::Active).count()
     }
 }
 
@@ -90,9 +119,11 @@ mod tests {
 
     #[test]
     fn the_entry_is_pinned() {
-        let seating =
-            Seating([Duty::Active, Duty::Called, Duty::Active, Duty::Excused, Duty::Active]);
-        assert_eq!(&seating.payload()[..], b"\0kedge/seating\x01\x00\x01\x00\x02\x00");
+        let duties = [Duty::Active, Duty::Called, Duty::Active, Duty::Excused, Duty::Active];
+        let seating = Seating { duties, generations: [0, 7, 0, 0, 0].map(Generation) };
+        let golden: &[&[u8]] =
+            &[b"\0kedge/seating\x02", &[0, 1, 0, 2, 0], &[0; 8], &7u64.to_le_bytes(), &[0; 24]];
+        assert_eq!(seating.payload(), golden.concat());
         assert_eq!(Seating::in_payload(&seating.payload()), Some(seating));
     }
 
@@ -101,6 +132,7 @@ mod tests {
         let mut seating = Seating::default();
         Seat::ALL.into_iter().for_each(|seat| seating.step_down(seat));
         assert_eq!(seating.count_active(), MAJORITY);
-        assert_eq!(Seating::in_payload(&Seating([Duty::Called; SEATS]).payload()), None);
+        let nobody = Seating { duties: [Duty::Called; SEATS], ..seating };
+        assert_eq!(Seating::in_payload(&nobody.payload()), None);
     }
 }

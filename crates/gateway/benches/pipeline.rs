@@ -109,6 +109,8 @@ impl Rhythm {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            generation: Default::default(),
+            seated_generations: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

@@ -25,6 +25,11 @@ pub trait Backend: Send + Sync + 'static {
     fn is_safe_to_stop(&self) -> bool {
         false
     }
+
+    /// Whether the node's seat has gone to a later machine, so that it will never be ready again.
+    fn is_replaced(&self) -> bool {
+        false
+    }
 }
 
 /// A request, and the way back for its answer.

@@ -5,7 +5,8 @@ use std::{io, sync::Arc, time::Duration};
 use kedge_anchor::Verifier;
 use kedge_committee::{BootId, Moment};
 use kedge_ledger::{
-    Edition, Genesis, Height, MainHeight, NodeId, PublicKey, RosterEvidence, SecretKey, State,
+    Edition, Generation, Genesis, Height, MainHeight, NodeId, PublicKey, RosterEvidence, SEATS,
+    SecretKey, State,
 };
 use kedge_service::{Counter, Gauges, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Disk, Index, StoreError};
@@ -27,6 +28,8 @@ pub struct Identity {
     pub genesis: Arc<Genesis>,
     /// Its name.
     pub node: NodeId,
+    /// Which of the machines that have had that name it is.
+    pub generation: Generation,
     /// What it signs headers, verdicts and main blocks with.
     pub key: SecretKey,
 }
@@ -85,6 +88,10 @@ pub(crate) trait Role: Send {
     fn is_safe_to_stop(&self) -> bool {
         false
     }
+    /// The generation that it knows to have committed for each seat.
+    fn committed_generations(&self) -> [Generation; SEATS] {
+        Default::default()
+    }
     /// Takes a later roster, if this role goes by what the node has heard.
     fn set_roster(&mut self, _evidence: &RosterEvidence) {}
     /// The newest roster in its own log, if it keeps one and that is of `edition` or later.
@@ -98,6 +105,7 @@ pub(crate) trait Role: Send {
 /// One node. Until it is admitted, it does nothing but wait for that.
 pub struct Host {
     outlet: Outlet,
+    generation: Generation,
     key: PublicKey,
     registrar: Registrar,
     /// The edition that the role has been given.
@@ -138,7 +146,7 @@ impl Host {
 
     /// Starts a node that only verifies. Its disk holds nothing but the roster.
     pub fn open_verifier(
-        Identity { genesis, node, key }: Identity,
+        Identity { genesis, node, generation, key }: Identity,
         settings: &Settings,
         disk: Arc<dyn Disk>,
         now: Now,
@@ -152,6 +160,7 @@ impl Host {
         let verifying = node.verifier().map(verifying);
         Ok(Self {
             outlet,
+            generation,
             key: public,
             registrar,
             briefed: Edition(0),
@@ -245,6 +254,12 @@ impl Host {
         self.role.as_ref().is_none_or(|role| role.is_safe_to_stop())
     }
 
+    /// The generation that is known to have committed for each seat of its committee. A machine of
+    /// an earlier one has been replaced for good, and may be this one.
+    pub fn committed_generations(&self) -> [Generation; SEATS] {
+        self.role.as_ref().map(|role| role.committed_generations()).unwrap_or_default()
+    }
+
     /// The next thing that the node must do.
     pub fn poll(&mut self) -> Option<Effect> {
         self.outlet.effects.pop_front()
@@ -272,6 +287,8 @@ impl Host {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            generation: self.generation,
+            seated_generations: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
-use kedge_ledger::{Anchor, Edition, Height, MainHeight, NodeId, RosterEvidence, Seat};
+use kedge_ledger::{
+    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, Seat,
+};
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::{Message, ToShard};
 
@@ -39,7 +41,7 @@ pub(crate) struct MainRole {
 
 impl MainRole {
     pub(crate) fn open(
-        Identity { genesis, node, key }: Identity,
+        Identity { genesis, node, generation, key }: Identity,
         settings: &Settings,
         storage: Storage,
         boot: BootId,
@@ -47,7 +49,8 @@ impl MainRole {
     ) -> Result<Self, OpenError> {
         let NodeId::Main(seat) = node else { return Err(OpenError::Identity(node)) };
         let kind = Kind { genesis: genesis.clone(), shard: None };
-        let (replica, loaded) = Replica::open(kind, seat, settings, storage, boot, now)?;
+        let (replica, loaded) =
+            Replica::open(kind, seat, generation, settings, storage, boot, now)?;
         let chain = match loaded {
             Some(Loaded::Main(chain)) => *chain,
             _ => Chain::origin(&genesis),
@@ -199,6 +202,10 @@ impl Role for MainRole {
 
     fn is_safe_to_stop(&self) -> bool {
         self.replica.committee.is_safe_to_stop()
+    }
+
+    fn committed_generations(&self) -> [Generation; SEATS] {
+        self.replica.committee.committed_generations()
     }
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Anchor, Height, MAJORITY, NodeId, OrderId, RosterEvidence, State, Ticket,
+    AccountId, Anchor, Generation, Height, MAJORITY, NodeId, OrderId, RosterEvidence, SEATS, State,
+    Ticket,
 };
 use kedge_service::{Counter, Query, Refusal, Reply, Request, RequestId, Status};
 use kedge_shard::{Action, Chain, Member, Recall};
@@ -43,7 +44,7 @@ pub(crate) struct ShardRole {
 
 impl ShardRole {
     pub(crate) fn open(
-        Identity { genesis, node, key }: Identity,
+        Identity { genesis, node, generation, key }: Identity,
         settings: &Settings,
         storage: Storage,
         origin: &Origin,
@@ -53,7 +54,8 @@ impl ShardRole {
         let NodeId::Shard(shard, seat) = node else { return Err(OpenError::Identity(node)) };
         settings.proof.validate().map_err(|error| OpenError::Setting(error.to_string()))?;
         let kind = Kind { genesis: genesis.clone(), shard: Some(shard) };
-        let (replica, loaded) = Replica::open(kind, seat, settings, storage, boot, now)?;
+        let (replica, loaded) =
+            Replica::open(kind, seat, generation, settings, storage, boot, now)?;
         let chain = match loaded {
             Some(Loaded::Shard(chain)) => *chain,
             _ => {
@@ -260,6 +262,10 @@ impl Role for ShardRole {
 
     fn is_safe_to_stop(&self) -> bool {
         self.replica.committee.is_safe_to_stop()
+    }
+
+    fn committed_generations(&self) -> [Generation; SEATS] {
+        self.replica.committee.committed_generations()
     }
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {

@@ -185,6 +185,10 @@ counter!(
     /// How many amendments the roster has had.
     Edition
 );
+counter!(
+    /// Tells the machines that have held one seat apart. The first has 0, and a later one has more.
+    Generation
+);
 
 impl AccountId {
     /// Where money comes from and goes back to.

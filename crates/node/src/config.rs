@@ -1,6 +1,7 @@
 //! A node's folder: who it is, its secrets and its settings. A node never writes there.
 
 use std::{
+    error::Error,
     fs, io,
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -8,7 +9,7 @@ use std::{
 };
 
 use kedge_client::{FileError, read_genesis, read_seed};
-use kedge_ledger::{Genesis, NodeId, SecretKey};
+use kedge_ledger::{Generation, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
@@ -22,6 +23,8 @@ pub mod file {
     pub const GENESIS: &str = "genesis.bin";
     /// The seed of the key that the node signs with. It is secret.
     pub const KEY: &str = "node.key";
+    /// The generation of a machine that replaces another. A seat's first machine has no such file.
+    pub const GENERATION: &str = "generation";
     /// The node's key for TLS. It is secret.
     pub const TLS_KEY: &str = "tls.key";
     /// The node's certificate.
@@ -66,6 +69,7 @@ pub struct Config {
     pub node: NodeId,
     /// Its data folder.
     pub data: PathBuf,
+    pub(crate) generation: Generation,
     pub(crate) zone: Option<String>,
     pub(crate) folder: PathBuf,
     pub(crate) listen: Listen,
@@ -101,6 +105,7 @@ impl Config {
         Ok(Self {
             node,
             data: folder.join(data),
+            generation: read_generation(&folder)?,
             zone,
             folder,
             listen,
@@ -113,13 +118,21 @@ impl Config {
     }
 }
 
+/// The generation of the machine that a node's folder is for.
+pub fn read_generation(folder: &Path) -> Result<Generation, FileError> {
+    match parse(&folder.join(file::GENERATION), |text| text.trim().parse()) {
+        Err(error) if error.source.kind() == io::ErrorKind::NotFound => Ok(Generation(0)),
+        read => read,
+    }
+}
+
 fn read_text(path: &Path) -> Result<String, FileError> {
     fs::read_to_string(path).map_err(|source| FileError { path: path.into(), source })
 }
 
-fn parse<T>(
+fn parse<T, E: Error + Send + Sync + 'static>(
     path: &Path,
-    parse: impl FnOnce(&str) -> Result<T, toml::de::Error>,
+    parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T, FileError> {
     let parsed = parse(&read_text(path)?);
     parsed.map_err(|error| FileError { path: path.into(), source: io::Error::other(error) })

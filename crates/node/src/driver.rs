@@ -12,7 +12,7 @@ use std::{
 use kedge_committee::{BootId, Moment};
 use kedge_gateway::{Backend, Call, Responder, Strain};
 use kedge_host::{Done, Effect, Event, Halt, Host, Identity, Now, Origin, Storage};
-use kedge_ledger::{NodeId, Timestamp};
+use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_service::{Counter, Counters, Failure, Finality, Readiness, Reply, RequestId};
 use kedge_store::{FjallIndex, FolderDisk};
 use rustc_hash::FxHashMap;
@@ -27,7 +27,7 @@ use crate::{
     inbox::{Arrivals, Inbox, Input},
     lanes::Lanes,
     links::Links,
-    process, read_origin,
+    process, read_origin, retired,
     stopwatch::Stopwatch,
     vitals::Monitor,
 };
@@ -43,6 +43,7 @@ pub(crate) struct Door {
     finality: watch::Sender<Finality>,
     ready: watch::Sender<bool>,
     is_safe_to_stop: AtomicBool,
+    is_replaced: AtomicBool,
 }
 
 impl Door {
@@ -52,6 +53,7 @@ impl Door {
             finality: Default::default(),
             ready: Default::default(),
             is_safe_to_stop: false.into(),
+            is_replaced: false.into(),
         })
     }
 }
@@ -72,6 +74,10 @@ impl Backend for Door {
     fn is_safe_to_stop(&self) -> bool {
         self.is_safe_to_stop.load(Ordering::Relaxed)
     }
+
+    fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
 }
 
 /// Opens hosts, and tells them the time.
@@ -84,15 +90,21 @@ pub(crate) struct Opener {
 
 impl Opener {
     pub(crate) fn new(config: Arc<Config>) -> Result<Self, NodeError> {
-        let owner = format!("{} of ledger {}", config.node, config.genesis.id());
+        // An old machine that is given its successor's folder must not start as that one's twin.
+        let machine = match config.generation {
+            Generation(0) => config.node.to_string(),
+            generation => format!("generation {generation} of {}", config.node),
+        };
+        let owner = format!("{machine} of ledger {}", config.genesis.id());
         let disk = Arc::new(FolderDisk::open(&config.data, &owner)?);
         Ok(Self { config, disk, epoch: Instant::now() })
     }
 
     /// A host with a boot id of its own.
     pub(crate) fn open(&self) -> Result<Host, NodeError> {
-        let Config { node, genesis, key, settings, folder, .. } = &*self.config;
-        let identity = Identity { genesis: genesis.clone(), node: *node, key: key.clone() };
+        let Config { node, generation, genesis, key, settings, folder, .. } = &*self.config;
+        let (generation, key) = (*generation, key.clone());
+        let identity = Identity { genesis: genesis.clone(), node: *node, generation, key };
         let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
         Ok(match *node {
             NodeId::Verifier(_) => {
@@ -152,6 +164,10 @@ impl Driver {
             self.door.ready.send_replace(false);
             self.door.is_safe_to_stop.store(false, Ordering::Relaxed);
             match halt {
+                None if let Some(successor) = self.links.successor() => {
+                    self.retire(boot, successor);
+                    return Ok(());
+                }
                 None | Some(Halt::Asked) => {
                     boot.end();
                     return Ok(());
@@ -163,6 +179,16 @@ impl Driver {
             self.arrivals.discard_done();
             host = self.opener.open()?;
         }
+    }
+
+    /// Gives up the host and the links for good, and returns when the node is asked to stop.
+    fn retire(self, boot: Boot, successor: Generation) {
+        self.door.is_replaced.store(true, Ordering::Relaxed);
+        self.door.is_safe_to_stop.store(true, Ordering::Relaxed);
+        let last = boot.host.status();
+        drop(self.links);
+        boot.end();
+        retired::run(last, successor, &self.door.inbox, &self.arrivals);
     }
 }
 
@@ -198,10 +224,10 @@ impl Asked {
 }
 
 impl Boot {
-    /// Ends when the host halts, or with `None` when the inbox is closed.
+    /// Ends when the host halts, or with `None` when the inbox is closed or the machine is replaced.
     fn run(&mut self, driver: &mut Driver) -> Result<Option<Halt>, NodeError> {
         let mut monitor = Monitor::new();
-        while !driver.door.inbox.is_closed() {
+        while !driver.door.inbox.is_closed() && driver.links.successor().is_none() {
             let mut taken = 0;
             for input in driver.arrivals.batch() {
                 taken += input.weight();
@@ -246,6 +272,7 @@ impl Boot {
                 Effect::Halt(halt) => return Ok(Some(halt)),
             }
         }
+        driver.links.fence(self.host.committed_generations());
         driver.door.is_safe_to_stop.store(self.host.is_safe_to_stop(), Ordering::Relaxed);
         // A host that is ready stays so, until it is asked to stop or finds its committee's disks old.
         let was_ready = *driver.door.ready.borrow();

@@ -26,6 +26,7 @@ mod links;
 mod origin;
 mod pki;
 mod process;
+mod retired;
 mod run;
 mod settings;
 mod stopwatch;
@@ -35,7 +36,7 @@ mod vitals;
 
 pub use addresses::{Addresses, Directory};
 pub use claims::keep_off_provers;
-pub use config::{Config, Listen, NodeFile, file};
+pub use config::{Config, Listen, NodeFile, file, read_generation};
 pub use links::LinkSettings;
 pub use origin::{Holding, OriginWriter, origin_state, read_origin};
 pub use pki::{Authority, CERTIFICATE_DAYS, Credentials, PkiError, prefer_cheap_handshakes};

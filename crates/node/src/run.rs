@@ -145,7 +145,15 @@ impl Start {
         tokio::spawn(async move { report.send(gateway.await.map_err(Into::into)) });
 
         let directory = book.peers.subscribe();
-        let endpoint = Endpoint::new(*node, genesis.clone(), tls, directory, settings.links, inbox);
+        let endpoint = Endpoint::new(
+            *node,
+            config.generation,
+            genesis.clone(),
+            tls,
+            directory,
+            settings.links,
+            inbox,
+        );
         let links = Links::start(endpoint, peers, Handle::current());
         tracing::info!("{node} serves peers on {} and clients on {}", listen.peers, listen.clients);
         Driver { opener, arrivals, links, book, door, strain, file_alarms }.run(host)

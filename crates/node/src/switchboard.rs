@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kedge_host::Event;
-use kedge_ledger::{Genesis, NodeId};
+use kedge_ledger::{Generation, Genesis, NodeId};
 use kedge_wire::Message;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
@@ -41,7 +41,8 @@ impl Switchboard {
     ) -> Result<(), PkiError> {
         let (genesis, tls) = (self.genesis.clone(), Tls::new(node, credentials)?);
         let (addresses, inbox) = (self.peers.subscribe(), self.inbox.clone());
-        let endpoint = Endpoint::new(node, genesis, tls, addresses, LinkSettings::default(), inbox);
+        let settings = LinkSettings::default();
+        let endpoint = Endpoint::new(node, Generation(0), genesis, tls, addresses, settings, inbox);
         self.links.insert(node, Links::start(endpoint, listener, Handle::current()));
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use kedge_ledger::{MAJORITY, SEATS, Seat};
 
-use crate::Status;
+use crate::{Readiness, Status};
 
 /// What stands between a committee and a leader. `docs/rejoining.md` has the rules behind it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,13 +30,21 @@ pub enum Outlook {
 }
 
 impl Outlook {
-    /// Judges by the `running` members of one committee, and takes the others to be down.
+    /// Judges by the `running` members of one committee, and takes the others to be down. So it does a
+    /// machine that has been replaced, or is not of the generation that the best log names.
     pub fn of<'a>(running: impl Iterator<Item = &'a Status> + Clone) -> Self {
         if Status::leader_among(running.clone()).is_some() {
             return Self::Working;
         }
-        let status = |seat| running.clone().find(|it| it.node.seat() == Some(seat));
+        let running = running.filter(|it| it.readiness != Readiness::Replaced);
         let best = running.clone().max_by_key(|it| it.last_entry);
+        let seated = |seat: Seat| best?.seated_generations.get(seat.index());
+        let is_seated = |it: &&Status| {
+            let named = it.node.seat().and_then(seated);
+            it.readiness == Readiness::Empty || named.is_none_or(|named| *named == it.generation)
+        };
+        let running = running.filter(is_seated);
+        let status = |seat| running.clone().find(|it| it.node.seat() == Some(seat));
         let is_excused = |seat| best.is_some_and(|it| it.excused.contains(&seat));
         let is_active =
             |seat| !is_excused(seat) && best.is_none_or(|it| !it.called.contains(&seat));

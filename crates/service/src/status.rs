@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use derive_more::Display;
-use kedge_ledger::{Edition, Height, MainHeight, NodeId, Seat, Timestamp};
+use kedge_ledger::{Edition, Generation, Height, MainHeight, NodeId, Seat, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Counters, Waits};
@@ -34,6 +34,12 @@ pub struct Status {
     /// Whether the operator has relieved it of leading and proving.
     #[serde(default)]
     pub drained: bool,
+    /// The generation of its machine.
+    #[serde(default)]
+    pub generation: Generation,
+    /// The generation that its log names for each seat, if it has a log.
+    #[serde(default)]
+    pub seated_generations: Vec<Generation>,
     /// The seats that its log excuses from roll calls.
     #[serde(default)]
     pub excused: Vec<Seat>,
@@ -110,6 +116,9 @@ impl Status {
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Readiness {
+    /// Its seat has gone to a machine of a later generation. It will never take part again.
+    #[display("replaced")]
+    Replaced,
     /// All five disks of its committee are empty. If the committee is new, it needs a bootstrap.
     #[display("empty")]
     Empty,

@@ -15,7 +15,7 @@ use kedge_ledger::{
 
 use crate::{Chain, departed::Departed, outbox::Outbox};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// What a block's members agree on at its seal, besides the state. Its header commits to this.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -185,7 +185,8 @@ mod tests {
     #[test]
     fn a_checkpoint_with_another_seating_is_refused() {
         let (genesis, mut checkpoint) = checkpoint();
-        checkpoint.seal.seating = borsh::from_slice(&[0, 0, 0, 0, 2]).unwrap();
+        let (duties, generations) = ([0, 0, 0, 0, 2], [0; 5 * 8]);
+        checkpoint.seal.seating = borsh::from_slice(&[&duties[..], &generations].concat()).unwrap();
         assert!(matches!(read(&genesis, &encode(&checkpoint)), Err(CheckpointError::Seal)));
     }
 

@@ -26,7 +26,15 @@ impl Follower {
         let (settings, disk, now) = Default::default();
         Self {
             member: Member::new(genesis, (shard(0), seat), key, Settings::default(), chain),
-            committee: Committee::start(seat, BootId(1), settings, disk, Default::default(), now),
+            committee: Committee::start(
+                seat,
+                Default::default(),
+                BootId(1),
+                settings,
+                disk,
+                Default::default(),
+                now,
+            ),
             ledger,
             endorsed: Height(0),
             has_diverged: false,

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Height, Home,
-    Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, formats,
+    Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Generation, Height,
+    Home, Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, formats,
 };
 use kedge_service::{
     Answer, Counters, Cursor, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
@@ -205,6 +205,7 @@ impl TryFrom<proto::FeedPage> for Page<Recorded> {
 impl From<Status> for proto::NodeStatus {
     fn from(status: Status) -> Self {
         let readiness = match status.readiness {
+            Readiness::Replaced => node_status::Readiness::Replaced,
             Readiness::Empty => node_status::Readiness::Empty,
             Readiness::Waiting => node_status::Readiness::Waiting,
             Readiness::CatchingUp => node_status::Readiness::CatchingUp,
@@ -222,6 +223,8 @@ impl From<Status> for proto::NodeStatus {
             refusing: status.refusing,
             zone: status.zone,
             drained: status.drained,
+            generation: status.generation.0,
+            seated_generations: status.seated_generations.iter().map(|it| it.0).collect(),
             linked_seats: status.linked.iter().map(|seat| seat.get() as u32).collect(),
             excused_seats: status.excused.iter().map(|seat| seat.get() as u32).collect(),
             called_seats: status.called.iter().map(|seat| seat.get() as u32).collect(),
@@ -259,6 +262,7 @@ impl TryFrom<proto::NodeStatus> for Status {
         Ok(Self {
             node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
             readiness: match status.readiness() {
+                node_status::Readiness::Replaced => Readiness::Replaced,
                 node_status::Readiness::Empty => Readiness::Empty,
                 node_status::Readiness::Waiting => Readiness::Waiting,
                 node_status::Readiness::CatchingUp => Readiness::CatchingUp,
@@ -272,6 +276,8 @@ impl TryFrom<proto::NodeStatus> for Status {
             refusing: status.refusing,
             zone: status.zone,
             drained: status.drained,
+            generation: Generation(status.generation),
+            seated_generations: status.seated_generations.into_iter().map(Generation).collect(),
             linked: status.linked_seats.into_iter().map(number).collect::<Result<_, _>>()?,
             excused: status.excused_seats.into_iter().map(number).collect::<Result<_, _>>()?,
             called: status.called_seats.into_iter().map(number).collect::<Result<_, _>>()?,

@@ -10,13 +10,17 @@ use crate::rejoin::Answer;
 
 impl Committee {
     pub(super) fn receive(&mut self, from: Seat, message: Message) {
-        let Message { sender, addressee, sender_is_ready, body, .. } = message;
+        let Message { sender, addressee, sender_is_ready, sender_generation, body, .. } = message;
         if from == self.seat || !body.is_well_formed() {
             self.counters.nonsense += 1;
             return;
         }
+        // A seating that has not committed may yet be overwritten, and the older machine lead.
+        if self.replica.committed_seating().supersedes(from, sender_generation) {
+            return;
+        }
         let now = self.clock.uptime();
-        if self.peers.hear(now, from, sender, sender_is_ready) {
+        if self.peers.hear(now, from, (sender, sender_generation), sender_is_ready) {
             self.follow_new_boot(from);
         }
         self.rejoin.hear_from(from);
@@ -30,6 +34,10 @@ impl Committee {
             Body::Challenge(challenge) => self.send(from, Body::Alive(challenge)),
             _ if addressee != Some(self.boot) => self.send(from, Body::Hello),
 
+            // Seat rule 7. Whatever else it says is heard, because our seating may be the old one.
+            Body::Raft(_, body) if body.is_reply() && !self.is_named(from) => {}
+            Body::Confirmed(..) if !self.is_named(from) => {}
+
             Body::Raft(term, body) => self.receive_raft(from, term, body),
             Body::AskBarrier => self.receive_ask_barrier(from),
             Body::Barrier(position) => self.receive_barrier(position),
@@ -37,7 +45,7 @@ impl Committee {
                 self.send(from, Body::Present(question, self.own_floor(), self.seating()))
             }
             Body::Present(question, floor, seating) => {
-                self.receive_present(from, question, (floor, seating))
+                self.receive_present(from, question, (floor, seating, sender_generation))
             }
             Body::AskRead(question) => self.receive_ask_read(from, question),
             Body::ReadAt(question, index) => self.serve_reads(question, index),

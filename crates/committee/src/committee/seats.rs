@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{MAJORITY, Seat};
+use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 use super::Committee;
 use crate::leadership::{IN_STEP_BEATS, Leadership};
@@ -17,6 +17,12 @@ impl Committee {
     /// The last seating in the log, committed or not.
     pub fn seating(&self) -> Seating {
         self.replica.seating()
+    }
+
+    /// The generation that is known to have committed for each seat. A machine of an earlier one has
+    /// been replaced for good, and may be this one.
+    pub fn committed_generations(&self) -> [Generation; SEATS] {
+        self.replica.committed_seating().generations()
     }
 
     /// Takes an operator's word that `seat` is gone, so that a leader need not wait out a long
@@ -51,6 +57,11 @@ impl Committee {
         }
     }
 
+    /// Whether the machine that was last heard from `seat` is the one that the last seating names.
+    pub(super) fn is_named(&self, seat: Seat) -> bool {
+        self.peers.boot(seat).is_none() || self.seating().names(seat, self.peers.generation(seat))
+    }
+
     /// What would follow if `seat` stopped now. Only a leader can tell.
     pub(super) fn advice_for(&self, seat: Seat) -> Option<StopAdvice> {
         self.leadership.as_ref()?;
@@ -74,14 +85,20 @@ impl Committee {
         self.advice_for(self.seat).or(heard)
     }
 
-    /// Each seat that speaks goes one step up, and each that is gone one step down.
+    /// Each seat that speaks goes one step up, and each that is gone one step down. One for which a
+    /// new machine speaks goes one step towards that.
     fn wanted_seating(&self, leadership: &Leadership) -> Seating {
         let mut seating = self.seating();
         // A seating that cannot commit could only narrow the choice of the next leader. But a seat
         // that becomes active counts at once, and may be the third.
-        let can_commit = self.followers_in_step(self.now()).count() + 1 >= MAJORITY;
+        let staying = self.followers_in_step(self.now()).filter(|it| self.successor(*it).is_none());
+        let can_commit = staying.count() + 1 >= MAJORITY;
         for seat in self.seat.others() {
-            if self.is_present(seat) {
+            if let Some(successor) = self.successor(seat) {
+                if can_commit {
+                    seating.step_towards(seat, successor);
+                }
+            } else if self.is_present(seat) {
                 if can_commit || !seating.excuses(seat) {
                     seating.step_up(seat);
                 }
@@ -90,6 +107,12 @@ impl Committee {
             }
         }
         seating
+    }
+
+    /// The generation of a machine that has lately spoken for `seat`, if it is later than the seating's.
+    fn successor(&self, seat: Seat) -> Option<Generation> {
+        let seated = self.seating().generations()[seat.index()];
+        self.peers.newest(self.clock.uptime(), seat).filter(|newest| *newest > seated)
     }
 
     /// Followers do not hear each other, so a silence counts only from the start of the term. One
@@ -110,7 +133,8 @@ impl Committee {
     /// Whether a colleague has spoken in the last few heartbeats, and has not hung up since.
     fn is_present(&self, seat: Seat) -> bool {
         let within = self.timing.heartbeat() * IN_STEP_BEATS as u32;
-        !self.peers.is_link_down(seat)
+        self.is_named(seat)
+            && !self.peers.is_link_down(seat)
             && self.peers.spoke_at(seat).is_some_and(|at| self.clock.uptime() <= at + within)
     }
 

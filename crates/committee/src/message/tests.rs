@@ -34,10 +34,12 @@ fn the_envelope_is_pinned() {
         sender_is_serving: true,
         sender_is_short_of_disk: false,
         sender_is_stopping: true,
+        sender_generation: Generation(7),
         advice: Some(StopAdvice::Wait),
         body: Body::Hello,
     };
-    let golden = "a100000000000000000000000000000001b200000000000000000000000000000001010001010200";
+    let golden = "a100000000000000000000000000000001b200000000000000000000000000000001010001\
+                  0700000000000000010200";
     assert_eq!(hex_of(&message), golden);
     assert_eq!(borsh::from_slice::<Message>(&hex::decode(golden).unwrap()).unwrap(), message);
 }
@@ -64,7 +66,7 @@ fn every_body_is_pinned() {
         (Body::RollCall(question), "#04 9"),
         (
             Body::Present(question, Floor { term, log: at }, Seating::default()),
-            "#05 9 3 2 5 #0000000000",
+            "#05 9 3 2 5 #0000000000 0 0 0 0 0",
         ),
         (Body::AskRead(question), "#06 9"),
         (Body::ReadAt(question, LogIndex(4)), "#07 9 4"),

@@ -4,7 +4,7 @@
 mod disk;
 mod record;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use kedge_committee::{
     BootId, Committee, Counters, LogIndex, Message, MessageKind, Moment, Output, Position, ReadId,
     Seating, Status, Timing, Write,
 };
-use kedge_ledger::{MAJORITY, SEATS, Seat};
+use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 pub(crate) use self::disk::Disk;
 pub(crate) use self::record::{Ending, Record};
@@ -55,6 +55,7 @@ pub(crate) fn among(group: &[usize]) -> impl Fn(&Letter) -> bool {
 #[derive(Default)]
 pub(crate) struct Machine {
     pub(crate) seat: usize,
+    pub(crate) generation: Generation,
     pub(crate) now: Moment,
     pub(crate) disk: Disk,
     /// How long a write takes to sync.
@@ -77,7 +78,7 @@ pub(crate) struct Process {
 }
 
 pub(crate) struct Cluster {
-    /// One for each seat, and then any twins, which can send but get no letters.
+    /// One for each seat, and then any twins or other generations, which can send but get no letters.
     pub(crate) machines: Vec<Machine>,
     pub(crate) wire: Vec<Letter>,
     pub(crate) record: Record,
@@ -136,7 +137,15 @@ impl Cluster {
         let seating = self.record.seating_at(durable.base);
         machine.process = Some(Process {
             applied: durable.base,
-            committee: Committee::start(seat, boot, self.timing, durable, seating, machine.now),
+            committee: Committee::start(
+                seat,
+                machine.generation,
+                boot,
+                self.timing,
+                durable,
+                seating,
+                machine.now,
+            ),
             needs_checkpoint: None,
             unsynced: VecDeque::new(),
             open_reads: Vec::new(),
@@ -144,6 +153,14 @@ impl Cluster {
             boot,
         });
         self.poll(at);
+    }
+
+    /// Adds an empty machine of the next generation for seat `at`, switched off, and says where.
+    pub(crate) fn add_successor(&mut self, at: usize) -> usize {
+        let held = self.machines.iter().filter(|it| it.seat == at).map(|it| it.generation);
+        let generation = held.max().expect("every seat has a machine").next();
+        self.machines.push(Machine { seat: at, generation, ..Machine::default() });
+        self.machines.len() - 1
     }
 
     pub(crate) fn copy_disk(&self, at: usize) -> Disk {
@@ -159,7 +176,8 @@ impl Cluster {
     }
 
     pub(crate) fn may_damage(&self, at: usize) -> bool {
-        ALL.iter().filter(|&&other| other != at && self.machines[other].is_damaged).count() < 2
+        let others = (0..self.machines.len()).filter(|&other| other != at);
+        others.filter(|&other| self.machines[other].is_damaged).count() < 2
     }
 
     pub(crate) fn restart_with(&mut self, at: usize, disk: Disk) {
@@ -317,11 +335,16 @@ impl Cluster {
         let is_due = process.unsynced.front().is_some_and(|(at, _)| now.since(*at) >= *disk_delay);
         let has_alarm = !process.twin_alarms.is_empty();
 
-        assert!(!has_alarm || self.machines.len() > SEATS, "a false alarm about twins");
+        assert!(!has_alarm || self.has_twins(), "a false alarm about twins");
         self.check_copies();
         if is_due {
             self.sync_one(at);
         }
+    }
+
+    fn has_twins(&self) -> bool {
+        let members = self.machines.iter().map(|it| (it.seat, it.generation));
+        BTreeSet::from_iter(members).len() < self.machines.len()
     }
 
     /// An entry must stay on three seats, counting those that are still making up for damage. This
@@ -395,10 +418,11 @@ impl Cluster {
         self.deliver(|letter| letter.is_among(group) && passes(letter));
     }
 
-    /// Ends all faults. Every running member must then become ready, apply a new entry and serve
+    /// Ends all faults. Every running member that gets letters must then become ready, apply a new entry and serve
     /// a read, and no earlier read may be left hanging.
     pub(crate) fn settle(&mut self) {
-        let (running, before) = (self.running(), self.record.last_index());
+        let (mut running, before) = (self.running(), self.record.last_index());
+        running.retain(|&at| at < SEATS);
         for machine in &mut self.machines {
             (machine.disk_delay, machine.is_batching) = (Duration::ZERO, false);
         }

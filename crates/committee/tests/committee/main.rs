@@ -1,6 +1,7 @@
 //! Five members on a pretend network, through the public interface alone.
 
 mod failover;
+mod generations;
 mod harness;
 mod random;
 mod rejoining;

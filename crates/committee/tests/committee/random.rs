@@ -3,6 +3,8 @@
 //! `KEDGE_SEEDS=0..500000 cargo test --release -p kedge-committee random -- --nocapture` runs more
 //! seeds, and prints how often the rare paths were taken.
 
+mod replacing;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{env, panic, thread};
@@ -90,10 +92,16 @@ impl Chaos {
     }
 
     fn play(&mut self) {
+        self.play_with(|_| {});
+    }
+
+    /// Makes an `extra` move after each of its own.
+    fn play_with(&mut self, mut extra: impl FnMut(&mut Chaos)) {
         let moves = MOVES.map(|(play, weights)| (play, self.one_of(weights)));
         for _ in 0..self.one_of(&[30, 80, 200]) {
             let (play, _) = moves.choose_weighted(&mut self.random, |(_, weight)| *weight).unwrap();
             play(self);
+            extra(self);
             self.between_moves();
         }
     }

@@ -1,4 +1,4 @@
-//! Two processes in one seat are reported, and one process that restarts is not. The last two
+//! Two processes of one generation in one seat are reported, and one process that restarts is not. The last two
 //! stories show why the old machine must be off: twins can break the promises before that.
 
 use kedge_committee::MessageKind::{Append, Challenge};

@@ -57,6 +57,7 @@ pub(super) fn readiness(
     match probe.safe_to_stop {
         true if gateway.backend.is_safe_to_stop() => (yes, "safe to stop\n"),
         true => (no, "not safe to stop: its committee may need it\n"),
+        false if gateway.backend.is_replaced() => (no, "replaced: switch this machine off\n"),
         false if *gateway.backend.ready().borrow() => (yes, "ready\n"),
         false => (no, "not caught up; `kedge status` says why\n"),
     }

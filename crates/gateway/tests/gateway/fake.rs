@@ -190,6 +190,8 @@ impl World {
             linked: Vec::new(),
             zone: None,
             drained: false,
+            generation: Default::default(),
+            seated_generations: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

@@ -36,7 +36,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use kedge_committee::{
     BootId, Committee, Duty, Entry, LogIndex, Moment, Output, Position, ReadId, Standing, WriteId,
 };
-use kedge_ledger::{NodeId, Roster, SEATS, Seat};
+use kedge_ledger::{Generation, NodeId, Roster, SEATS, Seat};
 use kedge_service::{Counter, Readiness, Refusal, Reply, Request, RequestId, Status};
 use kedge_store::{Archive, Checkpoints, Log, Result, Spot, StoreError};
 use kedge_wire::{CatchUp, Message};
@@ -69,6 +69,9 @@ use crate::{
 const TICK: Duration = Duration::from_millis(250);
 /// The most requests of one colleague that wait to be served. More are dropped.
 const MAX_SERVING: usize = 2;
+/// What a member waits for if the best log of its roll call names another generation than its own.
+const UNSEATED: &str =
+    "a leader to give this machine the seat; if there is none, run `kedge replace` again";
 
 /// Something that the member on top must hear of.
 pub(crate) enum Notice {
@@ -137,6 +140,7 @@ impl Replica {
     pub(crate) fn open(
         kind: Kind,
         seat: Seat,
+        generation: Generation,
         settings: &Settings,
         Storage { disk, index }: Storage,
         boot: BootId,
@@ -159,8 +163,15 @@ impl Replica {
         let checked = CheckedNote::open(disk.clone(), &durable.entries);
         let log_bytes = durable.entries.iter().map(|entry| entry.payload.len() as u64).sum();
         let stores = (history.clone(), disk, log.spares());
-        let committee =
-            Committee::start(seat, boot, settings.committee, durable, seating, now.moment);
+        let committee = Committee::start(
+            seat,
+            generation,
+            boot,
+            settings.committee,
+            durable,
+            seating,
+            now.moment,
+        );
         let replica = Self {
             rollback,
             checked,
@@ -361,6 +372,7 @@ impl Replica {
         status.called = with(Duty::Called).collect();
         (status.awaited, status.damaged) = (committee.awaited, committee.is_known_damaged);
         status.last_entry = (committee.last.term.0, committee.last.index.0);
+        status.seated_generations = committee.seating.generations().into();
         self.rollback.report(status);
         self.replay.report(committee.last.index, status);
         status.drained = self.succession.is_drained();
@@ -401,6 +413,9 @@ impl Replica {
 
     fn readiness(&self, committee: &kedge_committee::Status) -> (Readiness, Option<String>) {
         let (readiness, waiting_for) = match (&committee.standing, self.fetch.source()) {
+            (Standing::Silent { unanswered }, _) if unanswered.contains(&self.seat) => {
+                (Readiness::Waiting, UNSEATED.to_owned())
+            }
             (Standing::Silent { unanswered }, _) => {
                 let seats: Vec<_> = unanswered.iter().map(Seat::to_string).collect();
                 (Readiness::Waiting, format!("a leader, or else seats {}", seats.join(", ")))

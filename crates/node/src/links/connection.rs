@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Format, LedgerId};
+use kedge_ledger::{Format, Generation, LedgerId, NodeId, SEATS};
 use kedge_wire::{Message, Traffic};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -12,10 +12,10 @@ use tokio::{
     task,
 };
 
-use super::{Endpoint, TRAFFIC, error::LinkError};
+use super::{Endpoint, TRAFFIC, error::LinkError, fence::Generations};
 
 /// The version of the hello and the frames, and then that of the messages.
-pub(super) const VERSION: u16 = u16::from_be_bytes([1, Message::VERSION]);
+pub(super) const VERSION: u16 = u16::from_be_bytes([2, Message::VERSION]);
 /// How long TLS and the hellos may take, in stalls.
 pub(super) const HANDSHAKE_STALLS: u32 = 4;
 /// How often an idle connection is pinged. Some networks forget a path after half a minute.
@@ -34,13 +34,23 @@ pub(super) struct Hello {
     pub(super) instance: Instance,
     /// What the dialling end is going to send, as an index into [`TRAFFIC`].
     traffic: u8,
+    /// That of the speaker's machine.
+    pub(super) generation: Generation,
+    /// Those that the speaker knows to have committed, if the two ends are colleagues.
+    pub(super) committed: Generations,
 }
 
 impl Hello {
-    const LENGTH_BYTES: usize = 32 + 8 + 1;
+    const LENGTH_BYTES: usize = 32 + 8 + 1 + 8 + 8 * SEATS;
 
-    pub(super) fn of(endpoint: &Endpoint, traffic: Traffic) -> Self {
-        Self { ledger: endpoint.genesis.id(), instance: endpoint.instance, traffic: traffic as u8 }
+    pub(super) fn of(endpoint: &Endpoint, to: NodeId, traffic: Traffic) -> Self {
+        Self {
+            ledger: endpoint.genesis.id(),
+            instance: endpoint.instance,
+            traffic: traffic as u8,
+            generation: endpoint.fence.generation,
+            committed: endpoint.fence.committed_for(to),
+        }
     }
 
     pub(super) fn traffic(&self) -> Result<Traffic, LinkError> {

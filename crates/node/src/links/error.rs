@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use kedge_ledger::{DecodeError, LedgerId};
+use kedge_ledger::{DecodeError, Generation, LedgerId};
 use kedge_wire::Traffic;
 
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +31,10 @@ pub(super) enum LinkError {
     Misplaced,
     #[error("it has restarted")]
     Restarted,
+    #[error("it is a machine of generation {0}, which has been replaced")]
+    Replaced(Generation),
+    #[error("this machine has been replaced")]
+    Retired,
 }
 
 impl LinkError {
@@ -43,7 +47,7 @@ impl LinkError {
 
     /// Whether somebody is at fault, and not just the network or a crash.
     pub(super) fn is_fault(&self) -> bool {
-        !matches!(self, Self::Io(_) | Self::Timeout | Self::Restarted)
+        !matches!(self, Self::Io(_) | Self::Timeout | Self::Restarted | Self::Retired)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_host::Event;
-use kedge_ledger::NodeId;
+use kedge_ledger::{Generation, NodeId};
 use kedge_wire::Traffic;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -39,11 +39,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A connection from a known peer.
 struct Caller {
     peer: NodeId,
+    generation: Generation,
     traffic: Traffic,
     stream: TlsStream<TcpStream>,
 }
 
-/// Accepts peers for as long as the runtime lasts.
+/// Accepts peers for as long as the runtime lasts, or until this machine has been replaced.
 pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
     let mut handshakes = JoinSet::<(SocketAddr, Result<Caller, LinkError>)>::new();
     let mut unfinished = VecDeque::new();
@@ -51,6 +52,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
     let mut next_complaint = Instant::now();
     loop {
         tokio::select! {
+            () = endpoint.fence.retirement() => return,
             accepted = listener.accept() => match accepted {
                 Ok((stream, address)) => {
                     let greeting = greet(endpoint.clone(), stream);
@@ -96,15 +98,20 @@ async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, Lin
     let is_peer = |&it: &NodeId| it != endpoint.node;
     let peer = certificate.and_then(pki::holder).filter(is_peer).ok_or(LinkError::Stranger)?;
 
-    let hello = Hello::of(&endpoint, Traffic::Consensus).exchange(&mut stream).await?;
+    let hello = Hello::of(&endpoint, peer, Traffic::Consensus).exchange(&mut stream).await?;
     let traffic = hello.traffic()?;
+    endpoint.fence.hear(peer, &hello)?;
     endpoint.caller(peer).send_replace(Some(hello.instance));
-    Ok(Caller { peer, traffic, stream })
+    Ok(Caller { peer, generation: hello.generation, traffic, stream })
 }
 
 async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
-    let Err(error) = receive(&endpoint, &mut caller).await;
-    let Caller { peer, traffic, .. } = caller;
+    let Caller { peer, generation, traffic, .. } = caller;
+    let error = tokio::select! {
+        biased;
+        error = endpoint.fence.cuts(peer, generation) => error,
+        Err(error) = receive(&endpoint, &mut caller) => error,
+    };
     if error.is_fault() {
         tracing::warn!("closed the {traffic:?} link from {peer}: {error}");
     } else {

@@ -16,10 +16,12 @@
 //! - **A stalled connection is given up and dialled afresh,** because after a partition TCP would
 //!   wait as long again before it retransmits. Idle ones are kept warm by TCP's own pings, which
 //!   wake no process.
+//! - **A machine that has been replaced gets no link to a colleague,** and learns why from the hello.
 //! - **Bad bytes cost their connection,** and nothing else.
 
 mod connection;
 mod error;
+mod fence;
 mod inbound;
 mod outbound;
 #[cfg(test)]
@@ -36,14 +38,14 @@ use std::{
     time::Duration,
 };
 
-use kedge_ledger::{Genesis, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Generation, Genesis, NodeId, SEATS, Seat, ShardId};
 use kedge_service::{Counter, Counters, Gauges, Status};
 use kedge_wire::{Message, Traffic};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
-use self::{connection::Instance, outbound::Outbound};
+use self::{connection::Instance, fence::Fence, outbound::Outbound};
 use crate::{Directory, inbox::Inbox, pki::Tls};
 
 /// Every kind of traffic, the most urgent first.
@@ -98,6 +100,7 @@ pub(crate) struct Endpoint {
     inbox: Arc<Inbox>,
     addresses: watch::Receiver<Directory>,
     instance: Instance,
+    fence: Fence,
     /// For each peer, the process that last dialled us.
     callers: Mutex<BTreeMap<NodeId, watch::Sender<Option<Instance>>>>,
     /// Bytes of messages, without TLS.
@@ -108,6 +111,7 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     pub(crate) fn new(
         node: NodeId,
+        generation: Generation,
         genesis: Arc<Genesis>,
         tls: Tls,
         addresses: watch::Receiver<Directory>,
@@ -124,6 +128,7 @@ impl Endpoint {
             inbox,
             addresses,
             instance,
+            fence: Fence::new(node, generation),
             callers,
             sent_bytes,
             received_bytes,
@@ -171,6 +176,16 @@ impl Links {
             self.stand_by();
         }
         self.link(to, message.traffic()).push(message)
+    }
+
+    /// Shuts out the machines that have been replaced, given each seat's committed generation.
+    pub(crate) fn fence(&self, committed: [Generation; SEATS]) {
+        self.endpoint.fence.raise(committed);
+    }
+
+    /// The generation that has replaced this machine, if its log or a colleague says that one has.
+    pub(crate) fn successor(&self) -> Option<Generation> {
+        self.endpoint.fence.successor()
     }
 
     pub(crate) fn report(&self, status: &mut Status) {

@@ -235,7 +235,7 @@ impl Link {
     /// Succeeds when the link has fallen idle and need not stand, or the core has dropped it.
     async fn connect_and_send(&mut self) -> Result<(), LinkError> {
         let dialled = self.dial().await;
-        let (stream, instance) =
+        let (stream, hello) =
             dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
         self.queue.drop_older_than(self.endpoint.settings.stall());
         let socket = stream.get_ref().0;
@@ -257,12 +257,13 @@ impl Link {
         tokio::select! {
             biased;
             Err(error) = hang_up(reader) => Err(error),
-            () = restart(&mut self.caller, instance) => Err(LinkError::Restarted),
+            error = self.endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
+            () = restart(&mut self.caller, hello.instance) => Err(LinkError::Restarted),
             result = write => result,
         }
     }
 
-    async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Instance), LinkError> {
+    async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Hello), LinkError> {
         self.caller.mark_unchanged();
         let addresses = self.resolve().await?;
 
@@ -284,8 +285,10 @@ impl Link {
             let name =
                 ServerName::try_from(self.peer.to_string()).expect("a node's name is a DNS name");
             let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
-            let hello = Hello::of(&self.endpoint, self.traffic).exchange(&mut stream).await?;
-            Ok((stream, hello.instance))
+            let own = Hello::of(&self.endpoint, self.peer, self.traffic);
+            let hello = own.exchange(&mut stream).await?;
+            self.endpoint.fence.hear(self.peer, &hello)?;
+            Ok((stream, hello))
         };
         timeout(stall * HANDSHAKE_STALLS, greet).await?
     }

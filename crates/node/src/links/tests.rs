@@ -49,6 +49,8 @@ struct Network {
     genesis: Arc<Genesis>,
     authority: Authority,
     settings: LinkSettings,
+    /// That of the nodes that are started from now on.
+    generation: Generation,
     addresses: watch::Sender<Directory>,
     /// Bound without listening, so that a dead node's port refuses and no other test gets it.
     reserved: Vec<TcpSocket>,
@@ -66,6 +68,7 @@ impl Network {
                 standby_shards: 0,
                 ..Default::default()
             },
+            generation: Generation(0),
             addresses: Default::default(),
             reserved: Vec::new(),
         }
@@ -80,7 +83,8 @@ impl Network {
         let tls = Tls::new(node, &authority.issue(node).unwrap()).unwrap();
         let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get());
         let addresses = self.addresses.subscribe();
-        (Endpoint::new(node, genesis, tls, addresses, self.settings, inbox), arrivals)
+        let generation = self.generation;
+        (Endpoint::new(node, generation, genesis, tls, addresses, self.settings, inbox), arrivals)
     }
 
     /// Starts `node` at a new address.
@@ -179,7 +183,8 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
 
 /// A hello for control traffic, and then `rest`.
 fn greeting(caller: &Endpoint, rest: &[u8]) -> Vec<u8> {
-    [&borsh::to_vec(&(VERSION, Hello::of(caller, Traffic::Control))).unwrap(), rest].concat()
+    let hello = Hello::of(caller, name("shard-0-0"), Traffic::Control);
+    [&borsh::to_vec(&(VERSION, hello)).unwrap(), rest].concat()
 }
 
 /// Checks that `victim` hangs up on an attack, takes nothing from it, and still hears honest peers.
@@ -261,7 +266,8 @@ fn a_certificate_from_another_authority_is_turned_away() {
         forged.authority = network.authority.certificate().into();
         let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1));
         let addresses = network.addresses.subscribe();
-        let caller = Endpoint::new(node, genesis, tls, addresses, network.settings, inbox);
+        let caller =
+            Endpoint::new(node, Generation(0), genesis, tls, addresses, network.settings, inbox);
         (caller.clone(), greeting(&caller, &[]))
     });
 }
@@ -464,4 +470,39 @@ fn an_idle_link_is_closed_unreported_and_dialled_again_but_a_colleagues_stands()
         });
     }
     assert_eq!(sender.links.consensus_connections()[1], Some(standing));
+}
+
+#[test]
+fn a_replaced_machine_loses_its_links_to_a_colleague_and_learns_why() {
+    let mut network = Network::new();
+    let (mut old, mut colleague) = (network.start("shard-0-1"), network.start("shard-0-0"));
+    old.send("shard-0-0", control(1));
+    colleague.expect_message("shard-0-1", &control(1));
+
+    network.generation = Generation(7);
+    let mut new = network.start("shard-0-1");
+    colleague.links.fence([0, 7, 0, 0, 0].map(Generation));
+    let successor = eventually(|| {
+        old.poll();
+        old.links.successor()
+    });
+    assert_eq!(successor, Generation(7));
+    old.send("shard-0-0", control(2));
+    new.send("shard-0-0", control(3));
+    colleague.expect_message("shard-0-1", &control(3));
+    assert_eq!(new.links.successor(), None);
+}
+
+#[test]
+fn only_a_colleague_can_say_that_a_machine_has_been_replaced() {
+    let mut network = Network::new();
+    let mut victim = network.start("shard-0-0");
+    let (caller, _) = network.endpoint("shard-1-1", &network.authority);
+    let mut hello = Hello::of(&caller, name("shard-0-0"), Traffic::Control);
+    hello.committed = [Generation(7); 5];
+    let frames = [frame(&control(7).encode()), frame(&[])].concat();
+    victim
+        .expect_to_hang_up(&caller, &[borsh::to_vec(&(VERSION, hello)).unwrap(), frames].concat());
+    assert_eq!(victim.links.successor(), None);
+    victim.expect_message("shard-1-1", &control(7));
 }

@@ -7,7 +7,7 @@ use std::{
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_host::{Done, Event, Host, Job, Lane, Now};
-use kedge_ledger::{Edition, Threads, Timestamp};
+use kedge_ledger::{Edition, Generation, Threads, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::Readiness;
 use kedge_store::{MemoryDisk, MemoryIndex};
@@ -22,6 +22,7 @@ use crate::sim::{
 const EPOCH_US: u64 = 1_700_000_000_000_000;
 
 pub(crate) struct Machine {
+    pub(super) generation: Generation,
     pub(crate) disk: MemoryDisk,
     pub(crate) index: MemoryIndex,
     pub(crate) clock: Clock,
@@ -104,6 +105,7 @@ impl Machine {
     pub(super) fn new(disk_time: Duration, dice: &mut Dice) -> Self {
         let origin = (Time::ZERO, dice.millis(0..100_000));
         Self {
+            generation: Generation(0),
             disk: MemoryDisk::with_sector_bytes(dice.pick(&[64, 512])),
             index: MemoryIndex::new(),
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },

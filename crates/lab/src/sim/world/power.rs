@@ -176,7 +176,8 @@ impl World {
 
     fn open(&mut self, node: NodeId) -> Result<Host, OpenError> {
         let (keys, machine) = (self.fixture.keys, &self.machines[&node]);
-        let identity = |key| Identity { genesis: self.genesis.clone(), node, key };
+        let generation = machine.generation;
+        let identity = |key| Identity { genesis: self.genesis.clone(), node, generation, key };
         let storage =
             Storage { disk: machine.tap.on(&machine.disk), index: machine.index.shared() };
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));

@@ -1,0 +1,81 @@
+//! Keeps a machine that has been replaced off its committee's links, and tells it why.
+//!
+//! Safety does not rest on this: the committee counts only the generation that its log names. But
+//! the old machine has the seat's name and key, so its pulses and proofs would be taken for its
+//! successor's. And nobody dials it any more, so only the hellos of its own calls can tell it.
+
+use kedge_ledger::{Generation, NodeId, SEATS};
+use tokio::sync::watch;
+
+use super::{connection::Hello, error::LinkError};
+
+/// One for each seat of a committee.
+pub(super) type Generations = [Generation; SEATS];
+
+pub(super) struct Fence {
+    node: NodeId,
+    /// That of this machine.
+    pub(super) generation: Generation,
+    /// Those that are known to have committed.
+    committed: watch::Sender<Generations>,
+}
+
+impl Fence {
+    pub(super) fn new(node: NodeId, generation: Generation) -> Self {
+        Self { node, generation, committed: watch::Sender::default() }
+    }
+
+    /// Takes word of generations that have committed. None ever falls.
+    pub(super) fn raise(&self, generations: Generations) {
+        self.committed.send_if_modified(|known| {
+            let before = *known;
+            *known = std::array::from_fn(|seat| before[seat].max(generations[seat]));
+            *known != before
+        });
+    }
+
+    /// What a hello to `peer` says has committed. It concerns only colleagues.
+    pub(super) fn committed_for(&self, peer: NodeId) -> Generations {
+        self.node.seat_of(peer).map(|_| *self.committed.borrow()).unwrap_or_default()
+    }
+
+    /// Notes what a colleague's hello says of our own seat. Fails if either end has been replaced.
+    pub(super) fn hear(&self, peer: NodeId, hello: &Hello) -> Result<(), LinkError> {
+        if let (Some(own), Some(_)) = (self.node.seat(), self.node.seat_of(peer)) {
+            let mut news = Generations::default();
+            news[own.index()] = hello.committed[own.index()];
+            self.raise(news);
+        }
+        self.check(peer, hello.generation)
+    }
+
+    /// Waits until either end of a connection to this generation of `peer` has been replaced.
+    pub(super) async fn cuts(&self, peer: NodeId, generation: Generation) -> LinkError {
+        let mut changes = self.committed.subscribe();
+        loop {
+            if let Err(error) = self.check(peer, generation) {
+                return error;
+            }
+            changes.changed().await.expect("the fence holds the sender");
+        }
+    }
+
+    /// Waits until this machine has been replaced.
+    pub(super) async fn retirement(&self) {
+        self.cuts(self.node, self.generation).await;
+    }
+
+    /// The generation that has replaced this machine, if one is known to have.
+    pub(super) fn successor(&self) -> Option<Generation> {
+        Some(self.committed.borrow()[self.node.seat()?.index()]).filter(|it| *it > self.generation)
+    }
+
+    fn check(&self, peer: NodeId, generation: Generation) -> Result<(), LinkError> {
+        let seated = self.node.seat_of(peer).map(|seat| self.committed.borrow()[seat.index()]);
+        match (self.successor(), seated) {
+            (Some(_), _) => Err(LinkError::Retired),
+            (None, Some(seated)) if seated > generation => Err(LinkError::Replaced(generation)),
+            _ => Ok(()),
+        }
+    }
+}
