@@ -49,6 +49,12 @@ impl<T> Agenda<T> {
         self.items.get(&slot).is_some_and(wanted).then(|| self.items.remove(&slot))?
     }
 
+    /// Takes out every item that is `wanted`.
+    #[cfg(test)]
+    pub(super) fn take_all(&mut self, wanted: impl Fn(&T) -> bool) -> Vec<T> {
+        self.items.extract_if(.., |_, item| wanted(item)).map(|(_, item)| item).collect()
+    }
+
     /// When the first item is due. With none, that is never.
     pub(super) fn next_at(&self) -> Time {
         self.items.first_key_value().map_or(Time::MAX, |(slot, _)| slot.at)

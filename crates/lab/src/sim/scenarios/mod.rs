@@ -8,6 +8,7 @@ mod disks;
 mod extremes;
 mod failover;
 mod forgeries;
+mod generations;
 mod growth;
 mod leaders;
 mod lies;

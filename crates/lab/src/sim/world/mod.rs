@@ -9,6 +9,8 @@ mod cue;
 mod machine;
 mod network;
 mod power;
+#[cfg(test)]
+mod replacing;
 mod tap;
 
 use std::{
@@ -24,6 +26,8 @@ use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Sta
 use kedge_wire::{CatchUp, Message};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+#[cfg(test)]
+pub(super) use self::replacing::Frozen;
 pub(super) use self::{
     committee::Committee,
     cue::Cue,
