@@ -136,7 +136,7 @@ enum Command {
     Bootstrap(enrol::Office),
     /// Make a shard's file of starting accounts again, from the operator's seed
     Seed(seed::Args),
-    /// Prepare a new machine to take the place of a dead one
+    /// Prepare a new machine to take the place of one that is lost
     Replace(replace::Args),
     /// Make the keys, certificates and settings of new committees or verifiers
     Prepare(enrol::PrepareArgs),

@@ -1,9 +1,16 @@
 //! `kedge replace`
 //!
-//! Two live processes in one seat can together lose an acknowledged payment. A machine that is
-//! paused or cut off looks just like a dead one, so only the operator can rule that out.
+//! A machine that is paused or cut off looks just like a dead one. If its committee has a leader, that
+//! does not matter: the new machine gets a later generation, and the committee fences the old one
+//! before it counts the new. Without a leader no generation can rise, so the new machine takes the
+//! old one's. The two could then together lose an acknowledged payment, which only the operator
+//! can rule out.
+
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
+use kedge_ledger::Generation;
+use kedge_node::read_generation;
 
 use crate::{
     enrol::Placement,
@@ -19,21 +26,35 @@ pub(crate) struct Args {
     /// The new machine, as `HOST[:PORT][@ZONE]`, if it does not take over the old address
     #[arg(long)]
     address: Option<Address>,
+    /// The old machine may wake again, so have its committee shut it out. This needs a leader
+    #[arg(long, conflicts_with = "old_machine_is_off")]
+    fence: bool,
     /// Confirm that the old machine is powered off or destroyed, and will never run this node again
     #[arg(long)]
     old_machine_is_off: bool,
 }
 
-pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<()> {
+pub(crate) fn run(Args { place, address, fence, old_machine_is_off }: Args) -> Result<()> {
     let (mut ledger, node) = (Ledger::open(&place.office.dir)?, place.node);
     let survey = Survey::take(&ledger)?;
-    survey.ensure_stopped(&ledger, node)?;
-    ensure!(
-        old_machine_is_off,
-        "{node} does not answer, but it may only be cut off, and two machines in one seat \
-         can lose an acknowledged payment. Make sure that it is off for good, and then add \
-         --old-machine-is-off"
-    );
+    let can_fence = survey.works_without(node);
+    let hint = if can_fence { ". If you cannot be sure, add --fence" } else { "" };
+    if fence {
+        survey.ensure_silent(node)?;
+        ensure!(
+            can_fence,
+            "only a committee with a leader and three ready members can fence a machine, and {node} \
+             is in none. Make sure that it is off for good, and then use --old-machine-is-off"
+        );
+    } else {
+        survey.ensure_stopped(&ledger, node)?;
+        ensure!(
+            old_machine_is_off,
+            "{node} does not answer, but it may only be cut off, and two machines in one seat \
+             can lose an acknowledged payment. Make sure that it is off for good, and then add \
+             --old-machine-is-off{hint}"
+        );
+    }
     survey.update(&mut ledger, place.files_only)?;
     match address {
         Some(address) => place.settle(&mut ledger, address)?,
@@ -43,12 +64,35 @@ pub(crate) fn run(Args { place, address, old_machine_is_off }: Args) -> Result<(
         }
     }
     ledger.write_identity(node)?;
+    let (seated, issued) =
+        (survey.seated_generation(node), read_generation(&ledger.node_folder(node))?);
+    let generation = match seated {
+        Some(seated) if can_fence => later_than(seated.max(issued)),
+        _ => seated.unwrap_or(issued),
+    };
+    ledger.write_generation(node, generation)?;
 
     let (new, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
     output::print_line(format_args!("{new} {}", folder.display()))?;
     output::remark!(
-        "Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there.\n\
+        "Copy that folder to {new}, and run `kedge node --config FOLDER/node.toml` there, with an empty data folder.\n\
          Its node.toml keeps what was set in this folder. Add any setting that only the old machine had."
     );
+    if can_fence {
+        output::remark!(
+            "It is generation {generation}. The old machine is fenced once `kedge wait {node}` returns."
+        );
+    } else if node.seat().is_some() {
+        output::remark!(
+            "Its committee has no leader, so it takes over generation {generation}, and nothing fences the old machine."
+        );
+    }
     Ok(())
+}
+
+/// A generation that is given out is known to no log until its machine starts. Counting would give
+/// two copies of the operator's folder the same one, so it is the time in milliseconds instead.
+fn later_than(known: Generation) -> Generation {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Generation(now.as_millis() as u64).max(known.next())
 }

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{NodeId, Roster};
-use kedge_service::Status;
+use kedge_ledger::{Generation, MAJORITY, NodeId, Roster};
+use kedge_service::{Readiness, Status};
 
 use crate::{
     output,
@@ -79,8 +79,8 @@ impl Survey {
         for address in [current.address(node)?].into_iter().chain(former) {
             ensure!(!answers(address), "{node} still answers at {address}; stop it first");
         }
+        self.ensure_silent(node)?;
         for status in &self.statuses {
-            ensure!(status.node != node, "{node} still answers its clients; stop it first");
             if status.node.seat_of(node).is_some_and(|seat| status.linked.contains(&seat)) {
                 bail!(
                     "{} is still connected to {node}; stop it first. If it has only just lost \
@@ -90,6 +90,29 @@ impl Survey {
             }
         }
         Ok(())
+    }
+
+    /// Fails if `node` gave its status, which one that is paused or cut off does not.
+    pub(crate) fn ensure_silent(&self, node: NodeId) -> Result<()> {
+        let is_silent = self.statuses.iter().all(|status| status.node != node);
+        ensure!(is_silent, "{node} still answers its clients; stop it first");
+        Ok(())
+    }
+
+    /// Whether the committee of `node` works without it: three others are ready, and one leads.
+    pub(crate) fn works_without(&self, node: NodeId) -> bool {
+        let ready = self.colleagues(node).filter(|it| it.readiness >= Readiness::FillingHistory);
+        ready.count() >= MAJORITY && Status::leader_among(self.colleagues(node)).is_some()
+    }
+
+    /// The latest generation that the log of any colleague names for the seat of `node`.
+    pub(crate) fn seated_generation(&self, node: NodeId) -> Option<Generation> {
+        let seat = node.seat()?.index();
+        self.colleagues(node).filter_map(|it| it.seated_generations.get(seat).copied()).max()
+    }
+
+    fn colleagues(&self, node: NodeId) -> impl Iterator<Item = &Status> + Clone {
+        self.statuses.iter().filter(move |it| node.seat_of(it.node).is_some())
     }
 }
 

@@ -24,8 +24,8 @@ use kedge_client::{
     ClusterFile, Grant, Scope, Token, TrialFile, read_genesis, read_seed, write_seed,
 };
 use kedge_ledger::{
-    Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Genesis, NodeId, PublicKey,
-    Registry, SEATS, Seat, SecretKey, ShardId, Summary, VerifierId,
+    Amount, BucketMap, Charter, CommitteeKeys, Edition, Format, Generation, Genesis, NodeId,
+    PublicKey, Registry, SEATS, Seat, SecretKey, ShardId, Summary, VerifierId,
 };
 use kedge_node::{Addresses, Authority, CERTIFICATE_DAYS, Holding, file};
 use rayon::prelude::*;
@@ -153,6 +153,13 @@ impl Ledger {
         write_seed(&folder.join(file::KEY), &key)?;
         write_file(&folder.join(file::GENESIS), self.genesis.encode(), PUBLIC)?;
         self.link_accounts(node)
+    }
+
+    /// Says which of a seat's machines a node's folder is for. It is a file of its own, because
+    /// settings and certificates are copied to machines that are already running.
+    pub(crate) fn write_generation(&self, node: NodeId, generation: Generation) -> Result<()> {
+        let path = self.node_folder(node).join(file::GENERATION);
+        write_file(&path, format!("{generation}\n"), PUBLIC)
     }
 
     /// Gives a node a new key for TLS, and a certificate that lasts for `days`.

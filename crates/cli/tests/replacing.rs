@@ -1,0 +1,134 @@
+//! Replacing a member that is only paused, and then wakes.
+
+mod common;
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    process::Stdio,
+};
+
+use common::{Dev, Node, Process, eventually, kedge, refuse, succeed};
+use kedge_client::Client;
+use kedge_service::{Readiness, Request};
+use rustix::process::Signal;
+use serde_json::Value;
+
+fn replace(dev: &Dev, node: &Node, flags: &[&str]) -> std::process::Command {
+    let mut command = kedge(["replace", "--node", &node.name]);
+    command.args(flags).arg("--dir").arg(dev.path());
+    command
+}
+
+/// Starts the machine that the node's folder is now for, with a data folder of its own.
+fn start_new(dev: &Dev, node: &Node, data: &str) -> Process {
+    let config = dev.path().join("nodes").join(&node.name);
+    let log = fs::File::create(dev.path().join(format!("logs/{data}.log"))).unwrap();
+    let mut command = kedge(["node", "--config"]);
+    command.arg(config).arg("--data").arg(dev.path().join(data));
+    Process(command.stderr(log).spawn().unwrap())
+}
+
+fn readyz(address: &str) -> String {
+    let (mut socket, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(socket, "GET /readyz HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+fn leader(dev: &Dev, committee: &str) -> Node {
+    let status = dev.ask("status");
+    dev.node(status.pointer(committee).unwrap()["leader"].as_str().unwrap())
+}
+
+/// A leader has the most to be wrong about when it wakes.
+#[test]
+fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
+    for committee in ["/shards/0", "/main"] {
+        let dev = Dev::start(&["--shards", "1"]);
+        let (old, before) = (leader(&dev, committee), dev.cluster());
+        let name = old.name.parse().unwrap();
+        // Ten nodes leave the end of their block of 64 ports unused.
+        let port = before.nodes[&name].parse::<SocketAddr>().unwrap().port() / 64 * 64 + 62;
+        let fence = ["--fence", "--address", &format!("127.0.0.1:{port}")];
+        refuse(&mut replace(&dev, &old, &fence), "still answers its clients");
+
+        let line = "bench --workload peak --rate 200 --seconds 15 --check --json";
+        let mut bench = Process(dev.command_line(line).stdout(Stdio::piped()).spawn().unwrap());
+        let sealed = || dev.ask("status")["shards"][0]["sealed"].as_u64().unwrap();
+        eventually("payments flow", || (sealed() > 5).then_some(()));
+        old.signal(Signal::STOP);
+        let is_replaced = || replace(&dev, &old, &fence).output().unwrap().status.success();
+        eventually("a new leader lets it be replaced", || is_replaced().then_some(()));
+        let _new = start_new(&dev, &old, "new");
+        succeed(&mut dev.command_line(&format!("wait {name}")));
+        old.signal(Signal::CONT);
+
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let client = runtime.block_on(async { Client::connect(&before) }).unwrap();
+        let (woken, read) = (client.node(name), || match committee {
+            "/main" => Request::Cut(None),
+            _ => Request::Account("1".parse().unwrap()),
+        });
+        let status = eventually("it knows that it has been replaced", || {
+            let status = runtime.block_on(woken.status()).ok()?;
+            assert!(runtime.block_on(woken.ask(read())).is_err());
+            (status.readiness == Readiness::Replaced).then_some(status)
+        });
+        assert!(!status.leading && status.alarms[0].contains("has been replaced"), "{status:?}");
+        let probe = readyz(&before.nodes[&name]);
+        assert!(probe.starts_with("HTTP/1.1 503") && probe.contains("replaced"), "{probe}");
+        let log = fs::read_to_string(dev.path().join(format!("logs/{name}.log"))).unwrap();
+        assert!(log.contains("this machine has been replaced: its generation is 0"), "{log}");
+
+        assert!(bench.wait().success());
+        let report: Value = serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();
+        assert_eq!((&report["check"]["ok"], &report["unknown"]), (&true.into(), &0.into()));
+        assert!(!succeed(&mut dev.kedge(&["status"])).contains("ALARM"));
+
+        // Now there is no majority without the new machine.
+        let colleagues = dev.nodes().into_iter().filter(|it| it.shard == old.shard);
+        colleagues.filter(|it| it.name != old.name).take(2).for_each(|it| it.kill());
+        succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+        assert_eq!(dev.ask("audit")["ok"], true);
+        old.signal(Signal::TERM);
+        eventually("it stops", || (!old.is_alive()).then_some(()));
+    }
+}
+
+#[test]
+fn without_a_leader_a_new_machine_takes_over_the_generation_that_the_log_names() {
+    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
+    let file = dev.path().join("nodes/shard-0-4/generation");
+    let generation = || fs::read_to_string(&file).unwrap().trim().parse::<u64>().unwrap();
+    let off = |flag| replace(&dev, &lost, &[flag]);
+    let replace_until = |wanted: &dyn Fn(u64) -> bool| {
+        eventually("the generation is the right one", || {
+            (off("--old-machine-is-off").output().unwrap().status.success() && wanted(generation()))
+                .then(generation)
+        })
+    };
+    lost.kill();
+    let seated = replace_until(&|it| it > 0);
+    refuse(&mut lost.command(), "belongs to shard-0-4");
+    let second = start_new(&dev, &lost, "second");
+    succeed(&mut dev.command_line("wait"));
+    drop(second);
+
+    // The committee loses its leader before the third machine has been started.
+    replace_until(&|it| it > seated);
+    [&a, &b].into_iter().for_each(Node::kill);
+    let _restarted = [a.restart(), b.restart()];
+    let third = start_new(&dev, &lost, "third");
+    eventually("it says what to do", || {
+        let status = common::glance(&mut dev.kedge(&["status"]));
+        status.contains("run `kedge replace` again").then_some(())
+    });
+    drop(third);
+    refuse(&mut off("--fence"), "only a committee with a leader");
+    replace_until(&|it| it == seated);
+    let _fourth = start_new(&dev, &lost, "fourth");
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+}
