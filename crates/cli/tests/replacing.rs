@@ -124,8 +124,10 @@ fn without_a_leader_a_new_machine_takes_over_the_generation_that_the_log_names()
     let third = start_new(&dev, &lost, "third");
     eventually("it says what to do", || {
         let status = common::glance(&mut dev.kedge(&["status"]));
-        status.contains("run `kedge replace` again").then_some(())
+        let is_awaited = status.contains("its roll call waits for shard-0-4. Start what is down");
+        (is_awaited && status.contains("run `kedge replace` again")).then_some(())
     });
+    refuse(&mut dev.kedge(&["switched-off", "shard-0-4"]), "answers, so it is not switched off");
     drop(third);
     refuse(&mut off("--fence"), "only a committee with a leader");
     replace_until(&|it| it == seated);

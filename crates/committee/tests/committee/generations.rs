@@ -186,6 +186,27 @@ fn a_new_machines_empty_answer_is_not_taken_for_the_old_ones() {
 }
 
 #[test]
+fn a_new_machine_does_not_answer_for_the_old_one_when_another_seat_is_named_as_off() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.crash(3);
+    [0, 1, 2].into_iter().for_each(|at| cluster.restart(at));
+    replace(&mut cluster, 4);
+    let name = |cluster: &mut Cluster, seats: &[Seat]| {
+        cluster.wait(ALL, ms(1000), any);
+        for at in [0, 1, 2] {
+            cluster.call(at, |member, now| member.take_as_switched_off(now, seats));
+        }
+        cluster.wait(ALL, ms(1000), any);
+        cluster.member(0).is_ready()
+    };
+    assert!(!name(&mut cluster, &[Seat::ALL[3]]), "the old machine is still waited for");
+    cluster.crash(4);
+    assert!(name(&mut cluster, &[Seat::ALL[3], E]));
+    cluster.restart(4);
+    cluster.settle();
+}
+
+#[test]
 fn five_empty_disks_are_reported_whatever_their_generations() {
     let mut cluster = Cluster::new(0);
     cluster.is_bootstrapping = false;
@@ -245,9 +266,9 @@ fn a_working_machine_is_not_given_up_for_a_new_one_while_it_is_the_third() {
 /// Seats 0, 1 and 3 were once the only active ones. Since then the others have come back, and seat 3
 /// has been replaced. Seats 0 and 1 go back to that time, and the retired machine starts again.
 fn two_go_back_with_a_retired_machine(its_disk_is_old: bool) -> Cluster {
-    const ABD: &[usize] = &[0, 1, 3];
+    const THREE: &[usize] = &[0, 1, 3];
     let mut cluster = Cluster::led_by_0(0);
-    cluster.wait(ABD, ms(61_000), among(ABD));
+    cluster.wait(THREE, ms(61_000), among(THREE));
     let disks: [Disk; 3] = [0, 1, 3].map(|at| cluster.copy_disk(at));
     cluster.settle();
     let other = replace(&mut cluster, 3);
@@ -255,11 +276,11 @@ fn two_go_back_with_a_retired_machine(its_disk_is_old: bool) -> Cluster {
 
     ALL.iter().for_each(|&at| cluster.crash(at));
     cluster.machines.swap(3, other);
-    for (&at, disk) in ABD.iter().zip(disks).filter(|(at, _)| **at != 3 || its_disk_is_old) {
+    for (&at, disk) in THREE.iter().zip(disks).filter(|(at, _)| **at != 3 || its_disk_is_old) {
         (cluster.machines[at].disk, cluster.machines[at].is_damaged) = (disk, true);
     }
-    ABD.iter().for_each(|&at| cluster.restart(at));
-    cluster.wait(ABD, ms(3000), any);
+    THREE.iter().for_each(|&at| cluster.restart(at));
+    cluster.wait(THREE, ms(3000), any);
     cluster
 }
 
