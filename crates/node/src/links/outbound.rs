@@ -246,6 +246,7 @@ impl Link {
 
         let (reader, mut writer) = tokio::io::split(stream);
         let Self { endpoint, queue, watches_colleague, .. } = self;
+        let endpoint = &**endpoint;
         let write = async {
             loop {
                 queue.write_to(&mut writer, &endpoint.sent_bytes, endpoint.settings.idle()).await?;
@@ -257,7 +258,7 @@ impl Link {
         tokio::select! {
             biased;
             Err(error) = hang_up(reader) => Err(error),
-            error = self.endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
+            error = endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
             () = restart(&mut self.caller, hello.instance) => Err(LinkError::Restarted),
             result = write => result,
         }

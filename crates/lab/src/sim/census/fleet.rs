@@ -64,7 +64,12 @@ impl Fleet {
         let (genesis, keys) = (Arc::new(ledger.genesis.clone()), ledger.keys);
         let (mut nodes, mut agenda, mut dice) = (BTreeMap::new(), Agenda::default(), Dice::new(0));
         for node in genesis.registry.nodes() {
-            let identity = |key| Identity { genesis: genesis.clone(), node, key };
+            let identity = |key| Identity {
+                genesis: genesis.clone(),
+                node,
+                key,
+                generation: Default::default(),
+            };
             let storage =
                 Storage { disk: Arc::new(MemoryDisk::new()), index: MemoryIndex::new().shared() };
             let (settings, boot, now) =
