@@ -60,3 +60,6 @@ So a larger ledger on such a network would fail over more slowly, unless `links.
 - That sharing the main block would be most of the cure, as the page on performance used to say. The header and its path were larger.
 - That messages at 64 shards could only have got fewer. They are 6% more than at 8d2f77b, because of the probes of [044](044-slow-leaders.md), which nobody had counted.
   That target is **missed**. It would take 7% fewer rounds of the log.
+  We tried probing every 500 ms instead of every 100, which by arithmetic just meets it. A leader with a slow network was then no longer replaced in time, and
+  `a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown` failed, so the probes stay. Carrying them on the log's own messages would remove
+  only the two fifths that pass to or from the leader.
