@@ -30,6 +30,9 @@ pub mod proto {
 pub const MAX_REQUEST_BYTES: usize = 512 << 10;
 /// The most submissions and waits in one message of an exchange.
 pub const MAX_ASKS: usize = 4096;
+/// How many submissions a token may have unanswered at a gateway that has just refused it for
+/// overload. One that sends more has those refused, and gets a smaller share of the shard.
+pub const MODEST_WINDOW: usize = 2048;
 /// The largest message that the client reads.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How often a node that owes something on a stream shows that it is alive.

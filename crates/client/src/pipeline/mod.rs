@@ -5,7 +5,7 @@
 //!
 //! - `leader` keeps the stream pointed at whoever leads;
 //! - `queue` holds submissions until they are answered, and sends them again in order, except
-//!   for those in `parking`, whose bucket is yet to arrive;
+//!   for those in `parking`, whose bucket is yet to arrive. Payers take turns, in `lines`;
 //! - `following` takes acknowledged orders on to final and credited;
 //! - `watches` waits for the receipts that other shards' routes expect here.
 //!
@@ -17,6 +17,7 @@
 mod events;
 mod following;
 mod leader;
+mod lines;
 mod lookup;
 mod parking;
 mod queue;
@@ -110,7 +111,8 @@ pub enum EventKind {
     Expired,
 }
 
-/// Takes submissions, from any thread. Those for one shard are sent in the order given.
+/// Takes submissions, from any thread. Those for one shard are sent in the order given, unless the
+/// shard is behind. Payers then take turns, and each one's orders go in the order of their nonces.
 #[derive(Clone, Debug)]
 pub struct Pipeline {
     router: Arc<Router>,

@@ -1,22 +1,29 @@
 //! One shard's submissions, from when they are made until they are answered or given up.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
-use kedge_api::{Error, proto::asks};
+use kedge_api::{Error, MODEST_WINDOW, proto::asks};
 use kedge_ledger::{BucketId, MAX_BATCH, OrderId};
 use kedge_service::{Overload, Refusal};
 use rustc_hash::FxHashMap;
 
-use super::{EventKind, Job, Reports, parking::Parking};
+use super::{
+    EventKind, Job, Reports,
+    lines::{Lines, Place},
+    parking::Parking,
+};
 use crate::access::jittered;
 
 /// The most submissions that wait for one shard. More are refused.
 const MAX_WAITING: usize = 1 << 21;
 /// The most submissions on the stream and unanswered.
 const WINDOW: usize = 16_384;
+/// Nor are there more than the shard has answered in this long, unless that is under
+/// [`MODEST_WINDOW`]. So a backlog waits here, where payers take turns, and not at the gateway.
+const HORIZON: Duration = Duration::from_millis(500);
 /// The most orders in them. With one more batch, that is all that a gateway allows a stream.
 const WINDOW_ORDERS: usize = 49_152 - MAX_BATCH;
 /// The window after a refusal, in orders. It grows fourfold at each tick that brings no other.
@@ -31,7 +38,7 @@ const SIT_OUT: Duration = Duration::from_millis(50);
 const OVERDUE: Duration = Duration::from_millis(100);
 /// The least pause after a refusal that goes for every submission.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
-/// How long after an overload the gaps that batches meet are put down to it.
+/// How long after an overload the window stays modest, and the gaps that batches meet are put down to it.
 const AFTERMATH: Duration = Duration::from_secs(1);
 
 const FULL: Error = Error::Refused(Refusal::Overloaded {
@@ -44,19 +51,24 @@ const FULL: Error = Error::Refused(Refusal::Overloaded {
 pub(super) struct Queue {
     entries: FxHashMap<u64, Entry>,
     recallable: FxHashMap<OrderId, u64>,
-    ready: BTreeSet<u64>,
+    ready: Lines,
+    /// Those that have had their turns, and wait only to be put in a message.
+    leaving: VecDeque<u64>,
     /// Those that sit out, all until the same time, so that they come back in order.
     benched: Option<(Instant, Vec<u64>)>,
     parking: Parking,
     alarms: BTreeSet<(Instant, u64)>,
     submissions_sent: usize,
     orders_sent: usize,
+    /// When each submission was answered, as far back as the [`HORIZON`].
+    answered_at: VecDeque<Instant>,
     throttle: Option<Throttle>,
     last_overload: Option<(Error, Instant)>,
 }
 
 struct Entry {
     job: Job,
+    place: Place,
     is_sent: bool,
     alarm: Instant,
     /// Its last refusal, unless that was about who leads.
@@ -91,8 +103,9 @@ impl Queue {
         let (id, deadline) = (job.id, job.submission.deadline);
         let alarm = job.submission.give_up.map_or(deadline, |give_up| give_up.min(deadline));
         self.recallable.extend(job.recall_name().map(|name| (name, id)));
-        self.entries.insert(id, Entry { job, is_sent: false, alarm, refusal: None });
-        self.ready.insert(id);
+        let place = Place::new(id, &job.submission.orders);
+        self.entries.insert(id, Entry { job, place, is_sent: false, alarm, refusal: None });
+        self.ready.insert(place);
         self.alarms.insert((alarm, id));
     }
 
@@ -111,24 +124,61 @@ impl Queue {
             Some(throttle) => throttle.window,
             None => WINDOW_ORDERS,
         };
-        !self.ready.is_empty() && self.submissions_sent < WINDOW && self.orders_sent < window
+        !self.ready.is_empty()
+            && self.submissions_sent < self.window(now)
+            && self.orders_sent < window
     }
 
-    /// One message's worth of the oldest submissions that may be sent.
+    /// How many submissions may be unanswered.
+    fn window(&self, now: Instant) -> usize {
+        let is_crowded = self.last_overload.as_ref().is_some_and(|(_, at)| now < *at + AFTERMATH);
+        if is_crowded { MODEST_WINDOW } else { self.answered_at.len().max(MODEST_WINDOW) }
+    }
+
+    /// One message's worth of the submissions that may be sent. Call it until it gives none.
     pub(super) fn send(&mut self, now: Instant) -> Vec<asks::SubmitEncoded> {
-        let (mut message, sent_before) = (Vec::new(), self.orders_sent);
+        if self.leaving.is_empty() {
+            self.fill_window(now);
+        }
+        let (mut message, mut orders) = (Vec::new(), 0);
+        while message.len() < MESSAGE_SUBMISSIONS
+            && orders < MAX_BATCH / 4
+            && let Some(id) = self.leaving.pop_front()
+        {
+            let job = &self.entries[&id].job;
+            orders += job.orders();
+            message.push(asks::SubmitEncoded::new(id, job.submission.orders.clone()));
+        }
+        message
+    }
+
+    /// Turns decide only who must wait. Those that go together go in the order of submission.
+    fn fill_window(&mut self, now: Instant) {
         while self.can_send(now)
-            && message.len() < MESSAGE_SUBMISSIONS
-            && self.orders_sent - sent_before < MAX_BATCH / 4
-            && let Some(id) = self.ready.pop_first()
+            && let Some(id) = self.ready.pop(|id| &self.entries[&id].job.submission.orders)
         {
             let entry = self.entries.get_mut(&id).expect("what is ready has an entry");
             entry.is_sent = true;
             self.submissions_sent += 1;
             self.orders_sent += entry.job.orders();
-            message.push(asks::SubmitEncoded::new(id, entry.job.submission.orders.clone()));
+            self.leaving.push_back(id);
         }
-        message
+        self.leaving.make_contiguous().sort_unstable();
+    }
+
+    /// Has those of `ids` that are still here sent again.
+    fn make_ready(&mut self, ids: impl IntoIterator<Item = u64>) {
+        let entries = ids.into_iter().filter_map(|id| self.entries.get(&id));
+        entries.for_each(|entry| self.ready.insert(entry.place));
+    }
+
+    /// Takes out a submission that the shard has answered.
+    pub(super) fn answered(&mut self, id: u64, now: Instant) -> Option<Job> {
+        if self.answered_at.len() == WINDOW {
+            self.answered_at.pop_front();
+        }
+        self.answered_at.push_back(now);
+        self.remove(id)
     }
 
     /// The submission, if an answer to it is expected.
@@ -155,22 +205,23 @@ impl Queue {
     /// `bucket` is no longer on its way here.
     pub(super) fn unpark(&mut self, bucket: BucketId) {
         let parked = self.parking.release(bucket);
-        self.ready.extend(parked.into_iter().filter(|id| self.entries.contains_key(id)));
+        self.make_ready(parked);
     }
 
     /// Takes out, in order, those that are ready to be sent and whose bucket is `elsewhere`.
     pub(super) fn take_strays(&mut self, elsewhere: impl Fn(BucketId) -> bool) -> Vec<Job> {
-        let strays = self.ready.iter().filter(|id| elsewhere(self.entries[id].job.bucket()));
-        Vec::from_iter(strays.copied()).into_iter().filter_map(|id| self.remove(id)).collect()
+        let mut strays = self.ready.ids();
+        strays.retain(|id| elsewhere(self.entries[id].job.bucket()));
+        strays.into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
     /// The same for single orders, from submissions whose payers have parted.
     pub(super) fn take_parts(&mut self, elsewhere: impl Fn(BucketId) -> bool) -> Vec<Job> {
         let part = |id| self.entries.get_mut(id)?.job.part(&elsewhere);
-        self.ready.iter().filter_map(part).collect()
+        self.ready.ids().iter().filter_map(part).collect()
     }
 
-    pub(super) fn remove(&mut self, id: u64) -> Option<Job> {
+    fn remove(&mut self, id: u64) -> Option<Job> {
         let entry = self.entries.remove(&id)?;
         self.alarms.remove(&(entry.alarm, id));
         if let Some(name) = entry.job.recall_name() {
@@ -180,7 +231,7 @@ impl Queue {
             self.submissions_sent -= 1;
             self.orders_sent -= entry.job.orders();
         } else {
-            self.ready.remove(&id);
+            self.ready.remove(entry.place);
         }
         Some(entry.job)
     }
@@ -201,7 +252,7 @@ impl Queue {
         let is_over = !entry.job.uncertain && (is_given_up || retry_after.is_none());
 
         if let Some(reason) = self.reason_to_pause(id, &error, now) {
-            self.ready.insert(id);
+            self.make_ready([id]);
             if self.throttle.as_ref().is_none_or(|throttle| throttle.paused_until <= now) {
                 let paused_until = now + jittered(retry_after.unwrap_or_default().max(LEAST_PAUSE));
                 let window = if is_about_leader { WINDOW } else { NARROW_WINDOW };
@@ -236,9 +287,9 @@ impl Queue {
     /// The stream is gone, and nothing is known of what was on it.
     pub(super) fn stream_lost(&mut self) {
         if self.awaits_answers() {
-            for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.is_sent) {
+            for entry in self.entries.values_mut().filter(|entry| entry.is_sent) {
                 (entry.is_sent, entry.job.uncertain) = (false, true);
-                self.ready.insert(id);
+                self.ready.insert(entry.place);
             }
         }
         (self.submissions_sent, self.orders_sent, self.throttle) = (0, 0, None);
@@ -247,7 +298,7 @@ impl Queue {
     /// No attempt can succeed, so there is no point in waiting for those that have had none.
     pub(super) fn refuse_all(&mut self, reason: &Error, now: Instant, reports: &mut Reports) {
         let is_certain = |id: &u64| !self.entries[id].job.uncertain;
-        for id in self.ready.iter().copied().filter(is_certain).collect::<Vec<_>>() {
+        for id in self.ready.ids().into_iter().filter(is_certain).collect::<Vec<_>>() {
             if let Some(job) = self.remove(id) {
                 job.fail(reason, now, reports);
             }
@@ -257,9 +308,11 @@ impl Queue {
     /// Lets time pass. `obstacle` is why nothing can be sent, if that is so.
     pub(super) fn tick(&mut self, now: Instant, obstacle: Option<&Error>, reports: &mut Reports) {
         if let Some((_, ids)) = self.benched.take_if(|(until, _)| *until <= now) {
-            self.ready.extend(ids.into_iter().filter(|id| self.entries.contains_key(id)));
+            self.make_ready(ids);
         }
-        self.ready.extend(self.parking.scouts(now, |id| self.entries.contains_key(id)));
+        let scouts = self.parking.scouts(now, |id| self.entries.contains_key(id));
+        self.make_ready(scouts);
+        self.answered_at.drain(..self.answered_at.partition_point(|&at| at + HORIZON < now));
         while let Some(&(_, id)) = self.alarms.first().filter(|(alarm, _)| *alarm <= now) {
             self.alarms.pop_first();
             let entry = self.entries.get_mut(&id).expect("an alarm has an entry");
@@ -294,67 +347,4 @@ pub(super) fn is_about_leader(error: &Error) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use kedge_api::Stage;
-    use kedge_ledger::{
-        Input, Order, Orders, PublicKey, Signature, Signed,
-        testing::{Setup, transfer},
-    };
-
-    use super::*;
-    use crate::Submission;
-
-    #[test]
-    fn submissions_that_waited_for_a_bucket_use_up_none_of_the_window() {
-        let Input::Orders(orders) = Setup::new(1, [1, 1]).build().pay(transfer(0, 0, 1, 1)) else {
-            unreachable!()
-        };
-        let (now, (sink, _events)) = (Instant::now(), tokio::sync::mpsc::unbounded_channel());
-        let submission =
-            Submission { tag: 0, orders, until: Stage::Final, give_up: None, deadline: now };
-        let job = Job::new(submission, sink, false);
-        let mut queue = Queue::default();
-        queue.push(job.clone(), now, &mut Reports::default());
-        for _ in 0..=WINDOW {
-            assert_eq!(queue.send(now).len(), 1);
-            queue.park(job.id, now, |_| false);
-            queue.unpark(job.bucket());
-        }
-    }
-
-    /// Sends four batches of one payer's, has the first refused with `refusal` and the next two for
-    /// the gap that it left, and tells which are sent after the pause, before any has sat out.
-    fn sent_after(refusal: Refusal) -> Vec<usize> {
-        let (mut queue, reports, now) = (Queue::default(), &mut Reports::default(), Instant::now());
-        let (mut ids, order) = (Vec::new(), |nonce| Order::Pay(transfer(0, nonce, 1, 1)));
-        for tag in 0..4 {
-            let body = Orders(vec![order(2 * tag), order(2 * tag + 1)]);
-            let orders = Signed { body, signer: PublicKey([0; 32]), signature: Signature([0; 64]) };
-            let (until, deadline) = (Stage::Final, now + 100 * SIT_OUT);
-            let submission = Submission { tag, orders, until, give_up: None, deadline };
-            let sink = tokio::sync::mpsc::unbounded_channel().0;
-            let job = Job::new(submission, sink, false);
-            ids.push(job.id);
-            queue.push(job, now, reports);
-            if tag == 2 {
-                assert_eq!(queue.send(now).len(), 3);
-            }
-        }
-        let gap = Refusal::NonceGap(order(0).id());
-        for (id, refusal) in ids.iter().copied().zip([refusal, gap, gap]) {
-            queue.failed(id, refusal.into(), now, reports);
-        }
-        queue.send(now + SIT_OUT / 2).iter().map(|it| ids.binary_search(&it.id).unwrap()).collect()
-    }
-
-    #[test]
-    fn batches_behind_one_that_found_no_room_keep_their_places() {
-        let full = Refusal::Overloaded { cause: Overload::BlockFull, retry_after: LEAST_PAUSE };
-        assert_eq!(sent_after(full), [0, 1, 2, 3]);
-    }
-
-    #[test]
-    fn batches_with_a_gap_of_their_own_hold_up_no_other() {
-        assert_eq!(sent_after(Refusal::NonceGap(transfer(0, 0, 1, 1).id())), [3]);
-    }
-}
+mod tests;

@@ -196,7 +196,7 @@ impl Route {
                     return self.strays.extend(self.queue.park(id, now, elsewhere));
                 }
                 self.queue.unpark(bucket);
-                let job = self.queue.remove(id).expect("it was expected");
+                let job = self.queue.answered(id, now).expect("it was expected");
                 if is_all_elsewhere {
                     return self.strays.push(job);
                 }
