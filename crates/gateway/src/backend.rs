@@ -15,6 +15,12 @@ pub trait Backend: Send + Sync + 'static {
     /// calls that are unanswered.
     fn ask(&self, calls: Vec<Call>);
 
+    /// How many more orders it should be given now. The rest wait in the gateway, where tokens take
+    /// turns. A node that refuses all orders still has room for them, so that it can say why.
+    fn room(&self) -> u64 {
+        u64::MAX
+    }
+
     /// How far this node's shard is final. A node that is in no shard leaves it at the default.
     fn finality(&self) -> watch::Receiver<Finality>;
 

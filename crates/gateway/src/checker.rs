@@ -4,15 +4,19 @@
 //! checked together. There is one thread, so a token's submissions reach the backend in the order
 //! given.
 //!
-//! - **Tokens take turns,** however many streams each has.
+//! - **Tokens take turns,** however many streams each has: the one that has had the fewest orders
+//!   checked goes next. Those of a [pushy](crate::conduct) token count four times.
+//! - **Nothing is handed on that the shard has no room for.** So whatever limits the shard, the queue
+//!   forms here, and its next free place does not go to whoever asks most often.
 //! - **A token that sends a flaw is checked apart,** a few at a time, and sits out ten times what its
 //!   flaws cost, because one bad signature makes its whole batch four times dearer.
 //! - **A token that has fallen far behind has all that it has waiting refused.** Refusing only its
 //!   newest would leave gaps in its nonces, and its turns would go to orders that cannot be taken.
-//! - **While the shard is refusing orders, they are refused unchecked.**
+//! - **While the shard is refusing all orders, they are refused unchecked.**
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap, VecDeque},
     io,
     sync::{
         Arc,
@@ -22,17 +26,24 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kedge_api::Grant;
 use kedge_ledger::{Genesis, Input, check_inputs};
 use kedge_service::{Overload, Refusal, Request};
 use parking_lot::Mutex;
 
-use crate::{Backend, Call, Responder, Strain, limits::CROWDED};
+use crate::{Backend, Call, Responder, Strain, conduct::Conduct, limits::CROWDED, tokens::Caller};
 
 /// The tokens share a batch of about this many orders. Larger ones are hardly cheaper, and keep their
 /// first waiting.
 const BATCH: usize = 512;
-/// The most that one turn takes from a token under suspicion.
-const SUSPECT_TURN: usize = 16;
+/// How many orders one turn takes. A token under suspicion gets only one turn in each batch.
+const TURN: usize = 16;
+/// What each order of a pushy token counts as.
+const PUSHY_COST: u64 = 4;
+/// How many orders a token can make up for, after waiting as a refusal told it to.
+const CREDIT: u64 = BATCH as u64;
+/// How often a shard that has no room is asked again.
+const ROOM_POLL: Duration = Duration::from_millis(1);
 /// After a batch that left nothing waiting, the thread pauses for this many times as long as it took.
 /// That is next to nothing while orders are few, and lets batches grow before a core is used up.
 const PAUSE: u32 = 3;
@@ -42,18 +53,22 @@ const PROBATION: usize = 1024;
 const PENALTY: u32 = 10;
 /// But no longer than this for one batch, whose time may have been the machine's fault.
 const MAX_PENALTY: Duration = Duration::from_millis(250);
-/// The most tokens with nothing waiting whose suspicion is remembered.
+/// The most tokens with nothing waiting whose suspicion is remembered, and whose turns are.
 const MAX_IDLE_SUSPECTS: usize = 1024;
+const MAX_IDLE_TOKENS: usize = 64;
 /// How long the shard's refusal is repeated for it. Then it is asked again, so that it can say when
 /// it has room, and can answer orders that it has already executed.
 const ECHO: Duration = Duration::from_millis(20);
-/// A token is far behind once more than a batch is waiting, and the oldest has for this long.
+/// A token is far behind once its oldest submission has waited this long, and either more than a
+/// batch is waiting or the shard has no room.
 const STALE: Duration = Duration::from_secs(1);
 
 pub(crate) type Submission = (Input, Responder);
 
 /// The queue needs no limit of its own, because each submission holds room among the orders.
-pub(crate) struct Checker(Sender<(u64, Vec<Submission>)>);
+pub(crate) struct Checker(Sender<Parcel>);
+
+type Parcel = (Grant, Arc<Conduct>, Vec<Submission>);
 
 impl Checker {
     /// Starts the thread, which ends when the checker is dropped.
@@ -64,17 +79,20 @@ impl Checker {
         max_wait: Duration,
     ) -> io::Result<Self> {
         let (sender, parcels) = channel();
-        let desk = Desk { genesis, backend, strain, queues: BTreeMap::new(), echo: Arc::default() };
+        let (queues, clock, echo) = Default::default();
+        let desk = Desk { genesis, backend, strain, queues, clock, echo };
         thread::Builder::new()
             .name("signatures".into())
             .spawn(move || desk.run(&parcels, max_wait))?;
         Ok(Self(sender))
     }
 
-    /// Queues `submissions` from the token with this id.
-    pub(crate) fn check(&self, token: u64, submissions: Vec<Submission>) {
+    /// Queues `submissions` from this caller.
+    pub(crate) fn check(&self, caller: &Caller, submissions: Vec<Submission>) {
+        let conduct = caller.usage.conduct.clone();
+        conduct.join_queue(submissions.len());
         // Without the thread, the responders are dropped, and so answer for themselves.
-        let _ = self.0.send((token, submissions));
+        let _ = self.0.send((caller.grant, conduct, submissions));
     }
 }
 
@@ -101,7 +119,9 @@ struct Desk {
     genesis: Arc<Genesis>,
     backend: Arc<dyn Backend>,
     strain: Arc<Strain>,
-    queues: BTreeMap<u64, Queue>,
+    queues: HashMap<Grant, Queue>,
+    /// Where a newcomer starts: [`CREDIT`] behind the most that any token was `served` before its turn.
+    clock: u64,
     echo: Arc<Echo>,
 }
 
@@ -109,55 +129,82 @@ struct Desk {
 #[derive(Default)]
 struct Queue {
     waiting: VecDeque<(Instant, Submission)>,
+    conduct: Arc<Conduct>,
+    /// What its turns have come to, in orders.
+    served: u64,
     /// How many more sound submissions it takes to be trusted again.
     probation: usize,
     resting_until: Option<Instant>,
 }
 
 impl Desk {
-    fn run(mut self, parcels: &Receiver<(u64, Vec<Submission>)>, max_wait: Duration) {
+    fn run(mut self, parcels: &Receiver<Parcel>, max_wait: Duration) {
         loop {
             let first = match parcels.recv_timeout(self.idle_time()) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 received => received.ok(),
             };
-            for (token, submissions) in first.into_iter().chain(parcels.try_iter()) {
-                self.queues.entry(token).or_default().add(Instant::now(), submissions);
-            }
+            let now = Instant::now();
+            first.into_iter().chain(parcels.try_iter()).for_each(|parcel| self.add(now, parcel));
             let began = Instant::now();
-            self.round();
+            self.round(began);
             thread::sleep((began.elapsed() * PAUSE).min(max_wait).min(self.idle_time()));
         }
+    }
+
+    fn add(&mut self, now: Instant, (token, conduct, submissions): Parcel) {
+        let queue = self.queues.entry(token).or_default();
+        (queue.conduct, queue.served) = (conduct, queue.served.max(self.clock));
+        queue.waiting.extend(submissions.into_iter().map(|it| (now, it)));
     }
 
     /// How long it is until some token is due a turn.
     fn idle_time(&self) -> Duration {
         let now = Instant::now();
         let waiting = self.queues.values().filter(|queue| !queue.waiting.is_empty());
-        waiting.map(|queue| queue.rest(now)).min().unwrap_or(Duration::MAX)
+        let rest = waiting.map(|queue| queue.rest(now)).min().unwrap_or(Duration::MAX);
+        if self.backend.room() == 0 { rest.max(ROOM_POLL) } else { rest }
     }
 
-    /// Gives one turn to each token that is due one.
-    fn round(&mut self) {
-        let now = Instant::now();
-        self.queues.values_mut().for_each(|queue| queue.shed(now));
+    /// Checks one batch, and a small one for each token under suspicion that gets a turn.
+    fn round(&mut self, now: Instant) {
+        let room = self.backend.room().min(BATCH as u64) as usize;
+        self.queues.values_mut().for_each(|queue| queue.shed(now, room));
+        self.take_turns(now, room).into_iter().for_each(|batch| self.check(batch));
+        let (clock, count) = (self.clock, self.queues.len());
+        self.queues.retain(|_, queue| {
+            !queue.waiting.is_empty()
+                || (queue.probation > 0 && count <= MAX_IDLE_SUSPECTS)
+                || (queue.served > clock && count <= MAX_IDLE_TOKENS)
+        });
+    }
+
+    /// The batches to check, of about `room` orders in all. The trusted tokens share the first.
+    fn take_turns(&mut self, now: Instant, mut room: usize) -> Vec<Vec<(Grant, Submission)>> {
         let is_due = |queue: &Queue| !queue.waiting.is_empty() && queue.rest(now).is_zero();
-        let share = BATCH.div_ceil(self.queues.values().filter(|it| is_due(it)).count().max(1));
-        let (mut trusted, mut suspect) = (Vec::new(), Vec::new());
-        for (&token, queue) in self.queues.iter_mut().filter(|(_, queue)| is_due(queue)) {
-            match queue.probation {
-                0 => trusted.extend(queue.take(share).map(|it| (token, it))),
-                _ => suspect.push(queue.take(SUSPECT_TURN).map(|it| (token, it)).collect()),
+        let mut due = Vec::from_iter(self.queues.iter_mut().filter(|(_, queue)| is_due(queue)));
+        let mut turns: BinaryHeap<_> =
+            due.iter().enumerate().map(|(nth, (_, queue))| Reverse((queue.served, nth))).collect();
+        let mut batches = vec![Vec::new()];
+        while room > 0
+            && let Some(Reverse((served, nth))) = turns.pop()
+        {
+            let (token, queue) = &mut due[nth];
+            self.clock = self.clock.max(served.saturating_sub(CREDIT));
+            let (orders, taken) = queue.take(now, TURN.min(room));
+            room = room.saturating_sub(orders);
+            let taken = taken.into_iter().map(|submission| (**token, submission));
+            if queue.probation > 0 {
+                batches.push(taken.collect());
+                continue;
             }
+            batches[0].extend(taken);
+            turns.extend(is_due(queue).then_some(Reverse((queue.served, nth))));
         }
-        self.check(trusted);
-        suspect.into_iter().for_each(|batch| self.check(batch));
-        let has_room = self.queues.len() <= MAX_IDLE_SUSPECTS;
-        self.queues
-            .retain(|_, queue| !queue.waiting.is_empty() || (queue.probation > 0 && has_room));
+        batches
     }
 
-    fn check(&mut self, batch: Vec<(u64, Submission)>) {
+    fn check(&mut self, batch: Vec<(Grant, Submission)>) {
         if let Some(refusal) = self.echo.refusal() {
             return batch.into_iter().for_each(|(_, (_, it))| it.answer(Err(refusal.into())));
         }
@@ -186,12 +233,11 @@ impl Desk {
 }
 
 impl Queue {
-    fn add(&mut self, now: Instant, submissions: Vec<Submission>) {
-        self.waiting.extend(submissions.into_iter().map(|it| (now, it)));
-    }
-
-    fn shed(&mut self, now: Instant) {
-        if self.waiting.len() > BATCH && self.waiting[0].0 + STALE < now {
+    fn shed(&mut self, now: Instant, room: usize) {
+        let is_stale = self.waiting.front().is_some_and(|&(since, _)| since + STALE < now);
+        if is_stale && (self.waiting.len() > BATCH || room == 0) {
+            self.conduct.note_refusal(now);
+            self.conduct.leave_queue(self.waiting.len());
             self.waiting.drain(..).for_each(|(_, (_, it))| it.answer(Err(CROWDED.into())));
         }
     }
@@ -200,15 +246,19 @@ impl Queue {
         self.resting_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
-    /// The first submissions, until they come to so many `orders`.
-    fn take(&mut self, mut orders: usize) -> impl Iterator<Item = Submission> {
-        std::iter::from_fn(move || {
-            let (_, submission) = self.waiting.pop_front_if(|_| orders > 0)?;
+    /// The first submissions, until they come to `wanted` orders, and how many orders that is.
+    fn take(&mut self, now: Instant, wanted: usize) -> (usize, Vec<Submission>) {
+        let (mut orders, mut taken) = (0, Vec::with_capacity(wanted));
+        while let Some((_, submission)) = self.waiting.pop_front_if(|_| orders < wanted) {
             let count =
                 if let Input::Orders(signed) = &submission.0 { signed.body.0.len() } else { 1 };
-            orders = orders.saturating_sub(count.max(1));
-            Some(submission)
-        })
+            orders += count.max(1);
+            taken.push(submission);
+        }
+        self.conduct.leave_queue(taken.len());
+        let cost = if self.conduct.is_pushy(now) { PUSHY_COST } else { 1 };
+        self.served = self.served.saturating_add(cost.saturating_mul(orders as u64));
+        (orders, taken)
     }
 }
 

@@ -3,7 +3,7 @@
 //! One task both reads and writes, so a client that stops reading is no longer read. Nor is one whose
 //! refusals are yet to be paid for, so sending again at once gains it nothing and costs the node little.
 
-use std::{mem, pin::pin, time::Duration};
+use std::{cell::LazyCell, mem, pin::pin, time::Duration};
 
 use futures_util::{
     FutureExt,
@@ -27,7 +27,7 @@ use tonic::Streaming;
 
 use crate::{
     Answered, Call, Gateway, Responder,
-    limits::{Breakoff, FULL, Outlet},
+    limits::{Breakoff, CROWDED, FULL, Outlet},
     tokens::Caller,
 };
 
@@ -143,12 +143,13 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn admit(&mut self, asks: proto::Asks) -> Result<(), Malformed> {
+    fn admit(&mut self, mut asks: proto::Asks) -> Result<(), Malformed> {
         let count = asks.submissions.len() + asks.encoded_submissions.len() + asks.deliveries.len();
         if count > MAX_ASKS {
             return Err(Malformed(format!("a message can ask at most {MAX_ASKS} things")));
         }
         self.await_height = self.await_height.max(Height(asks.await_height));
+        self.turn_away_excess(&mut asks);
         let mut submissions = Vec::new();
         let plain = asks.submissions.into_iter();
         let plain = plain.map(|it| (it.id, required(it.orders, "orders"), false));
@@ -156,23 +157,36 @@ impl<'a> Exchange<'a> {
         for (id, orders, is_encoded) in plain.chain(encoded) {
             match self.admit_orders(id, orders, is_encoded) {
                 Ok(submission) => submissions.push(submission),
-                Err(error) => self.reply(id, Kind::Failure(error.into())),
+                Err(error) => self.refuse(id, error.into()),
             }
         }
         if !submissions.is_empty() {
-            self.gateway.checker.check(self.caller.id, submissions);
+            self.gateway.checker.check(self.caller, submissions);
         }
         let mut calls = Vec::new();
         for proto::asks::Await { id, ticket } in asks.deliveries {
             match self.admit_delivery(id, ticket) {
                 Ok(call) => calls.push(call),
-                Err(error) => self.reply(id, Kind::Failure(error.into())),
+                Err(error) => self.refuse(id, error.into()),
             }
         }
         if !calls.is_empty() {
             self.gateway.backend.ask(calls);
         }
         Ok(())
+    }
+
+    /// Refuses the submissions that the token may not queue, without looking at their orders.
+    fn turn_away_excess(&mut self, asks: &mut proto::Asks) {
+        let (plain, encoded) = (&mut asks.submissions, &mut asks.encoded_submissions);
+        let now = Instant::now().into_std();
+        let allowed = self.caller.usage.conduct.allow(now, plain.len() + encoded.len());
+        let kept = allowed.min(plain.len());
+        let excess = plain.drain(kept..).map(|it| it.id);
+        let failure = LazyCell::new(|| proto::Failure::from(FULL));
+        for id in excess.chain(encoded.drain(allowed - kept..).map(|it| it.id)) {
+            self.refuse(id, failure.clone());
+        }
     }
 
     fn admit_orders(
@@ -184,9 +198,10 @@ impl<'a> Exchange<'a> {
         let signed = signed?;
         let (limits, orders) = (&self.caller.limits, signed.body.0.len().max(1));
         if self.orders + orders > limits.settings.orders_per_stream as usize {
+            self.caller.usage.conduct.note_refusal(Instant::now().into_std());
             return Err(FULL);
         }
-        let room = limits.orders.take(&self.caller.usage.holdings, orders)?;
+        let room = limits.take_orders(&self.caller.usage, orders)?;
         Ok((
             Input::Orders(signed),
             self.responder(Open { id, orders, deliveries: 0, is_encoded }).holding(room),
@@ -230,17 +245,18 @@ impl<'a> Exchange<'a> {
             Ok(Reply::Record(it)) => {
                 Kind::Delivery(proto::MaybeRecord { record: it.map(Into::into) })
             }
-            Ok(_) => Kind::Failure(Error::Unknown.into()),
-            Err(failure) => Kind::Failure(Error::from(failure).into()),
+            Ok(_) => return self.refuse(open.id, Error::Unknown.into()),
+            // It has waited a second already. Were a whole gateway's worth of these paid for, no
+            // stream would be read for another, and the shard would stand idle.
+            Err(Failure::Refused(CROWDED)) => Kind::Failure(FULL.into()),
+            Err(failure) => return self.refuse(open.id, Error::from(failure).into()),
         };
-        self.reply(open.id, kind);
+        self.items.push(Item { id: open.id, kind: Some(kind) });
     }
 
-    fn reply(&mut self, id: u64, kind: Kind) {
-        if matches!(kind, Kind::Failure(_)) {
-            self.debt += REFUSAL_COST;
-        }
-        self.items.push(Item { id, kind: Some(kind) });
+    fn refuse(&mut self, id: u64, failure: proto::Failure) {
+        self.debt += REFUSAL_COST;
+        self.items.push(Item { id, kind: Some(Kind::Failure(failure)) });
     }
 }
 

@@ -16,6 +16,7 @@
 mod backend;
 mod certificate;
 mod checker;
+mod conduct;
 mod connections;
 mod exchange;
 mod http;

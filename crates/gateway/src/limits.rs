@@ -19,6 +19,7 @@ use tonic::Status;
 
 use crate::{
     Strain,
+    conduct::Conduct,
     pace::{Pace, Turn},
     room::{Holdings, Lease, Room},
     tokens::Caller,
@@ -159,7 +160,7 @@ impl Tiers {
 pub(crate) struct Limits {
     pub(crate) settings: Settings,
     pub(crate) streams: Room,
-    pub(crate) orders: Room,
+    orders: Room,
     pub(crate) deliveries: Room,
     pub(crate) reads: Room,
     pub(crate) control: Room,
@@ -176,6 +177,7 @@ pub(crate) struct Limits {
 /// What one token is using of the [`Limits`].
 pub(crate) struct Usage {
     pub(crate) holdings: Holdings,
+    pub(crate) conduct: Arc<Conduct>,
     reads: Arc<Semaphore>,
     reading: Turn,
     /// Statuses queue apart, so that a token's reads do not delay its search for a leader.
@@ -185,9 +187,10 @@ pub(crate) struct Usage {
 
 impl Default for Usage {
     fn default() -> Self {
-        let (holdings, reading, searching, refusing) = Default::default();
+        let (holdings, conduct, reading, searching, refusing) = Default::default();
         Self {
             holdings,
+            conduct,
             reads: Arc::new(Semaphore::new(READS_PER_TOKEN)),
             reading,
             searching,
@@ -241,6 +244,12 @@ impl Limits {
             refusing,
             strain,
         }
+    }
+
+    /// Takes room for a submission of so many `orders`.
+    pub(crate) fn take_orders(&self, usage: &Usage, orders: usize) -> Result<Lease, Error> {
+        let lease = self.orders.take(&usage.holdings, orders);
+        lease.inspect_err(|_| usage.conduct.note_refusal(Instant::now()))
     }
 
     /// Waits for a call's turn. A read then counts among its token's until the permit is dropped.

@@ -1,6 +1,6 @@
 //! The `Node` service: this node's own answers.
 
-use std::{future::ready, pin::pin, sync::Arc};
+use std::{future::ready, pin::pin, sync::Arc, time::Instant};
 
 use futures_util::StreamExt;
 use kedge_api::{
@@ -19,7 +19,7 @@ use tonic::{Response, Status, Streaming};
 use crate::{
     Call, Gateway, Responder,
     exchange::Exchange,
-    limits::{Breakoff, Outlet, Replies},
+    limits::{Breakoff, FULL, Outlet, Replies},
     room::Lease,
     tokens::Caller,
 };
@@ -81,9 +81,12 @@ impl Node for Service {
                 self.0.backend.ask(vec![Call { request: Request::Submit(checked), responder }]);
                 return answer.await;
             }
+            if usage.conduct.allow(Instant::now(), 1) == 0 {
+                return Err(FULL);
+            }
             let (responder, answer) =
-                once(limits.orders.take(&usage.holdings, input.size().operations as usize)?);
-            self.0.checker.check(caller.id, vec![(input, responder)]);
+                once(limits.take_orders(usage, input.size().operations as usize)?);
+            self.0.checker.check(&caller, vec![(input, responder)]);
             answer.await
         };
         let reply = limits.pace_refusal(usage, submit.await).await?;

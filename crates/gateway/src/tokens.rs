@@ -35,8 +35,7 @@ struct Remembered {
 
 /// The holder of a good token.
 pub(crate) struct Caller {
-    pub(crate) id: u64,
-    scope: Scope,
+    pub(crate) grant: Grant,
     /// The limits of its tier, and its own part of them.
     pub(crate) limits: Arc<Limits>,
     pub(crate) usage: Usage,
@@ -64,8 +63,7 @@ impl Tokens {
         remembered.grants.insert(header.clone(), grant);
         let new = || {
             Arc::new(Caller {
-                id: grant.id,
-                scope: grant.scope,
+                grant,
                 limits: self.tiers.of(grant.scope).clone(),
                 usage: Usage::default(),
                 client: Client::new(self.network.clone(), &token),
@@ -113,20 +111,20 @@ impl Caller {
     pub(crate) fn ensure_not_revoked(&self) -> Result<(), Error> {
         self.network
             .roster()
-            .revocation(self.id)
+            .revocation(self.grant.id)
             .map_or(Ok(()), |_| Err(TokenError::Revoked.into()))
     }
 
     pub(crate) async fn until_revoked(&self) -> Error {
-        self.network.revocation(self.id).await;
+        self.network.revocation(self.grant.id).await;
         TokenError::Revoked.into()
     }
 
     pub(crate) fn is_reader(&self) -> bool {
-        self.scope == Scope::Read
+        self.grant.scope == Scope::Read
     }
 
     pub(crate) fn may(&self, scope: Scope) -> Result<(), Error> {
-        if self.scope >= scope { Ok(()) } else { Err(Error::Forbidden(scope)) }
+        if self.grant.scope >= scope { Ok(()) } else { Err(Error::Forbidden(scope)) }
     }
 }

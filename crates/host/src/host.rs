@@ -92,6 +92,10 @@ pub(crate) trait Role: Send {
     fn committed_generations(&self) -> [Generation; SEATS] {
         Default::default()
     }
+    /// How many more orders it can admit, if it admits any.
+    fn orders_left(&self) -> Option<u64> {
+        None
+    }
     /// Takes a later roster, if this role goes by what the node has heard.
     fn set_roster(&mut self, _evidence: &RosterEvidence) {}
     /// The newest roster in its own log, if it keeps one and that is of `edition` or later.
@@ -258,6 +262,12 @@ impl Host {
     /// an earlier one has been replaced for good, and may be this one.
     pub fn committed_generations(&self) -> [Generation; SEATS] {
         self.role.as_ref().map(|role| role.committed_generations()).unwrap_or_default()
+    }
+
+    /// How many more orders it can admit for now, so that the rest can wait instead of being refused.
+    /// It gives nothing if it is no shard's leader, or refuses them all.
+    pub fn orders_left(&self) -> Option<u64> {
+        self.role.as_ref()?.orders_left()
     }
 
     /// The next thing that the node must do.

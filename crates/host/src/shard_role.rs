@@ -260,6 +260,10 @@ impl Role for ShardRole {
         self.replica.rollback.is_halted()
     }
 
+    fn orders_left(&self) -> Option<u64> {
+        self.member.orders_left()
+    }
+
     fn is_safe_to_stop(&self) -> bool {
         self.replica.committee.is_safe_to_stop()
     }

@@ -63,6 +63,10 @@ impl Backend for Door {
         self.inbox.push_calls(calls);
     }
 
+    fn room(&self) -> u64 {
+        self.inbox.room()
+    }
+
     fn finality(&self) -> watch::Receiver<Finality> {
         self.finality.subscribe()
     }
@@ -243,6 +247,7 @@ impl Boot {
                 self.host.handle(now, Event::Vitals(vitals));
             }
             self.host.advance(now);
+            driver.door.inbox.set_room(&driver.arrivals, self.host.orders_left());
             if let Some(halt) = self.carry_out(driver, now.moment)? {
                 return Ok(Some(halt));
             }

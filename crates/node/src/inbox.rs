@@ -9,10 +9,11 @@
 //! stall the core.
 
 use std::{
+    cell::Cell,
     iter,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc::{Receiver, Sender, channel},
     },
     time::Instant,
@@ -32,6 +33,9 @@ const BATCH_SHARE: usize = 256;
 /// This many orders under one signature count as one call. Were all that a custodian has sent taken
 /// in one batch, it would go through every later step together, while the other steps stood idle.
 const ORDERS_LIKE_A_CALL: u64 = 16;
+/// The most orders that wait for the core. It takes them as they came, so more are better left in the
+/// gateway, where tokens take turns. It is two of the largest batches.
+const WAITING_ORDERS: u64 = 8192;
 /// What an event is counted as beyond its encoding, so that tiny ones are bounded too.
 const EVENT_BYTES: usize = 512;
 
@@ -46,6 +50,9 @@ pub(crate) struct Inbox {
     done: Sender<Done>,
     peers: [PeerQueue; TRAFFIC.len()],
     calls: Sender<Call>,
+    /// How many orders have ever been pushed, and how many may be.
+    orders_pushed: AtomicU64,
+    orders_allowed: AtomicU64,
     queue_bytes: u32,
     closed: AtomicBool,
     core: Unparker,
@@ -61,21 +68,37 @@ pub(crate) struct Arrivals {
     done: Receiver<Done>,
     peers: Vec<Receiver<(Event, OwnedSemaphorePermit)>>,
     calls: Receiver<Call>,
+    orders_taken: Cell<u64>,
     parker: Parker,
 }
 
 /// An inbox with room for `queue_bytes` of each kind of traffic.
 pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
     let (done, calls) = (channel(), channel());
-    let mut arrivals =
-        Arrivals { done: done.1, peers: Vec::new(), calls: calls.1, parker: Parker::new() };
+    let mut arrivals = Arrivals {
+        done: done.1,
+        peers: Vec::new(),
+        calls: calls.1,
+        orders_taken: Cell::new(0),
+        parker: Parker::new(),
+    };
     let peers = TRAFFIC.map(|_| {
         let (events, receiver) = channel();
         arrivals.peers.push(receiver);
         PeerQueue { events, room: Arc::new(Semaphore::new(queue_bytes as usize)) }
     });
     let (closed, core) = (AtomicBool::new(false), arrivals.parker.unparker().clone());
-    (Arc::new(Inbox { done: done.0, peers, calls: calls.0, queue_bytes, closed, core }), arrivals)
+    let inbox = Inbox {
+        done: done.0,
+        peers,
+        calls: calls.0,
+        orders_pushed: 0.into(),
+        orders_allowed: WAITING_ORDERS.into(),
+        queue_bytes,
+        closed,
+        core,
+    };
+    (Arc::new(inbox), arrivals)
 }
 
 impl Inbox {
@@ -101,8 +124,21 @@ impl Inbox {
     }
 
     pub(crate) fn push_calls(&self, calls: Vec<Call>) {
+        self.orders_pushed.fetch_add(calls.iter().map(orders_in).sum(), Ordering::Relaxed);
         calls.into_iter().for_each(|call| drop(self.calls.send(call)));
         self.core.unpark();
+    }
+
+    /// How many more orders the host will have room for, once it has taken those that wait.
+    pub(crate) fn room(&self) -> u64 {
+        let allowed = self.orders_allowed.load(Ordering::Relaxed);
+        allowed.saturating_sub(self.orders_pushed.load(Ordering::Relaxed))
+    }
+
+    /// The host has handled all that was taken from `arrivals`, and can admit so many more orders.
+    pub(crate) fn set_room(&self, arrivals: &Arrivals, orders_left: Option<u64>) {
+        let room = orders_left.unwrap_or(u64::MAX).min(WAITING_ORDERS);
+        self.orders_allowed.store(arrivals.orders_taken.get() + room, Ordering::Relaxed);
     }
 
     /// Asks the core to end.
@@ -120,11 +156,17 @@ impl Input {
     /// How much of its queue's share it takes up.
     pub(crate) fn weight(&self) -> usize {
         match self {
-            Self::Call(Call { request: Request::Submit(input), .. }) => {
-                input.as_ref().size().operations.div_ceil(ORDERS_LIKE_A_CALL) as usize
-            }
-            _ => 1,
+            Self::Call(call) => orders_in(call).div_ceil(ORDERS_LIKE_A_CALL).max(1) as usize,
+            Self::Event(_) => 1,
         }
+    }
+}
+
+fn orders_in(call: &Call) -> u64 {
+    let Request::Submit(input) = &call.request else { return 0 };
+    match input.as_ref() {
+        kedge_ledger::Input::Orders(signed) => signed.body.0.len() as u64,
+        other => other.size().operations,
     }
 }
 
@@ -135,7 +177,9 @@ impl Arrivals {
         let peers = self.peers.iter().flat_map(|queue| queue.try_iter().take(BATCH_SHARE));
         let mut taken = 0;
         let calls = iter::from_fn(move || {
-            let call = Input::Call((taken < BATCH_SHARE).then(|| self.calls.try_recv().ok())??);
+            let call = (taken < BATCH_SHARE).then(|| self.calls.try_recv().ok())??;
+            self.orders_taken.update(|orders| orders + orders_in(&call));
+            let call = Input::Call(call);
             taken += call.weight();
             Some(call)
         });

@@ -360,6 +360,12 @@ impl Member {
         self.leader.as_ref()?.obstacle()
     }
 
+    /// How many more orders it can admit for now. It gives nothing if it would refuse them all, for
+    /// a reason that waiting a moment will not cure.
+    pub fn orders_left(&self) -> Option<u64> {
+        self.leader.as_ref()?.orders_left(&self.context)
+    }
+
     /// How often things have happened.
     pub fn counters(&self) -> &Counters {
         &self.context.counters

@@ -1,5 +1,6 @@
+use kedge_api::{MODEST_WINDOW, Scope};
 use kedge_ledger::testing::{Fixture, Setup, transfer};
-use kedge_service::{Failure, Finality};
+use kedge_service::{Failure, Finality, Reply};
 use tokio::sync::{mpsc, watch};
 
 use super::*;
@@ -7,13 +8,17 @@ use crate::Answered;
 
 const BUSY: Refusal = Refusal::Overloaded { cause: Overload::Unanchored, retry_after: ECHO };
 
-/// Keeps what it is asked.
+/// Keeps what it is asked, and has room for so many calls in all, if it says.
 #[derive(Default)]
-struct Shard(Mutex<Vec<Call>>);
+struct Shard(Mutex<Vec<Call>>, Mutex<Option<usize>>);
 
 impl Backend for Shard {
     fn ask(&self, calls: Vec<Call>) {
         self.0.lock().extend(calls);
+    }
+
+    fn room(&self) -> u64 {
+        self.1.lock().map_or(u64::MAX, |most| (most - self.0.lock().len()) as u64)
     }
 
     fn finality(&self) -> watch::Receiver<Finality> {
@@ -29,7 +34,7 @@ struct Rig {
     ledger: Fixture,
     shard: Arc<Shard>,
     desk: Desk,
-    /// When submissions arrive. It starts far ahead, so that none goes stale by accident.
+    conducts: [Arc<Conduct>; 9],
     time: Instant,
     way_back: mpsc::UnboundedSender<Answered>,
     answers: mpsc::UnboundedReceiver<Answered>,
@@ -39,11 +44,10 @@ impl Rig {
     fn new() -> Self {
         let (ledger, shard) = (Setup::new(1, [1, 1]).build(), Arc::<Shard>::default());
         let (genesis, backend) = (Arc::new(ledger.genesis.clone()), shard.clone());
-        let (strain, queues, echo) = Default::default();
-        let desk = Desk { genesis, backend, strain, queues, echo };
+        let (strain, queues, clock, echo, conducts) = Default::default();
+        let desk = Desk { genesis, backend, strain, queues, clock, echo };
         let (way_back, answers) = mpsc::unbounded_channel();
-        let time = Instant::now() + Duration::from_secs(3600);
-        Self { ledger, shard, desk, time, way_back, answers }
+        Self { ledger, shard, desk, conducts, time: Instant::now(), way_back, answers }
     }
 
     fn queue(&mut self, token: u64, count: usize, is_forged: bool) {
@@ -53,16 +57,74 @@ impl Rig {
         signed.signature.0[32] ^= u8::from(is_forged);
         let submission =
             |_| (Input::Orders(signed.clone()), Responder::new(token, self.way_back.clone()));
-        self.desk
-            .queues
-            .entry(token)
-            .or_default()
-            .add(self.time, (0..count).map(submission).collect());
+        let conduct = self.conducts[token as usize].clone();
+        conduct.join_queue(count);
+        self.desk.add(self.time, (grant(token), conduct, (0..count).map(submission).collect()));
+    }
+
+    fn round(&mut self) {
+        self.desk.round(self.time);
     }
 
     fn waiting(&self, token: u64) -> usize {
-        self.desk.queues.get(&token).map_or(0, |queue| queue.waiting.len())
+        self.desk.queues.get(&grant(token)).map_or(0, |queue| queue.waiting.len())
     }
+
+    /// How many orders of each token get into ten blocks of 2,000, in five seconds. At every tick,
+    /// each sends what `sends` gives for the token and the number that it has unanswered.
+    fn storm(mut self, sends: impl Fn(u64, usize) -> usize) -> [usize; 9] {
+        let mut admitted = [0; 9];
+        *self.shard.1.lock() = Some(2000);
+        for tick in 1..=50 {
+            for token in 0..9 {
+                let count = sends(token, self.waiting(token));
+                let allowed = self.conducts[token as usize].allow(self.time, count);
+                self.queue(token, allowed, false);
+            }
+            (0..5).for_each(|_| self.round());
+            self.time += Duration::from_millis(100);
+            if tick % 5 == 0 {
+                let block = std::mem::take(&mut *self.shard.0.lock());
+                assert_eq!(block.len(), 2000, "no place in a block goes unused");
+                block.into_iter().for_each(|it| it.responder.answer(Ok(Reply::Orders(Vec::new()))));
+            }
+            while let Ok((token, answer)) = self.answers.try_recv() {
+                admitted[token as usize] += usize::from(answer.is_ok());
+            }
+        }
+        admitted
+    }
+}
+
+fn grant(id: u64) -> Grant {
+    Grant { id, scope: Scope::Pay }
+}
+
+#[test]
+fn tokens_that_back_off_share_a_full_shard_equally_however_much_each_keeps_waiting() {
+    let admitted =
+        Rig::new().storm(|token, waiting| MODEST_WINDOW / (1 + token as usize % 4) - waiting);
+    let (least, most) = (admitted.iter().min().unwrap(), admitted.iter().max().unwrap());
+    assert!(most - least <= 10 * TURN, "{admitted:?}");
+}
+
+#[test]
+fn a_token_that_backs_off_is_admitted_more_than_any_that_does_not_and_none_is_starved() {
+    let sends = |token, waiting| if token == 0 { MODEST_WINDOW - waiting } else { 1024 };
+    let [polite, rude @ ..] = Rig::new().storm(sends);
+    assert!(rude.iter().all(|&it| (polite / 4..polite / 2).contains(&it)), "{polite} and {rude:?}");
+}
+
+#[test]
+fn while_the_shard_has_no_room_nothing_is_checked_and_after_a_second_all_is_refused() {
+    let mut rig = Rig::new();
+    *rig.shard.1.lock() = Some(0);
+    rig.queue(1, 1, true);
+    rig.round();
+    assert!(rig.answers.is_empty());
+    rig.time += 2 * STALE;
+    rig.round();
+    assert!(matches!(rig.answers.try_recv(), Ok((1, Err(Failure::Refused(CROWDED))))));
 }
 
 #[test]
@@ -70,20 +132,20 @@ fn a_token_that_came_last_is_checked_in_the_next_batch() {
     let mut rig = Rig::new();
     rig.queue(1, 10 * BATCH, false);
     rig.queue(2, 10, false);
-    rig.desk.round();
-    assert_eq!((rig.waiting(1), rig.waiting(2)), (10 * BATCH - BATCH / 2, 0));
-    assert_eq!(rig.shard.0.lock().len(), BATCH / 2 + 10);
+    rig.round();
+    assert_eq!((rig.waiting(1), rig.waiting(2)), (9 * BATCH + 10, 0));
+    assert_eq!(rig.shard.0.lock().len(), BATCH);
 }
 
 #[test]
 fn a_token_that_is_far_behind_has_all_its_orders_refused_and_no_other_has() {
     let mut rig = Rig::new();
-    rig.queue(1, 2 * BATCH, false);
-    rig.time = Instant::now() - 2 * STALE;
     rig.queue(2, 2 * BATCH, false);
     rig.queue(3, 10, false);
-    rig.desk.round();
-    assert_eq!([1, 2, 3].map(|token| rig.waiting(token)), [2 * BATCH - BATCH / 2, 0, 0]);
+    rig.time += 2 * STALE;
+    rig.queue(1, 2 * BATCH, false);
+    rig.round();
+    assert_eq!([1, 2, 3].map(|token| rig.waiting(token)), [BATCH + 10, 0, 0]);
     let refused = Vec::from_iter(std::iter::from_fn(|| rig.answers.try_recv().ok()));
     assert_eq!(refused.len(), 2 * BATCH);
     assert!(refused.iter().all(|it| matches!(it, (2, Err(Failure::Refused(CROWDED))))));
@@ -92,16 +154,17 @@ fn a_token_that_is_far_behind_has_all_its_orders_refused_and_no_other_has() {
 #[test]
 fn a_forger_sits_out_and_then_gets_small_turns_while_others_go_on() {
     let mut rig = Rig::new();
-    rig.queue(1, BATCH, true);
+    rig.queue(1, 2 * BATCH, true);
     rig.queue(2, 3, false);
-    rig.desk.round();
-    assert!(rig.desk.queues[&1].resting_until.is_some() && !rig.desk.queues.contains_key(&2));
+    rig.round();
+    let resting = [1, 2].map(|it| rig.desk.queues.get(&grant(it)).and_then(|it| it.resting_until));
+    assert!(matches!(resting, [Some(_), None]));
 
-    for (rest, taken) in [(Duration::from_secs(3600), 0), (Duration::ZERO, SUSPECT_TURN)] {
-        rig.desk.queues.entry(1).or_default().resting_until = Some(Instant::now() + rest);
+    for (rest, taken) in [(Duration::from_secs(3600), 0), (Duration::ZERO, TURN)] {
+        rig.desk.queues.entry(grant(1)).or_default().resting_until = Some(rig.time + rest);
         rig.queue(2, 3, false);
-        rig.desk.round();
-        assert_eq!(rig.waiting(1), BATCH / 2 - taken);
+        rig.round();
+        assert_eq!(rig.waiting(1), BATCH + 3 - taken);
     }
     assert_eq!(rig.shard.0.lock().len(), 9);
 }
@@ -110,18 +173,18 @@ fn a_forger_sits_out_and_then_gets_small_turns_while_others_go_on() {
 fn while_the_shard_refuses_nothing_is_checked_and_afterwards_it_is_asked_again() {
     let mut rig = Rig::new();
     rig.queue(1, 1, false);
-    rig.desk.round();
+    rig.round();
     rig.shard.0.lock().remove(0).responder.answer(Err(BUSY.into()));
     let heard_at = |rig: &Rig, time| rig.desk.echo.0.lock().as_mut().unwrap().1 = time;
 
     heard_at(&rig, Instant::now() + Duration::from_secs(3600));
     rig.queue(2, 1, true);
-    rig.desk.round();
+    rig.round();
     let refusals = [(); 2].map(|()| rig.answers.try_recv().unwrap().1.unwrap_err());
     assert_eq!(refusals, [Failure::Refused(BUSY); 2]);
 
     heard_at(&rig, Instant::now() - ECHO);
     rig.queue(2, 1, false);
-    rig.desk.round();
+    rig.round();
     assert_eq!(rig.shard.0.lock().len(), 1);
 }

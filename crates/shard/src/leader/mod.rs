@@ -211,6 +211,13 @@ impl Leader {
         self.room.obstacle()
     }
 
+    pub(crate) fn orders_left(&self, context: &Context) -> Option<u64> {
+        let in_block = self.room.orders_left(context, self.admission.drafted())?;
+        let most_pending = context.settings.limits.pending_orders.max(1);
+        let in_queue = most_pending.saturating_sub(self.admission.pending());
+        self.has_majority.then_some(in_block.min(in_queue))
+    }
+
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
         let limits = &context.settings.limits;
         self.room.gauge(context, gauges);

@@ -136,6 +136,19 @@ impl Room {
         Ok(())
     }
 
+    /// How many more orders [`admits`](Self::admits) would let in, if they are small. It gives nothing
+    /// while there is an obstacle, which unlike a full block may last for any length of time.
+    pub(crate) fn orders_left(&self, context: &Context, drafted: Size) -> Option<u64> {
+        let block =
+            context.genesis.limits.block().operations.saturating_sub(self.credits.operations);
+        let mut most =
+            self.orders_share(context).operations.min(block).min(provable(context).max(1));
+        if self.provers_starved {
+            most = most.min(context.settings.limits.starved_orders);
+        }
+        self.obstacle.is_none().then(|| most.saturating_sub((self.orders + drafted).operations))
+    }
+
     /// Whether credits of `size` fit. They are already owed, so only the block and the disks limit them.
     pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
         !self.lacks_disk()
