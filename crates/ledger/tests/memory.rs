@@ -37,6 +37,13 @@ fn an_account_that_is_numbered_in_sequence_takes_little_more_than_itself_and_two
     assert!(bytes <= 135, "{bytes}");
 }
 
+/// The target's 625,000 accounts are 153 to a bucket in a ledger of one shard.
+#[test]
+fn a_bucket_that_is_just_past_a_power_of_two_does_not_take_room_for_the_next() {
+    let bytes = cost(1, 0..625_000);
+    assert!(bytes <= 135, "{bytes}");
+}
+
 #[test]
 fn an_account_with_a_random_number_takes_a_few_hundred_bytes() {
     for shards in [1, SHARDS] {

@@ -182,10 +182,11 @@ fn reader(near: &[Hash], far: &Sparse, level: u8) -> impl Fn(Position) -> Hash {
     move |index| near.get(index as usize).copied().unwrap_or_else(|| far.get(level, index))
 }
 
-/// Room is kept to powers of two, so that an array is never larger than its level of a full tree.
+/// Room grows by an eighth at most, and an array is never larger than its level of a full tree.
 fn lengthen(nodes: &mut Vec<Hash>, length: usize) {
     if nodes.len() < length {
-        nodes.reserve_exact(length.next_power_of_two() - nodes.len());
+        let step = length.next_power_of_two().div_ceil(16);
+        nodes.reserve_exact(length.next_multiple_of(step) - nodes.len());
         nodes.resize(length, Hash::EMPTY);
     }
 }
