@@ -80,6 +80,9 @@ pub struct DiskSettings {
     /// Bytes of log between checkpoints. A restart replays about this much, and twice as much is
     /// kept in memory for members that lag.
     pub checkpoint_log_bytes: u64,
+    /// A checkpoint is also made after this long, once a quarter of those bytes have been written. So
+    /// a lighter load keeps no more seconds of log in memory than a heavy one.
+    pub checkpoint_ms: u32,
     /// With less than this free, a member is short of disk. It gives up the lead, and a committee
     /// with fewer than three members that have room takes no new work. The reserve is for the old.
     pub reserve_bytes: u64,
@@ -99,6 +102,7 @@ impl Default for DiskSettings {
     fn default() -> Self {
         Self {
             checkpoint_log_bytes: 16 << 20,
+            checkpoint_ms: 30_000,
             reserve_bytes: 512 << 20,
             upkeep_ms: 1000,
             answer_bytes: 2 << 20,

@@ -7,7 +7,7 @@ use kedge_ledger::Seat;
 use kedge_store::{Checkpoints, Result};
 
 use super::{Checkpoint, DiskOutcome};
-use crate::{Lane, effect::Outlet, history::History};
+use crate::{DiskSettings, Lane, effect::Outlet, history::History};
 
 /// The newest, and one to fall back on. The log reaches back to the older.
 pub(super) const KEPT: usize = 2;
@@ -16,11 +16,35 @@ const ENTRY_BYTES: usize = 64;
 /// How often a checkpoint is asked for while one is due and none has come.
 const REMINDER: Duration = Duration::from_millis(500);
 
+/// When the next checkpoint is due.
+struct Due {
+    /// How much more log there may be before it is.
+    bytes_left: u64,
+    /// From this time on, it is due even with `spare_bytes` left.
+    at: Moment,
+    spare_bytes: u64,
+}
+
+impl Due {
+    /// After so many fifths of the usual interval.
+    fn after(settings: DiskSettings, fifths: u32, now: Moment) -> Self {
+        let skipped = u64::from(5u32.saturating_sub(fifths));
+        let bytes = settings.checkpoint_log_bytes;
+        let bytes_left = bytes.saturating_sub((bytes / 5).saturating_mul(skipped));
+        let time =
+            Duration::from_millis((settings.checkpoint_ms / 5).into()).saturating_mul(fifths);
+        Self { bytes_left, at: now + time, spare_bytes: (bytes_left / 4).saturating_mul(3) }
+    }
+
+    fn has_come(&self, now: Moment) -> bool {
+        self.bytes_left <= if now >= self.at { self.spare_bytes } else { 0 }
+    }
+}
+
 pub(super) struct Checkpointer {
     checkpoints: Arc<Checkpoints>,
-    interval_bytes: u64,
-    /// How much more log there may be before the next is due.
-    bytes_left: u64,
+    settings: DiskSettings,
+    next: Due,
     /// The entries that are committed and not yet applied, with what each will count for.
     unapplied: VecDeque<(LogIndex, u64)>,
     ask_at: Moment,
@@ -30,14 +54,17 @@ pub(super) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub(super) fn new(checkpoints: Arc<Checkpoints>, interval_bytes: u64, seat: Seat) -> Self {
-        // Seats start out of step, so that a majority is never busy with checkpoints at once.
-        let bytes_left =
-            interval_bytes.saturating_sub((interval_bytes / 5).saturating_mul(seat.get()));
+    pub(super) fn new(
+        checkpoints: Arc<Checkpoints>,
+        settings: DiskSettings,
+        seat: Seat,
+        now: Moment,
+    ) -> Self {
         Self {
             checkpoints,
-            interval_bytes,
-            bytes_left,
+            settings,
+            // Seats start out of step, so that a majority is never busy with checkpoints at once.
+            next: Due::after(settings, 5u32.saturating_sub(seat.get() as u32), now),
             unapplied: VecDeque::new(),
             ask_at: Moment::default(),
             pending: None,
@@ -54,18 +81,18 @@ impl Checkpointer {
     /// restart, the whole log is committed long before that.
     pub(super) fn handle_applied(&mut self, through: LogIndex) {
         while let Some((_, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= through) {
-            self.bytes_left = self.bytes_left.saturating_sub(bytes);
+            self.next.bytes_left = self.next.bytes_left.saturating_sub(bytes);
         }
     }
 
     /// Has another made as soon as can be, because the last one is lost or too old for a colleague.
     pub(super) fn hurry(&mut self) {
-        self.bytes_left = 0;
+        self.next.bytes_left = 0;
     }
 
     /// Whether the member should be asked for a checkpoint now.
     pub(super) fn wants_one(&mut self, now: Moment) -> bool {
-        let wanted = self.bytes_left == 0
+        let wanted = self.next.has_come(now)
             && self.pending.is_none()
             && !self.is_writing
             && now >= self.ask_at;
@@ -75,8 +102,8 @@ impl Checkpointer {
         wanted
     }
 
-    pub(super) fn take(&mut self, checkpoint: Checkpoint) {
-        self.bytes_left = self.interval_bytes;
+    pub(super) fn take(&mut self, checkpoint: Checkpoint, now: Moment) {
+        self.next = Due::after(self.settings, 5, now);
         self.pending = Some(checkpoint);
     }
 
@@ -100,5 +127,24 @@ impl Checkpointer {
 
     pub(super) fn finish(&mut self) {
         self.is_writing = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many seconds a checkpoint is due, if so many KiB are written in each.
+    fn due_after(kib: u64) -> Option<u64> {
+        let mut due = Due::after(DiskSettings::default(), 5, Moment::default());
+        (1..=3600).find(|&second| {
+            due.bytes_left = due.bytes_left.saturating_sub(kib << 10);
+            due.has_come(Moment(Duration::from_secs(second)))
+        })
+    }
+
+    #[test]
+    fn a_light_load_is_checkpointed_by_time_but_a_trickle_is_not() {
+        assert_eq!([4096, 200, 16, 0].map(due_after), [Some(4), Some(30), Some(256), None]);
     }
 }

@@ -180,11 +180,7 @@ impl Replica {
             lookout: Lookout::new(seat, Arc::new(Roster::origin(&kind.genesis))),
             succession: Succession::new(seat, settings.leadership),
             archivist: Archivist::new((kind.clone(), seat), stores, settings.disk, top),
-            checkpointer: Checkpointer::new(
-                checkpoints.clone(),
-                settings.disk.checkpoint_log_bytes,
-                seat,
-            ),
+            checkpointer: Checkpointer::new(checkpoints.clone(), settings.disk, seat, now.moment),
             kind,
             seat,
             checkpoints,
@@ -216,7 +212,7 @@ impl Replica {
     }
 
     pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.checkpointer.take(checkpoint);
+        self.checkpointer.take(checkpoint, self.now);
     }
 
     pub(crate) fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
