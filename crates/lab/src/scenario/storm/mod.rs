@@ -32,7 +32,7 @@ const POLITE: f64 = 0.5;
 /// Capacity is the most that is offered while the p99 from due to final stays within this.
 const WITHIN_MS: f64 = 2000.0;
 /// How many steps the search for it takes, each a second long and this much higher than the last.
-const RAMP: (u32, f64) = (36, 1.1);
+const RAMP: (u32, f64) = (44, 1.1);
 /// When the storm begins. Those before it are the calm that it is compared with.
 const CALM_S: f64 = 6.0;
 /// How long the ledger has to be back to normal, and how long it is then watched.
@@ -42,6 +42,13 @@ const AFTERMATH_S: f64 = 4.0;
 const STORMERS: u64 = 8;
 /// The threads of the rude clients.
 const RUDE_THREADS: usize = 8;
+/// How much of the capacity must become final during the storm.
+const THROUGH_PERCENT: f64 = 85.0;
+/// One payer offers so many capacities, for half as long as the storm. Others behind the same client
+/// offer so many, and must be acknowledged within this.
+const BACKLOG: f64 = 2.0;
+const BYSTANDERS: f64 = 0.05;
+const BYSTANDER_MS: f64 = 1000.0;
 /// The limits on pending and unanchored work should keep a member far below this.
 const MEMORY_MB: f64 = 1000.0;
 
@@ -98,7 +105,12 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let payments = run.payments();
     let polite = payments.only(|row| row.payment.payer.get() <= size.accounts);
     let final_rate = payments.rate(|row| row.final_us, storm.clone());
-    report.at_least("final during the storm", 100.0 * final_rate / capacity, 80.0, "% of capacity");
+    let through = 100.0 * final_rate / capacity;
+    report.at_least("final during the storm", through, THROUGH_PERCENT, "% of capacity");
+    let during = polite.due(storm.clone());
+    let rude = payments.only(|row| row.payment.payer.get() > size.accounts).admitted_percent();
+    report.at_least("polite payments admitted, against rude", during.admitted_percent(), rude, "%");
+    let backlog = backlog(&size, &mut report).await?;
     let memory = |seconds| run.samples.peak(seconds, member_memory);
     report.at_most("memory of the largest member", memory(0.0..f64::INFINITY), MEMORY_MB, "MB");
     report.at_most("elections", run.samples.elections() as f64, 0.0, "");
@@ -108,19 +120,14 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
     let is_normal = |at: &f64| p99(*at..aftermath.end) <= WITHIN_MS;
     let normal = (0..=RECOVERY_S as u32).map(|it| storm.end + f64::from(it)).find(is_normal);
     let [refusals, polls] = [&tally.refusals, &tally.polls].map(|it| it.load(Relaxed));
-    let during = polite.due(storm.clone());
     let admitted = during.only(Row::was_applied);
     report.note(format!(
-        "capacity {capacity:.0}/s; offered {:.0}/s; final {final_rate:.0}/s; {:.1} cores besides proofs",
-        STORM * capacity, cores(&run, storm.clone())
+        "capacity {capacity:.0}/s; offered {:.0}/s; acknowledged {:.0}/s; final {final_rate:.0}/s; {:.1} cores besides proofs",
+        STORM * capacity, payments.rate(|row| row.acked_us, storm.clone()), cores(&run, storm.clone())
     ));
+    report.note(format!("rude clients: {refusals} refusals, {polls} polls answered"));
     report.note(format!(
-        "rude clients: {:.0}% admitted, {refusals} refusals, {polls} polls answered",
-        payments.only(|row| row.payment.payer.get() > size.accounts).admitted_percent()
-    ));
-    report.note(format!(
-        "polite clients in the storm: {:.0}% admitted, p99 acknowledged {:.0} ms, final {:.0} ms",
-        during.admitted_percent(),
+        "polite clients in the storm: p99 acknowledged {:.0} ms, final {:.0} ms",
         admitted.ack().p99(),
         admitted.finality().p99(),
     ));
@@ -136,8 +143,24 @@ pub(super) async fn play(flags: &Flags) -> Result<Report> {
         Series::by_due("due to final", &polite.only(Row::was_applied), |it| it.finality().p99()),
     ];
     report.plot.panels[1].title = "p99 wait of polite clients, ms";
-    report.runs.extend(ramp.into_iter().chain([run]));
+    report.runs.extend(ramp.into_iter().chain([run, backlog]));
     Ok(report)
+}
+
+/// One payer overloads the shard, through the same client as everybody else. Nobody gives up.
+async fn backlog(size: &Size, report: &mut Report) -> Result<Run> {
+    let start = CALM_S / 2.0;
+    let (burst, until) = (start..start + size.seconds / BACKLOG, start + size.seconds);
+    let hot = Load::workload(size, Workload::HotPayer, BACKLOG * size.rate, None, burst)?;
+    let payer = hot.payments().first().context("the hot payer makes no payments")?.payer;
+    let others = Load::workload(size, Workload::Peak, BYSTANDERS * size.rate, None, 0.0..until)?;
+    let run = Run::new("backlog", size, &hot.and(others), async |_| Ok(())).await?;
+    let payments = run.payments().due(start..until);
+    let [hot, others] = [true, false]
+        .map(|is_hot| payments.only(|row| (row.payment.payer == payer) == is_hot).ack().p99());
+    let what = format!("others' p99 to acknowledged, beside one payer's {hot:.0} ms");
+    report.at_most(what, others, BYSTANDER_MS, "ms");
+    Ok(run)
 }
 
 /// How many cores the nodes kept busy within these seconds, not counting proofs.
