@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
+mod budget;
 mod effect;
 mod history;
 mod host;
@@ -29,6 +30,7 @@ mod shard_role;
 mod stopping;
 mod verifying;
 
+pub use budget::{host_budget, process_budget};
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
 pub use host::{Host, Identity, OpenError, Origin, Storage};
 pub use job::{Done, Job, Lane};

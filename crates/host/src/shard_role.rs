@@ -17,6 +17,7 @@ use crate::{
     history::{History, Reading, Search},
     host::Role,
     job::Outcome,
+    process_budget,
     replica::{
         Applied, Checkpoint, Kind, Landmark, Loaded, Notice, Presence, Queries, Reads, Rebuild,
         Record, Replica,
@@ -39,7 +40,7 @@ pub(crate) struct ShardRole {
     reads: Reads<Read>,
     queries: Queries,
     history: Arc<History>,
-    retention_blocks: u64,
+    settings: Settings,
 }
 
 impl ShardRole {
@@ -69,9 +70,9 @@ impl ShardRole {
                 Chain::origin(state)
             }
         };
-        let Settings { block, proof, limits, disk, .. } = *settings;
-        let settings = kedge_shard::Settings { block, proof, limits };
-        let mut member = Member::new(genesis, (shard, seat), key, settings, chain);
+        let Settings { block, proof, limits, .. } = *settings;
+        let own = kedge_shard::Settings { block, proof, limits };
+        let mut member = Member::new(genesis, (shard, seat), key, own, chain);
         member.set_checked_before(replica.checked.kept());
         Ok(Self {
             history: replica.history(),
@@ -79,7 +80,7 @@ impl ShardRole {
             replica,
             member,
             reads: Reads::default(),
-            retention_blocks: disk.retention_blocks,
+            settings: settings.clone(),
         })
     }
 
@@ -96,8 +97,9 @@ impl ShardRole {
                 if !self.replica.committee.is_short_of_disk() {
                     self.replica.checked.keep(outlet, self.member.flawless());
                 }
-                if self.retention_blocks > 0 {
-                    self.replica.release(self.member.chain().prunable(self.retention_blocks).0);
+                let kept = self.settings.disk.retention_blocks;
+                if kept > 0 {
+                    self.replica.release(self.member.chain().prunable(kept).0);
                 }
             }
             Notice::Install(Loaded::Shard(chain)) => {
@@ -299,6 +301,8 @@ impl Role for ShardRole {
         status.sealed = chain.sealed();
         (status.anchored, status.main_height) = (finality.height, finality.main_height);
         status.counters.merge(self.member.counters());
+        let budget = process_budget(&self.settings, chain.footprint());
+        status.counters.add(Counter::ProcessBudgetBytes, budget);
         self.member.gauge(&mut status.gauges);
         self.reads.gauge(&mut status.gauges);
         self.queries.report(status);

@@ -103,6 +103,8 @@ pub enum Counter {
     PiecesNotStaged,
     /// Pieces left out because no block could hold them.
     PiecesTooLarge,
+    /// The most memory that a shard's member should have resident, in bytes, by the load so far.
+    ProcessBudgetBytes,
     /// The process's processor time, in microseconds.
     ProcessCpuUs,
     /// The process's resident memory now, in bytes.

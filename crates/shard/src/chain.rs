@@ -11,9 +11,9 @@ use std::{
 
 use kedge_committee::{Moment, Position, Seating};
 use kedge_ledger::{
-    Account, AccountId, Accounts, Anchor, Block, Books, BucketId, Channel, Checked, Closed,
-    Evidence, Executor, Flaws, Genesis, Header, Height, LeftOut, Move, Piece, Record, Sealed,
-    ShardId, Size, Staging, State, Trees, Witness,
+    Account, AccountId, Accounts, Anchor, BUCKETS, Block, Books, BucketId, Channel, Checked,
+    Closed, Evidence, Executor, Flaws, Genesis, Header, Height, LeftOut, Move, Piece, Record,
+    Sealed, ShardId, Size, Staging, State, Trees, Witness,
 };
 use kedge_service::{Counter, Finality, Refusal};
 
@@ -41,6 +41,18 @@ pub struct Chain {
     outbox: Outbox,
     departed: Departed,
     checkpointing: Checkpointing,
+    /// The most records that `recent` has held at once.
+    most_records: u64,
+}
+
+/// What a member's memory grows with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// The accounts that it holds, and those that are on their way in.
+    pub accounts: u64,
+    /// The most orders and credits that it has had in memory at once. An allocator is slow to give
+    /// back what they took.
+    pub operations: u64,
 }
 
 /// One block is hashed at a time.
@@ -151,6 +163,16 @@ impl Chain {
         }
     }
 
+    /// What its memory grows with.
+    pub fn footprint(&self) -> Footprint {
+        let held =
+            BucketId::first(BUCKETS).map(|it| u64::from(self.executor.closed().population(it)));
+        Footprint {
+            accounts: held.sum::<u64>().saturating_add(self.staged_capacity()),
+            operations: self.most_records.saturating_add(self.open_size().operations),
+        }
+    }
+
     /// A copy for a query to work on. There is none while a block is being hashed.
     pub fn view(&self) -> Option<View> {
         let sealed = |it: &Recent| SealedBlock { block: it.block.clone(), anchor: it.anchor() };
@@ -191,6 +213,7 @@ impl Chain {
             outbox,
             departed,
             checkpointing: Checkpointing::new(trees.summary().height, seal),
+            most_records: 0,
             hashing: Hashing::Idle(Box::new(trees)),
             executor,
         }
@@ -258,6 +281,8 @@ impl Chain {
             bytes,
             directory,
         });
+        let records = self.recent.iter().map(|it| it.block.records.len() as u64).sum();
+        self.most_records = self.most_records.max(records);
     }
 
     /// Lets go of the anchored blocks that the archive now has.

@@ -62,7 +62,7 @@ mod view;
 
 pub use action::{Action, Recall};
 pub use backlog::{CheckJob, CheckedEntries};
-pub use chain::Chain;
+pub use chain::{Chain, Footprint};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use entry::Entry;
 pub use flawless::Flawless;

@@ -126,6 +126,11 @@ impl Collector for Reading {
                 "Memory in use.",
                 status.counters.get(Counter::ProcessResidentBytes),
             ),
+            (
+                "kedge_memory_budget_bytes",
+                "The most memory that a shard's member should use, by its load so far. Other nodes give 0.",
+                status.counters.get(Counter::ProcessBudgetBytes),
+            ),
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use kedge_ledger::NodeId;
 use kedge_load::Outcome;
+use kedge_service::Counter;
 
 use super::{
     Calm, Fault, Flags, Load, Report, Run, Sample, Size, Stage, failover::SAME,
@@ -112,6 +113,12 @@ fn levels_off(report: &mut Report, cause: Cause, run: &Run, calm: &Calm, trouble
             "ms",
         );
     }
+    let of_budget = |it: &Sample| {
+        let budget = it.status.as_ref()?.counters.get(Counter::ProcessBudgetBytes);
+        (budget > 0).then(|| 100.0 * it.usage.memory_mb * 1e6 / budget as f64)
+    };
+    let fullest = run.samples.peak(0.0..f64::INFINITY, of_budget);
+    report.at_most("memory of the fullest member", fullest, 100.0, "% of its budget");
     report.note(format!("memory in the calm run's halves: {:.1?} MB", peaks(calm.memory())));
 }
 

@@ -62,6 +62,12 @@ impl World {
         self.report_syncs(node)
     }
 
+    /// Frees all that `node` has in memory, and does nothing else. The run cannot go on.
+    #[cfg(test)]
+    pub(crate) fn drop_process(&mut self, node: NodeId) {
+        self.machine(node).process = None;
+    }
+
     /// Whether `node`, which has just started, did so from a colleague's checkpoint. One of its own
     /// can be past the false entry too, and then holds what came of it.
     pub(crate) fn has_left_false_entry(&self, node: NodeId) -> bool {

@@ -1,0 +1,55 @@
+//! How much memory a shard's member should need. `docs/limits.md` explains each term.
+
+use kedge_shard::Footprint;
+
+use crate::Settings;
+
+/// An account that is numbered in sequence and its hashes, and the copy that a checkpoint holds.
+const ACCOUNT_BYTES: u64 = 130 + 60;
+/// An order or a credit whose block is not yet archived: its input, record and entry in the log, its
+/// part of the witness, and the copies that are made to prove it.
+const OPERATION_BYTES: u64 = 1500;
+/// The tables that have a line for each bucket.
+const TABLE_BYTES: u64 = 8 << 20;
+/// Code, stacks, and the buffers of connections.
+const PROCESS_BYTES: u64 = 24 << 20;
+/// What the allocator may keep beyond what is in use.
+const ALLOCATOR_PERCENT: u64 = 25;
+
+/// The most that a member's host should have allocated.
+pub fn host_budget(settings: &Settings, footprint: Footprint) -> u64 {
+    sum([
+        TABLE_BYTES,
+        footprint.accounts.saturating_mul(ACCOUNT_BYTES),
+        footprint.operations.saturating_mul(OPERATION_BYTES),
+        settings.disk.checkpoint_log_bytes.saturating_mul(2),
+    ])
+}
+
+/// The most that its process should have resident.
+pub fn process_budget(settings: &Settings, footprint: Footprint) -> u64 {
+    // One memtable fills while the last is being flushed.
+    let memtables = settings.store.index_memtable_bytes.saturating_mul(2);
+    let heap = sum([host_budget(settings, footprint), memtables, settings.store.index_cache_bytes]);
+    sum([heap, (heap / 100).saturating_mul(ALLOCATOR_PERCENT), PROCESS_BYTES])
+}
+
+fn sum<const N: usize>(terms: [u64; N]) -> u64 {
+    terms.into_iter().fold(0, u64::saturating_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn at_the_target_the_budget_is_within_400_mb_until_the_shard_refuses_orders() {
+        let settings = Settings::default();
+        let longest_ms =
+            settings.limits.unanchored_ms + settings.proof.cpu_ms + settings.block.interval_ms;
+        // Three in ten of 3,125 payments a second are also credits.
+        let operations = 3125 * 13 / 10 * u64::from(longest_ms) / 1000;
+        let budget = process_budget(&settings, Footprint { accounts: 625_000, operations });
+        assert!(budget <= 400_000_000, "{budget}");
+    }
+}
