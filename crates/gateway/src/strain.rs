@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The checks may wait for one part in this many of the time.
-const TOLERATED: u32 = 10;
+const TOLERATED: u32 = 30;
 /// How much they may wait at once beyond that, as the time that it takes to be forgotten.
 const GRACE: Duration = Duration::from_millis(500);
 /// The longest that strain is remembered. It spans the pauses in which a shard refuses everything.
@@ -65,7 +65,7 @@ mod tests {
 
     #[test]
     fn short_waits_are_never_a_strain_and_long_ones_are_within_a_second() {
-        assert!(!is_felt(9, 3600, Duration::ZERO));
+        assert!(!is_felt(3, 3600, Duration::ZERO));
         assert!(is_felt(20, 1, Duration::ZERO));
     }
 

@@ -21,6 +21,9 @@ use crate::{Action, Chain, Recall, chain::Lookup, context::Context, settings::mi
 
 /// When to try again if too many orders are pending. They are usually gone in milliseconds.
 const QUEUE_RETRY: Duration = millis(50);
+/// With so many orders pending, and the oldest in the log for this long, more would only lengthen the
+/// queue. They are better left in the gateway, where tokens take turns.
+const CONGESTED: (u64, Duration) = (8192, millis(250));
 
 /// A client that waits for an entry to be applied.
 struct Waiter {
@@ -63,7 +66,7 @@ enum Novelty {
 pub(crate) struct Admission {
     early: Early,
     drafts: VecDeque<Draft>,
-    proposed: VecDeque<(LogIndex, Vec<Waiter>)>,
+    proposed: VecDeque<(LogIndex, Moment, Vec<Waiter>)>,
     /// Orders and openings that waiters have asked about.
     pending: usize,
     /// The next nonce of each payer who has orders that are drafted or proposed.
@@ -99,6 +102,13 @@ impl Admission {
         self.pending as u64
     }
 
+    /// How many more it should be given for now.
+    pub(crate) fn orders_left(&self, context: &Context) -> u64 {
+        let is_slow = self.proposed.front().is_some_and(|it| context.now.since(it.1) > CONGESTED.1);
+        let most = context.settings.limits.pending_orders.max(1);
+        if is_slow { most.min(CONGESTED.0) } else { most }.saturating_sub(self.pending())
+    }
+
     /// Whether any of those are in the log.
     pub(crate) fn has_proposed(&self) -> bool {
         !self.proposed.is_empty()
@@ -120,6 +130,7 @@ impl Admission {
 
     pub(crate) fn propose(
         &mut self,
+        now: Moment,
         room: &mut Room,
         busy: impl Fn(&[Checked]) -> Vec<Busy>,
         log: &mut Log,
@@ -128,7 +139,7 @@ impl Admission {
             match log.propose_piece(busy(&inputs), inputs) {
                 Ok(index) => {
                     room.add_orders(size);
-                    self.proposed.push_back((index, waiters));
+                    self.proposed.push_back((index, now, waiters));
                 }
                 Err(inputs) => return self.drafts.push_front(Draft { inputs, size, waiters }),
             }
@@ -141,7 +152,8 @@ impl Admission {
 
     pub(crate) fn acknowledge(&mut self, context: &mut Context, chain: &Chain) {
         let applied = chain.applied().index;
-        while let Some((_, waiters)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+        while let Some((.., waiters)) = self.proposed.pop_front_if(|(index, ..)| *index <= applied)
+        {
             for waiter in waiters {
                 self.pending -= waiter.asked.len();
                 self.release(&waiter.reserved);
@@ -151,7 +163,7 @@ impl Admission {
     }
 
     pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
-        for waiter in self.proposed.into_iter().flat_map(|(_, waiters)| waiters) {
+        for waiter in self.proposed.into_iter().flat_map(|(.., waiters)| waiters) {
             context.counters.count(Counter::SubmissionsUnknown);
             context.fail(waiter.id, Failure::Unknown);
         }
@@ -285,7 +297,7 @@ impl Admission {
     fn wait(&mut self, waiter: Waiter) {
         self.pending += waiter.asked.len();
         let drafted = self.drafts.back_mut().map(|draft| &mut draft.waiters);
-        let last = drafted.or(self.proposed.back_mut().map(|(_, waiters)| waiters));
+        let last = drafted.or(self.proposed.back_mut().map(|(.., waiters)| waiters));
         last.expect("what is pending is in a draft or a proposal").push(waiter);
     }
 

@@ -14,6 +14,7 @@ mod inbox;
 mod room;
 mod rounds;
 mod stagger;
+mod throttle;
 mod turns;
 
 use std::time::Duration;
@@ -23,9 +24,17 @@ use kedge_ledger::{Busy, Checked, Input, MAJORITY, Piece, Seat, Timestamp};
 use kedge_service::{Counter, Gauges, Overload, Refusal, RequestId};
 
 use self::{
-    admission::Admission, anchoring::Anchoring, arrivals::Arrivals, channels::Channels,
-    deliveries::Deliveries, departures::Departures, inbox::Inbox, room::Room, rounds::Rounds,
+    admission::Admission,
+    anchoring::Anchoring,
+    arrivals::Arrivals,
+    channels::Channels,
+    deliveries::Deliveries,
+    departures::Departures,
+    inbox::Inbox,
+    room::Room,
+    rounds::Rounds,
     stagger::Stagger,
+    throttle::{Proving, Throttle, Unanchored},
 };
 pub(crate) use self::{copies::Copies, homes::Homes, turns::Turns};
 use crate::{
@@ -70,6 +79,7 @@ pub(crate) struct Leader {
     room: Room,
     rounds: Rounds,
     stagger: Stagger,
+    throttle: Throttle,
     pub(crate) turns: Turns,
     pub(crate) anchoring: Anchoring,
     pub(crate) inbox: Inbox,
@@ -98,6 +108,7 @@ impl Leader {
                 context.settings.block.group_commit_us.into(),
             )),
             stagger: Stagger::new(context.now, context.shard, interval),
+            throttle: Throttle::default(),
             turns: Turns::new(context, chain),
             anchoring: Anchoring::new(context, chain),
             inbox: Inbox::new(context, chain),
@@ -128,7 +139,11 @@ impl Leader {
             Ok(Input::Move(order)) => {
                 self.departures.submit(context, chain, id, order.clone(), input)
             }
-            _ => self.admission.submit(context, chain, &self.room, id, input),
+            _ => {
+                let before = self.admission.pending();
+                self.admission.submit(context, chain, &self.room, id, input);
+                self.throttle.spend(self.admission.pending().saturating_sub(before));
+            }
         }
     }
 
@@ -156,7 +171,10 @@ impl Leader {
         self.deliveries.advance(context, chain);
         self.anchoring.advance(context, chain, prover, log);
         let lacks_disk = log.committee.lacks_disk(context.now);
-        self.room.look_around(context, chain, self.turns.are_starved(context), lacks_disk);
+        let proving = self.turns.proving(context);
+        self.room.look_around(context, chain, proving == Proving::Starved, lacks_disk);
+        let (floor, open) = (context.settings.limits.starved_orders, self.room.operations());
+        self.throttle.advance(context.now, proving, floor, || unanchored(context, chain, open));
         let drafted = self.admission.drafted();
         let is_round = self.rounds.is_due(context.now, log.committee.committed());
         if is_round {
@@ -185,7 +203,7 @@ impl Leader {
             let busy = self.channels.busy(context, chain);
             let busy =
                 |it: &[Checked]| busy.iter().copied().chain(self.homes.busy(chain, it)).collect();
-            self.admission.propose(&mut self.room, busy, log);
+            self.admission.propose(context.now, &mut self.room, busy, log);
         }
         self.admission.expire(context);
         if sealing && let Some(index) = log.propose(Entry::Seal) {
@@ -203,7 +221,7 @@ impl Leader {
 
     /// The times that must be kept to the millisecond. Some may be past.
     pub(crate) fn deadlines(&self, context: &Context) -> impl Iterator<Item = Moment> {
-        let own = [self.next_seal, self.rounds.next];
+        let own = [self.next_seal, self.rounds.next].into_iter().chain(self.throttle.deadline());
         self.admission.deadline(context).into_iter().chain(self.arrivals.deadlines()).chain(own)
     }
 
@@ -213,9 +231,8 @@ impl Leader {
 
     pub(crate) fn orders_left(&self, context: &Context) -> Option<u64> {
         let in_block = self.room.orders_left(context, self.admission.drafted())?;
-        let most_pending = context.settings.limits.pending_orders.max(1);
-        let in_queue = most_pending.saturating_sub(self.admission.pending());
-        self.has_majority.then_some(in_block.min(in_queue))
+        let left = in_block.min(self.admission.orders_left(context)).min(self.throttle.allowance());
+        self.has_majority.then_some(left)
     }
 
     pub(crate) fn gauge(&self, context: &Context, chain: &Chain, gauges: &mut Gauges) {
@@ -281,4 +298,12 @@ impl Leader {
             && (chain.unanchored().len() as u64) < context.settings.limits.unanchored_blocks.max(1)
             && self.turns.has_free_prover(context, followers)
     }
+}
+
+/// The orders in the blocks that are being proved, and the `open` ones behind them.
+fn unanchored(context: &Context, chain: &Chain, open: u64) -> Unanchored {
+    let sealed = chain.unanchored().map(|it| it.block.records.len() as u64).sum::<u64>();
+    let first_seal = chain.unanchored().next().map_or(context.now, |it| it.sealed_at);
+    let since = Moment(first_seal.0.saturating_sub(millis(context.settings.block.interval_ms)));
+    Unanchored { orders: sealed.saturating_add(open), since }
 }

@@ -25,6 +25,7 @@ use self::{
     replace::SILENCE,
     turn::{Task, Turn},
 };
+use super::throttle::Proving;
 use crate::{Chain, context::Context, prover::Prover, pulses::Pulses, settings::millis};
 
 /// The longest that a new leader waits to hear who proves the blocks that it inherits.
@@ -175,13 +176,22 @@ impl Turns {
     }
 
     /// Whether provers are short of processor time. One alone may just have a bad machine.
-    pub(crate) fn are_starved(&self, context: &Context) -> bool {
+    pub(crate) fn proving(&self, context: &Context) -> Proving {
         let lag = millis(context.settings.limits.prover_lag_ms);
-        let is_late = |task: &&Task| {
-            task.busy_prover().is_some()
-                && context.now.since(task.assigned_at) > task.cost + task.cost.max(lag)
+        let are_late = |margin: &dyn Fn(Duration) -> Duration| {
+            let is_late = |task: &&Task| {
+                task.busy_prover().is_some()
+                    && context.now.since(task.assigned_at) > task.cost + margin(task.cost.max(lag))
+            };
+            self.tasks().filter(is_late).count() >= 2
         };
-        self.tasks().filter(is_late).count() >= 2
+        if !are_late(&|lag| lag * (SLOW_PERCENT - 100) / 100) {
+            Proving::Prompt
+        } else if are_late(&|lag| lag) {
+            Proving::Starved
+        } else {
+            Proving::Slow
+        }
     }
 
     /// How long after a block of this cost the next may be sealed. Were dear blocks sealed whenever a
