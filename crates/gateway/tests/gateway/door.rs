@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use kedge_api::{
-    HEARTBEAT, MAX_REQUEST_BYTES,
+    HEARTBEAT, MAX_REQUEST_BYTES, MODEST_WINDOW,
     proto::{self, answers::item::Kind, ledger_client::LedgerClient, node_client::NodeClient},
 };
 use kedge_client::*;
@@ -196,6 +196,23 @@ async fn past_a_limit_a_request_is_refused_and_room_comes_back_with_answers() {
     assert_eq!(first.errors(3).await, [None, None, None]);
     first.send(four(0).into_iter().skip(1)).await;
     assert_eq!(first.errors(3).await, [None, None, None]);
+}
+
+#[tokio::test]
+async fn what_a_token_sends_beyond_a_modest_window_after_a_refusal_is_not_even_parsed() {
+    let rig = Rig::with(Settings { orders_per_stream: 0, ..Settings::default() });
+    let mut exchange = Exchange::open(&rig).await.unwrap();
+    // The refusal is remembered for a second, which a busy machine can let pass.
+    for _ in 0..10 {
+        exchange.send([(&rig.signed(transfer(0, 0, 2, 1))).into()]).await;
+        exchange.send(vec![proto::SignedOrders::default(); MODEST_WINDOW + 5]).await;
+        let errors = exchange.errors(1 + MODEST_WINDOW + 5).await;
+        match errors.iter().filter(|it| is_full(it)).count() {
+            1 => {}
+            full => return assert_eq!(full, 1 + 5),
+        }
+    }
+    panic!("all were parsed, and found to be malformed");
 }
 
 #[tokio::test]

@@ -464,3 +464,21 @@ in_both_modes!(
     a_lone_payment_waits_for_its_proof_and_little_else,
     receipts_flow_again_soon_after_the_leader_at_either_end_is_lost,
 );
+
+#[test]
+fn a_leader_tells_its_gateway_exactly_when_the_block_has_no_more_room() -> Check {
+    let mut story = Story::new(Mode::Whole, 2, |plan| {
+        plan.settings.proof.cpu_us_per_transfer = 1000;
+        plan.settings.limits.transfer_proof_ms = 5;
+    })?;
+    // An idle shard seals its first payment at once.
+    story.pay(1)?;
+    story.run.run_for(GAP)?;
+    let leader = story.leader();
+    for left in (0..=5).rev() {
+        assert_eq!(story.run.world.orders_left(leader), Some(left));
+        assert_eq!(story.pay(1)?.is_some(), left > 0);
+    }
+    assert_eq!(story.run.world.orders_left(story.followers()[0]), None);
+    Ok(())
+}

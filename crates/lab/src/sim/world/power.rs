@@ -62,6 +62,12 @@ impl World {
         self.report_syncs(node)
     }
 
+    /// What `node` would tell its gateway.
+    #[cfg(test)]
+    pub(crate) fn orders_left(&mut self, node: NodeId) -> Option<u64> {
+        self.machine(node).running().host.orders_left()
+    }
+
     /// Frees all that `node` has in memory, and does nothing else. The run cannot go on.
     #[cfg(test)]
     pub(crate) fn drop_process(&mut self, node: NodeId) {
