@@ -121,6 +121,11 @@ fn execute(genesis: &Genesis, segments: &mut [Segment], honest: &Header) -> Opti
     let (_, prior) = restate(first, first.books.clone(), &first.accounts, |_| true)?;
     let (mut block, mut state) = (OpenBlock::after(&first.books), None);
     for segment in segments {
+        // Accounts that hold more than the earlier segments left in the shard could be debited past
+        // its total. No header follows from that, so the false segments go under the honest one.
+        if total_of(&segment.witness.accounts) > u128::from(block.books().balances) {
+            return Some(*honest);
+        }
         block.begin_segment();
         state = Some(execute_segment(genesis, &mut block, segment)?);
     }
@@ -183,10 +188,11 @@ fn by_bucket(accounts: &Listed) -> impl Iterator<Item = &Listed> {
 
 /// What a total that includes the `old` accounts becomes with the `new` ones.
 fn adjusted(total: Amount, old: &Listed, new: &Listed) -> Option<Amount> {
-    let sum = |all: &Listed| -> u128 {
-        all.iter().filter_map(|it| it.1).map(|it| u128::from(it.balance)).sum()
-    };
-    (u128::from(total) + sum(new)).checked_sub(sum(old))?.try_into().ok().map(Amount)
+    (u128::from(total) + total_of(new)).checked_sub(total_of(old))?.try_into().ok().map(Amount)
+}
+
+fn total_of(accounts: &Listed) -> u128 {
+    accounts.iter().filter_map(|it| it.1).map(|it| u128::from(it.balance)).sum()
 }
 
 impl Accounts for Believed<'_> {
