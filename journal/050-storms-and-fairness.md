@@ -26,7 +26,7 @@ tokens that had been refused and come back got 2,100 orders, against 2,600. A to
 ## Backing off must pay
 
 After a refusal a token may have 2,048 submissions waiting, for a second. The rest are refused before their orders are parsed, with a failure
-that is built once for the message. The protobuf frame is still decoded, because each refusal needs its id. A token that runs into this gets
+that is built once for the message. The protobuf message around them is still decoded, because each refusal needs its id. A token that runs into this gets
 a quarter of the others' share.
 
 | option | why, or why not |
@@ -42,7 +42,7 @@ Orders that are refused for having waited a second are no longer paid for in tim
 
 Lines alone would not do, since the wait was mostly behind what had been sent already. So the window is what the shard answered in the last half second.
 We weighed a window that adapts only after a refusal, which would be refused again and again, and one that follows the least latency, which creeps
-upwards behind a standing queue. In the test, a second payer waits under 0.9 s behind a backlog that is answered at 2,400 a second.
+upwards behind a standing queue. In the test, a second payer waits under 0.9 s behind a backlog that is answered at 2,400 a second. With the old window it waits 6.84 s.
 
 ## A rate, once provers have starved
 
@@ -54,7 +54,7 @@ Reads give way when checks of signatures wait a thirtieth of the time, where it 
 
 ## What was measured
 
-Only on a machine whose load average was 65 to 146 on 32 cores, with builds for development. Proofs took two to five times their cost even
+Only on a machine whose load average was 65 to 170 on 32 cores, with builds for development. Proofs took two to five times their cost even
 before the storm, so **these runs say nothing about the share of capacity that gets through,** and the throttle's constants are reasoned, not tuned.
 
 | `kedge-lab scenario storm` | load | polite admitted | rude | final | others' p99 beside one payer's |
@@ -63,6 +63,7 @@ before the storm, so **these runs say nothing about the share of capacity that g
 | capacity 21,669, no throttle yet² | 89 | 16% | 49% | 61% | no backlog formed |
 | `--rate 21669`² | 146 | 61% | 2% | 15% | 1,329 ms, beside 11,241 |
 | `--rate 21669` | 67 | 40% | 19% | 65% | no backlog formed |
+| `--rate 21669`, in segments² | 169 | 42% | 8% | 31% | 536 ms, beside 975 |
 
 ¹ `--rate 4000 --proof-ms 100 --cores 12 --set proof.cpu_us_per_transfer=100 --set limits.transfer_proof_ms=200`
 ² The lead changed during the run, which the rude clients do not follow.

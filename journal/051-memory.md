@@ -35,7 +35,7 @@ keeps its own peak.
 |---|---|
 | Read old entries from the disk, for members that lag | It would save 30 MB, for a second path through Raft's storage. |
 | Cut the log in memory at the newest checkpoint | It would save 17 MB, and a member that is two seconds behind would often need a whole checkpoint. |
-| Smaller buffers for the index | They would save up to 35 MB, for more compaction on the busiest shards. |
+| Smaller memtables for the index | They would save up to 25 MB, for more compaction on the busiest shards. |
 
 ## The allocator
 
@@ -48,14 +48,26 @@ Four followers of one ledger each ran with another, by `LD_PRELOAD`, before thes
 
 ## It ends
 
-LONGRUN
+After these changes, with a block a second and the main shard paused for 7 s in every 15, these were the peaks so far, in MB:
+
+| minutes | 5 | 10 | 13 | 20 | 30 | 37 |
+|---|--:|--:|--:|--:|--:|--:|
+| glibc, the largest of four members | 251 | 363 | 364 | 369 | 380 | 385 |
+| mimalloc 2.0, one follower | 269 | 306 | 306 | 306 | 318 | 320 |
+| the binary's own mimalloc, with huge pages, the largest of five | 331 | 354 | 359 | | | |
+
+glibc was still creeping by a megabyte a minute. mimalloc gives memory back: that follower held 257 MB after 10 minutes, and 264 after 37.
+The last row is what ships. It came late, so **it has been watched for only 13 minutes.**
+
+Our first budget for those runs was 341 to 348 MB, and both glibc and huge pages went over it. It now allows 32 MiB more for huge pages, which makes it 374 for the last row.
+To keep the target within 400 MB, the index's cache is 8 MiB, where these runs had 16. We did not measure what that costs readers of old history.
 
 ## What is left
 
 - The 400 MB are for a steady 3,125 a second. When the machine starved the provers and a client sent its whole backlog at once, the old leader reached 616 MB.
   The budget rises with such blocks, and only `limits.unanchored_bytes` bounds them.
 - `dear-proofs` compares a ledger's first minute with its second, while the index's buffers are still filling. With two shards at its load for each, and cheap proofs,
-  the halves were 105 and 114 MB. That meets the target with little to spare.
+  the halves were 105 and 114 MB. With huge pages they were 157 and 168. Both meet the target, with little to spare.
 
 ## Wrong guesses
 

@@ -11,8 +11,8 @@ const ACCOUNT_BYTES: u64 = 130 + 60;
 const OPERATION_BYTES: u64 = 1500;
 /// The tables that have a line for each bucket.
 const TABLE_BYTES: u64 = 8 << 20;
-/// Code, stacks, and the buffers of connections.
-const PROCESS_BYTES: u64 = 24 << 20;
+/// Code, stacks, the buffers of connections, and the unused parts of huge pages.
+const PROCESS_BYTES: u64 = 56 << 20;
 /// What the allocator may keep beyond what is in use.
 const ALLOCATOR_PERCENT: u64 = 25;
 

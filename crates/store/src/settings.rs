@@ -46,7 +46,7 @@ impl Default for Settings {
             archive_segment_heights: 4096,
             archive_open_files: 16,
             archive_unsynced_bytes: MIB,
-            index_cache_bytes: 16 * MIB,
+            index_cache_bytes: 8 * MIB,
             index_memtable_bytes: 16 * MIB,
         }
     }
