@@ -16,6 +16,9 @@ Rule 7 of [docs/seats.md](../docs/seats.md#the-rules) mends that. This entry has
 The cost is a window: if the leader is lost before the new machine starts, the operator must replace again. The new machine's status says so.
 And one word from a later generation is enough to unseat a working machine, so a replacement that was prepared and then abandoned must not be started.
 
+An independent check found that a new leader also acted on a word from up to 2 s before its election. An operator's script that stopped the
+replacement and replaced again, as the status advises, then had the stopped machine seated and the running one fenced. A leader now goes only by what it hears as the leader.
+
 ## Which number
 
 Two machines of one generation are twins, and no log knows of a generation until its machine starts. So two copies of the operator's

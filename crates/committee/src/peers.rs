@@ -157,6 +157,12 @@ impl Peers {
         (now <= at + NEWEST_LASTS).then_some(generation)
     }
 
+    /// Forgets which generations have spoken. A new leader goes only by what it hears as the leader,
+    /// since a replacement that found no leader may have been stopped for good.
+    pub(crate) fn forget_newest(&mut self) {
+        self.seats.iter_mut().for_each(|peer| peer.newest = Default::default());
+    }
+
     /// Whether the seat has said that it is ready, and its link has not gone down since it spoke.
     pub(crate) fn is_available(&self, seat: Seat) -> bool {
         let peer = &self.seats[seat.index()];

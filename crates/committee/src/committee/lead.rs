@@ -89,6 +89,7 @@ impl Committee {
         let now = self.clock.uptime();
         if self.replica.is_leader() && self.leadership.is_none() {
             self.counters.elections += 1;
+            self.peers.forget_newest();
             self.leadership = Some(Leadership::begin(now, self.replica.last()));
         } else if !self.replica.is_leader() && self.leadership.take().is_some() {
             self.replica.drop_reserved();

@@ -243,6 +243,22 @@ fn a_generation_that_never_committed_shuts_nobody_out() {
 }
 
 #[test]
+fn a_replacement_that_was_stopped_before_there_was_a_leader_is_never_seated() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.crash(0);
+    let other = replace(&mut cluster, 4);
+    cluster.deliver(among(BCDE));
+    cluster.crash(4);
+    cluster.wire.clear();
+
+    cluster.machines.swap(4, other);
+    cluster.elect(1, BCDE, any);
+    cluster.wait(BCDE, ms(1000), among(BCDE));
+    assert_eq!(cluster.member(1).seating().generations()[4], Generation(0));
+    assert_eq!(cluster.member(1).seating().duty(E), Active);
+}
+
+#[test]
 fn a_member_knows_of_a_replacement_as_soon_as_it_restarts() {
     let mut cluster = Cluster::led_by_0(0);
     replace(&mut cluster, 4);
