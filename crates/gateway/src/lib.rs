@@ -107,7 +107,9 @@ pub async fn serve(
     let tiers = Tiers::new(settings, &strain);
     let tokens = Tokens::new(genesis.clone(), network.clone(), tiers.clone());
     let ready = backend.ready();
-    let max_wait = Duration::from_micros(settings.batch_wait_us.into());
+    let is_worth_waiting = kedge_ledger::Backend::fastest().gains_from_large_batches();
+    let wait_us = if is_worth_waiting { settings.batch_wait_us } else { 0 };
+    let max_wait = Duration::from_micros(wait_us.into());
     let checker = Checker::start(genesis.clone(), backend.clone(), strain, max_wait)?;
     let gateway = Arc::new(Gateway { genesis, network, backend, checker, tiers });
 

@@ -68,7 +68,7 @@ pub struct Settings {
     /// The most orders unanswered on one stream. It must be at least 4,096 too.
     pub orders_per_stream: u32,
     /// The longest that orders wait for their batch of signatures to grow. They do so only from about
-    /// 15,000 a second on, where a larger batch halves the cost of each.
+    /// 15,000 a second on, and only with AVX-512 IFMA, where a larger batch halves the cost of each.
     pub batch_wait_us: u32,
     /// The most receipts being waited for.
     pub deliveries: u32,

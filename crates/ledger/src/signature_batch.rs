@@ -27,12 +27,18 @@ pub enum Backend {
 }
 
 impl Backend {
-    fn fastest() -> Self {
+    /// The one that suits this processor.
+    pub fn fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx512ifma") {
             return Self::Commonware;
         }
         Self::Zebra
+    }
+
+    /// Whether a signature costs much less in a batch of hundreds than in a batch of ten.
+    pub fn gains_from_large_batches(self) -> bool {
+        self == Self::Commonware
     }
 
     /// Fewer signatures than this cost less when they are checked one at a time.

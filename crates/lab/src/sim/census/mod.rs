@@ -2,7 +2,7 @@
 //!
 //! A thousand shards at full load do not fit one thread. So the main shard and the first few shards
 //! are production hosts in simulated time, with real signatures, and the rest are
-//! [stand-ins](stand_in). All shards have the same load, so the ledger's traffic for each shard is
+//! stand-ins. All shards have the same load, so the ledger's traffic for each shard is
 //! what a real one sends, what the main shard and the verifiers send to it, and its share of what
 //! the main members send to each other. Nothing that a stand-in sends is counted.
 
