@@ -135,6 +135,7 @@ impl Cluster {
         let machine = &mut self.machines[at];
         let (seat, durable) = (Seat::ALL[machine.seat], machine.disk.open());
         let seating = self.record.seating_at(durable.base);
+        self.record.sync(machine.seat, &durable.entries);
         machine.process = Some(Process {
             applied: durable.base,
             committee: Committee::start(
@@ -276,6 +277,7 @@ impl Cluster {
         let oldest = machine.process.as_mut().and_then(|process| process.unsynced.pop_front());
         let Some((_, write)) = oldest else { return };
         let id = write.id;
+        self.record.sync(machine.seat, &write.entries);
         machine.disk.apply(write);
         self.call(at, |member, _| member.handle_written(id));
     }

@@ -1,14 +1,17 @@
 //! What the members have told their applications, checked against the promises as it comes in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_committee::{BootId, Entry, LogIndex, Position, ReadId, Seating, Term};
+use kedge_ledger::MAJORITY;
 
 #[derive(Default)]
 pub(crate) struct Record {
     /// Every entry that any member has handed out.
     pub(crate) committed: Vec<Entry>,
     pub(crate) leaders: BTreeMap<Term, BootId>,
+    /// For each entry, the seats on whose disks it has ever been.
+    synced_by: BTreeMap<Position, BTreeSet<usize>>,
     /// For each read, how much had been handed out when it began, and how it has ended.
     reads: Vec<(LogIndex, Option<Ending>)>,
 }
@@ -30,7 +33,17 @@ impl Record {
         entries.find_map(|entry| Seating::in_payload(&entry.payload)).unwrap_or_default()
     }
 
+    pub(crate) fn sync(&mut self, seat: usize, entries: &[Entry]) {
+        for entry in entries {
+            self.synced_by.entry(entry.position).or_default().insert(seat);
+        }
+    }
+
+    /// A member need not wait for its own disk, but three seats must have synced the entry. Damage is
+    /// no excuse here, and neither a checkpoint nor a seat's second machine counts.
     pub(crate) fn commit(&mut self, entry: Entry) {
+        let seats = self.synced_by.get(&entry.position).map_or(0, BTreeSet::len);
+        assert!(seats >= MAJORITY, "an entry is handed out when only {seats} seats have synced it");
         match self.committed.get(entry.position.index.0 as usize - 1) {
             Some(earlier) => assert_eq!(*earlier, entry, "a committed entry was lost"),
             None => self.committed.push(entry),
