@@ -139,6 +139,20 @@ fn the_books_do_not_change_between_two_segments() {
     }
 }
 
+/// The segment's own state is a possible one. But the earlier two have left only 480 in the shard, so
+/// a verifier that executed it before comparing roots would take that total below zero.
+#[test]
+fn a_segment_that_spends_more_than_its_shard_has_left_is_never_executed() {
+    let outcome = spoiled(|segments| {
+        let last = &mut segments[2];
+        last.pieces[0].inputs = vec![ledger().pay(transfer(0, 2, 2, 500))];
+        payer(last).balance = Amount(500);
+        (last.witness.buckets[0].total, last.witness.books.balances) = (Amount(500), Amount(800));
+        last.intermediate_root = Some(root_of(&last.witness));
+    });
+    assert_eq!(outcome, Err(Rejection::BrokenChain));
+}
+
 #[test]
 fn the_state_between_two_segments_is_possible() {
     let outcome = spoiled(|segments| {
