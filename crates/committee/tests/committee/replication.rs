@@ -36,6 +36,18 @@ fn no_member_waits_for_its_own_disk_once_three_others_have_synced() {
 }
 
 #[test]
+fn a_leader_does_not_count_its_own_copy_before_it_is_synced() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.machines[0].disk_delay = ms(1000);
+    let entry = cluster.propose(0).unwrap();
+    cluster.deliver(among(&[0, 1, 2]));
+    assert!(cluster.status(0).committed < entry);
+
+    cluster.sync_one(0);
+    assert_eq!(cluster.process(0).applied, entry);
+}
+
+#[test]
 fn a_member_gets_only_so_far_ahead_of_its_disk() {
     let mut cluster = Cluster::led_by_0(0);
     cluster.machines[0].disk_delay = ms(1000);
