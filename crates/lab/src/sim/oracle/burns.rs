@@ -168,11 +168,15 @@ impl Burns {
         let whole = Duration::from_millis(self.cheapest.cpu_ms.into());
         let fixed = whole * self.cheapest.segment_fixed_percent.into() / 100;
         let least = whole + fixed * (costs.len() as u32 - 1);
-        require!(
-            costs.iter().sum::<Duration>() >= least || self.tainted.contains(&block),
-            "cost",
-            "block {height} of shard {shard} is proved for {costs:?}, and must cost {least:?}"
-        );
+        if costs.iter().sum::<Duration>() < least {
+            require!(
+                self.tainted.contains(&block),
+                "cost",
+                "block {height} of shard {shard} is proved for {costs:?}, and must cost {least:?}"
+            );
+            // A liar's segment excuses the member that gathered it, but no verifier may accept it.
+            return Ok(None);
+        }
         self.proofs.insert(xxh3_64(&request.proof));
         Ok(proof)
     }
