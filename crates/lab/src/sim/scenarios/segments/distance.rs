@@ -32,10 +32,10 @@ fn credit_p99(mode: Mode, leaders: [usize; 3]) -> Check<Duration> {
 }
 
 /// The target is 1,750 ms, and whole proofs miss it. They take 1,564 ms with no distance, and six round
-/// trips follow one another. If all leaders share a zone, five take 30 ms, and the farthest prover's 80.
+/// trips follow one another, of 30 ms or more. So these bounds only keep the miss from growing.
 #[test]
 fn a_credit_between_distant_zones_waits_for_six_round_trips() -> Check {
-    let cases = [([0; 3], 1794), ([2; 3], 1794), ([0, 2, 4], 1860), ([4, 0, 2], 1860)];
+    let cases = [([0; 3], 1780), ([2; 3], 1780), ([0, 2, 4], 1860), ([4, 0, 2], 1860)];
     for (leaders, bound_ms) in cases {
         assert!(credit_p99(Mode::Whole, leaders)? <= millis(bound_ms));
     }
