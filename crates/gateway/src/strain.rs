@@ -66,7 +66,7 @@ mod tests {
     #[test]
     fn short_waits_are_never_a_strain_and_long_ones_are_within_a_second() {
         assert!(!is_felt(3, 3600, Duration::ZERO));
-        assert!(is_felt(20, 1, Duration::ZERO));
+        assert!(is_felt(6, 1, Duration::ZERO));
     }
 
     #[test]
