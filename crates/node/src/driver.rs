@@ -248,8 +248,10 @@ impl Boot {
             }
             self.host.advance(now);
             driver.door.inbox.set_room(&driver.arrivals, self.host.orders_left());
-            if let Some(halt) = self.carry_out(driver, now.moment)? {
-                return Ok(Some(halt));
+            let halt = self.carry_out(driver, now.moment)?;
+            driver.links.flush();
+            if halt.is_some() {
+                return Ok(halt);
             }
             let deadline = self.host.deadline().min(now.moment + LONGEST_SLEEP);
             driver.arrivals.wait(taken, driver.opener.epoch + deadline.0);

@@ -3,7 +3,9 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     convert::Infallible,
+    io,
     net::SocketAddr,
+    os::fd::AsFd,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -13,6 +15,7 @@ use kedge_ledger::{Generation, NodeId};
 use kedge_wire::Traffic;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep, timeout},
 };
@@ -70,7 +73,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
             Some(greeted) = handshakes.join_next() => match greeted {
                 Ok((_, Ok(caller))) => {
                     let siblings = connections.entry((caller.peer, caller.traffic)).or_default();
-                    let task = tokio::spawn(serve(endpoint.clone(), caller));
+                    let task = reader_of(&endpoint, caller.traffic).spawn(serve(endpoint.clone(), caller));
                     admit(siblings, task.abort_handle(), MAX_CONNECTIONS);
                 }
                 Ok((address, Err(error))) if error.is_fault() && Instant::now() >= next_complaint => {
@@ -102,7 +105,26 @@ async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, Lin
     let traffic = hello.traffic()?;
     endpoint.fence.hear(peer, &hello)?;
     endpoint.caller(peer).send_replace(Some(hello.instance));
+    if traffic == Traffic::Consensus {
+        move_to(endpoint.inbox.core_runtime(), stream.get_mut().0)?;
+    }
     Ok(Caller { peer, generation: hello.generation, traffic, stream })
+}
+
+/// The runtime that reads connections of this kind.
+fn reader_of(endpoint: &Endpoint, traffic: Traffic) -> Handle {
+    match traffic {
+        Traffic::Consensus => endpoint.inbox.core_runtime().clone(),
+        Traffic::Control | Traffic::Bulk => Handle::current(),
+    }
+}
+
+/// A socket wakes the runtime that it was made in, whichever runs its task.
+fn move_to(runtime: &Handle, socket: &mut TcpStream) -> io::Result<()> {
+    let copy = socket.as_fd().try_clone_to_owned()?;
+    let _context = runtime.enter();
+    *socket = TcpStream::from_std(copy.into())?;
+    Ok(())
 }
 
 async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {

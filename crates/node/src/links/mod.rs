@@ -17,12 +17,15 @@
 //!   wait as long again before it retransmits. Idle ones are kept warm by TCP's own pings, which
 //!   wake no process.
 //! - **A machine that has been replaced gets no link to a colleague,** and learns why from the hello.
+//! - **The core thread reads consensus messages itself,** and writes the small ones. Dialling and
+//!   handshakes never depend on it, so a busy core makes no peer hang up.
 //! - **Bad bytes cost their connection,** and nothing else.
 
 mod connection;
 mod error;
 mod fence;
 mod inbound;
+mod loan;
 mod outbound;
 #[cfg(test)]
 mod tests;
@@ -170,12 +173,19 @@ impl Links {
         links
     }
 
-    /// Queues `message`, and says whether there was room.
+    /// Queues `message`, and says whether there was room. It may wait for [`Links::flush`].
     pub(crate) fn send(&mut self, to: NodeId, message: Message) -> bool {
         if self.addresses.has_changed().unwrap_or(false) {
             self.stand_by();
         }
         self.link(to, message.traffic()).push(message)
+    }
+
+    /// Sends what has gathered for colleagues, in one write each.
+    pub(crate) fn flush(&self) {
+        let links = Seat::ALL.into_iter().filter_map(|seat| self.consensus_link(seat));
+        let bytes: usize = links.map(Outbound::flush).sum();
+        self.endpoint.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
     /// Shuts out the machines that have been replaced, given each seat's committed generation.
@@ -199,9 +209,11 @@ impl Links {
 
     /// The local and remote address of the consensus connection to each seat, if it is up.
     pub(crate) fn consensus_connections(&self) -> [Option<[SocketAddr; 2]>; SEATS] {
-        let link =
-            |seat| self.outbound.get(&(self.endpoint.node.colleague(seat)?, Traffic::Consensus));
-        Seat::ALL.map(|seat| link(seat)?.ends())
+        Seat::ALL.map(|seat| self.consensus_link(seat)?.ends())
+    }
+
+    fn consensus_link(&self, seat: Seat) -> Option<&Outbound> {
+        self.outbound.get(&(self.endpoint.node.colleague(seat)?, Traffic::Consensus))
     }
 
     fn count_into(&self, counters: &mut Counters) {

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Instant};
 use bytes::Bytes;
 use kedge_host::Event;
 use kedge_ledger::{Format, Height, testing::Setup};
-use kedge_wire::{ToShard, ToVerifier};
+use kedge_wire::{Probe, ToShard, ToVerifier};
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -81,7 +81,7 @@ impl Network {
     fn endpoint(&self, node: &str, authority: &Authority) -> (Arc<Endpoint>, Arrivals) {
         let (node, genesis) = (name(node), self.genesis.clone());
         let tls = Tls::new(node, &authority.issue(node).unwrap()).unwrap();
-        let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get());
+        let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get()).unwrap();
         let addresses = self.addresses.subscribe();
         let generation = self.generation;
         (Endpoint::new(node, generation, genesis, tls, addresses, self.settings, inbox), arrivals)
@@ -128,6 +128,7 @@ struct Process {
 impl Process {
     fn send(&mut self, to: &str, message: Message) {
         assert!(self.links.send(name(to), message));
+        self.links.flush();
     }
 
     fn poll(&mut self) -> Option<Event> {
@@ -216,6 +217,26 @@ fn messages_arrive_in_order_under_the_name_in_the_senders_certificate() {
 }
 
 #[test]
+fn colleagues_exchange_consensus_messages_while_their_network_threads_are_held_up() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-1"), network.start("shard-0-0"));
+    let probe = |sent_at_us| Message::Probe(Probe::Reply { sent_at_us });
+    sender.send("shard-0-0", probe(0));
+    receiver.expect_message("shard-0-1", &probe(0));
+
+    let _holds = [&sender, &receiver].map(|process| {
+        let (hold, held) = std::sync::mpsc::sync_channel(0);
+        process.runtime.spawn(async move { held.iter().count() });
+        hold.send(()).unwrap();
+        hold
+    });
+    for number in 1..100 {
+        sender.send("shard-0-0", probe(number));
+        receiver.expect_message("shard-0-1", &probe(number));
+    }
+}
+
+#[test]
 fn a_message_larger_than_both_queues_gets_through() {
     let mut network = Network::new();
     network.settings.send_queue_bytes = 1000.try_into().unwrap();
@@ -264,7 +285,7 @@ fn a_certificate_from_another_authority_is_turned_away() {
         let (node, genesis) = (name("main-0"), network.genesis.clone());
         let mut forged = Authority::generate(genesis.id()).unwrap().issue(node).unwrap();
         forged.authority = network.authority.certificate().into();
-        let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1));
+        let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1).unwrap());
         let addresses = network.addresses.subscribe();
         let caller =
             Endpoint::new(node, Generation(0), genesis, tls, addresses, network.settings, inbox);
