@@ -272,7 +272,12 @@ impl Host {
 
     /// The next thing that the node must do.
     pub fn poll(&mut self) -> Option<Effect> {
-        self.outlet.effects.pop_front()
+        let effects = &mut self.outlet.effects;
+        if effects.is_empty() {
+            // The ring starts again at its beginning, and does not circle through cold memory.
+            effects.clear();
+        }
+        effects.pop_front()
     }
 
     /// How it is doing.

@@ -1,6 +1,7 @@
 //! The core thread. It alone touches the [`Host`], and it waits for nothing but its next input.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -15,7 +16,6 @@ use kedge_host::{Done, Effect, Event, Halt, Host, Identity, Now, Origin, Storage
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_service::{Counter, Counters, Failure, Finality, Readiness, Reply, RequestId};
 use kedge_store::{FjallIndex, FolderDisk};
-use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::{
@@ -207,8 +207,9 @@ struct Boot {
 /// The requests that the host has yet to answer.
 #[derive(Default)]
 struct Asked {
-    /// Each with the time at which it came.
-    responders: FxHashMap<RequestId, (Responder, Moment)>,
+    /// Each with the time at which it came. Requests that come together are answered together, so
+    /// a tree finds them in the cache, where a hash table would scatter them.
+    responders: BTreeMap<RequestId, (Responder, Moment)>,
     count: u64,
     stopwatch: Stopwatch,
 }

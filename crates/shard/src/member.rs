@@ -332,7 +332,12 @@ impl Member {
 
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
-        self.context.actions.pop_front()
+        let actions = &mut self.context.actions;
+        if actions.is_empty() {
+            // The ring starts again at its beginning, and does not circle through cold memory.
+            actions.clear();
+        }
+        actions.pop_front()
     }
 
     /// The replicated state.

@@ -362,22 +362,23 @@ fn answer_orders(
     orders: Vec<Order>,
     repeats: &[usize],
 ) -> Option<Action> {
-    let mut found = Vec::with_capacity(orders.len());
-    for (index, order) in orders.into_iter().enumerate() {
+    let mut answers = Vec::with_capacity(orders.len());
+    for (index, order) in orders.iter().enumerate() {
         let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
         let answer = match chain.account(order.id().payer) {
             Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
             payer => match chain.order(order.id(), &payer.ok()??) {
                 Lookup::NotYet => return None,
-                Lookup::Found(recorded) => Some(to(&order, recorded)),
+                Lookup::Found(recorded) => Some(to(order, recorded)),
                 Lookup::Archived => None,
             },
         };
-        found.push((order, answer));
+        answers.push(answer);
     }
-    Some(match found.iter().map(|&(_, answer)| answer).collect() {
-        Some(answers) => Action::Answer(id, Ok(Reply::Orders(answers))),
-        None => Action::Recall(id, Recall::Orders(found)),
+    Some(if answers.iter().all(Option::is_some) {
+        Action::Answer(id, Ok(Reply::Orders(answers.into_iter().collect::<Option<_>>()?)))
+    } else {
+        Action::Recall(id, Recall::Orders(orders.into_iter().zip(answers).collect()))
     })
 }
 
