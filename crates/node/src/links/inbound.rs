@@ -25,6 +25,7 @@ use super::{
     Endpoint,
     connection::{HANDSHAKE_STALLS, Hello, delay_acknowledgements, read_frame, tune},
     error::LinkError,
+    loan::MOST_BYTES,
 };
 use crate::pki;
 
@@ -38,6 +39,8 @@ const MAX_CONNECTIONS: usize = 2;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The rest after a failure to accept, such as for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// A connection's load is judged over this many messages.
+pub(super) const WINDOW_MESSAGES: usize = 128;
 
 /// A connection from a known peer.
 struct Caller {
@@ -73,7 +76,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
             Some(greeted) = handshakes.join_next() => match greeted {
                 Ok((_, Ok(caller))) => {
                     let siblings = connections.entry((caller.peer, caller.traffic)).or_default();
-                    let task = reader_of(&endpoint, caller.traffic).spawn(serve(endpoint.clone(), caller));
+                    let task = tokio::spawn(serve(endpoint.clone(), caller));
                     admit(siblings, task.abort_handle(), MAX_CONNECTIONS);
                 }
                 Ok((address, Err(error))) if error.is_fault() && Instant::now() >= next_complaint => {
@@ -105,18 +108,46 @@ async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, Lin
     let traffic = hello.traffic()?;
     endpoint.fence.hear(peer, &hello)?;
     endpoint.caller(peer).send_replace(Some(hello.instance));
-    if traffic == Traffic::Consensus {
-        move_to(endpoint.inbox.core_runtime(), stream.get_mut().0)?;
-    }
     Ok(Caller { peer, generation: hello.generation, traffic, stream })
 }
 
-/// The runtime that reads connections of this kind.
-fn reader_of(endpoint: &Endpoint, traffic: Traffic) -> Handle {
-    match traffic {
-        Traffic::Consensus => endpoint.inbox.core_runtime().clone(),
-        Traffic::Control | Traffic::Bulk => Handle::current(),
+async fn serve(endpoint: Arc<Endpoint>, caller: Caller) {
+    let Caller { peer, generation, traffic, .. } = caller;
+    let error = tokio::select! {
+        biased;
+        error = endpoint.fence.cuts(peer, generation) => error,
+        Err(error) = receive(&endpoint, caller) => error,
+    };
+    if error.is_fault() {
+        tracing::warn!("closed the {traffic:?} link from {peer}: {error}");
+    } else {
+        tracing::debug!("the {traffic:?} link from {peer} ended: {error}");
     }
+}
+
+/// The core thread reads a consensus connection while its messages are small, which saves a wake-up for
+/// each. Large ones are better decrypted here, while the core executes the last.
+async fn receive(endpoint: &Arc<Endpoint>, mut caller: Caller) -> Result<Infallible, LinkError> {
+    loop {
+        if caller.traffic == Traffic::Consensus {
+            caller = receive_on_core(endpoint.clone(), caller).await?;
+        }
+        while receive_window(endpoint, &mut caller).await? == Load::Heavy {}
+    }
+}
+
+/// Gives the connection back when its load has become heavy. Dropping the future closes it.
+async fn receive_on_core(endpoint: Arc<Endpoint>, mut caller: Caller) -> Result<Caller, LinkError> {
+    let (here, core) = (Handle::current(), endpoint.inbox.core_runtime().clone());
+    let read = async move {
+        move_to(&Handle::current(), caller.stream.get_mut().0)?;
+        while receive_window(&endpoint, &mut caller).await? == Load::Light {}
+        move_to(&here, caller.stream.get_mut().0)?;
+        Ok(caller)
+    };
+    let mut task = JoinSet::new();
+    task.spawn_on(read, &core);
+    task.join_next().await.expect("a task was spawned").map_err(io::Error::from)?
 }
 
 /// A socket wakes the runtime that it was made in, whichever runs its task.
@@ -127,22 +158,17 @@ fn move_to(runtime: &Handle, socket: &mut TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
-    let Caller { peer, generation, traffic, .. } = caller;
-    let error = tokio::select! {
-        biased;
-        error = endpoint.fence.cuts(peer, generation) => error,
-        Err(error) = receive(&endpoint, &mut caller) => error,
-    };
-    if error.is_fault() {
-        tracing::warn!("closed the {traffic:?} link from {peer}: {error}");
-    } else {
-        tracing::debug!("the {traffic:?} link from {peer} ended: {error}");
-    }
+/// Whether a connection's messages have been larger on average than those that the core writes.
+#[derive(PartialEq)]
+enum Load {
+    Light,
+    Heavy,
 }
 
-async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible, LinkError> {
-    loop {
+/// Passes on a window of messages, or as many as show that the load is heavy.
+async fn receive_window(endpoint: &Endpoint, caller: &mut Caller) -> Result<Load, LinkError> {
+    let mut window_bytes = 0;
+    for _ in 0..WINDOW_MESSAGES {
         if caller.traffic == Traffic::Consensus {
             delay_acknowledgements(caller.stream.get_ref().0)?;
         }
@@ -150,5 +176,10 @@ async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible,
         endpoint.received_bytes.fetch_add(length_bytes as u64, Ordering::Relaxed);
         let event = Event::Message { from: caller.peer, message };
         endpoint.inbox.push_from_peer(caller.traffic, event, length_bytes).await;
+        window_bytes += length_bytes;
+        if window_bytes > WINDOW_MESSAGES * MOST_BYTES {
+            return Ok(Load::Heavy);
+        }
     }
+    Ok(Load::Light)
 }

@@ -17,7 +17,7 @@
 //!   wait as long again before it retransmits. Idle ones are kept warm by TCP's own pings, which
 //!   wake no process.
 //! - **A machine that has been replaced gets no link to a colleague,** and learns why from the hello.
-//! - **The core thread reads consensus messages itself,** and writes the small ones. Dialling and
+//! - **The core thread reads and writes small consensus messages itself.** Dialling and
 //!   handshakes never depend on it, so a busy core makes no peer hang up.
 //! - **Bad bytes cost their connection,** and nothing else.
 

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Instant};
 use bytes::Bytes;
 use kedge_host::Event;
 use kedge_ledger::{Format, Height, testing::Setup};
-use kedge_wire::{Probe, ToShard, ToVerifier};
+use kedge_wire::{ToShard, ToVerifier};
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{
     connection::{Hello, VERSION},
-    inbound::MAX_HANDSHAKES,
+    inbound::{MAX_HANDSHAKES, WINDOW_MESSAGES},
     *,
 };
 use crate::{
@@ -38,6 +38,13 @@ fn control(number: u64) -> Message {
 fn bulk(length_bytes: usize) -> Message {
     let proof = Bytes::from_iter((0..length_bytes).map(|index| (index % 251) as u8));
     ToVerifier { height: Height(1), proof }.into()
+}
+
+/// Only a committee can make one, so this spells out its encoding.
+fn append(entry_bytes: usize) -> Message {
+    let sender = ([0u8; 16], None::<u8>, [false; 4], Generation(0), None::<u8>);
+    let body = (1u8, 1u64, 0u8, [0u64; 2], vec![(1u64, vec![7u8; entry_bytes])], 0u64);
+    Message::Committee(borsh::from_slice(&borsh::to_vec(&(sender, body)).unwrap()).unwrap())
 }
 
 fn frame(bytes: &[u8]) -> Vec<u8> {
@@ -217,22 +224,30 @@ fn messages_arrive_in_order_under_the_name_in_the_senders_certificate() {
 }
 
 #[test]
-fn colleagues_exchange_consensus_messages_while_their_network_threads_are_held_up() {
+fn large_consensus_messages_need_no_core_thread_and_small_ones_no_network_thread() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-1"), network.start("shard-0-0"));
-    let probe = |sent_at_us| Message::Probe(Probe::Reply { sent_at_us });
-    sender.send("shard-0-0", probe(0));
-    receiver.expect_message("shard-0-1", &probe(0));
+    let (large, small) = (append(3 << 20), append(100));
+    sender.send("shard-0-0", large.clone());
+    receiver.expect_message("shard-0-1", &large);
 
+    sender.send("shard-0-0", large.clone());
+    eventually(|| (receiver.links.endpoint.inbox.fullest_bytes() > 3 << 20).then_some(()));
+    receiver.expect_message("shard-0-1", &large);
+
+    for _ in 0..=WINDOW_MESSAGES {
+        sender.send("shard-0-0", small.clone());
+        receiver.expect_message("shard-0-1", &small);
+    }
     let _holds = [&sender, &receiver].map(|process| {
         let (hold, held) = std::sync::mpsc::sync_channel(0);
         process.runtime.spawn(async move { held.iter().count() });
         hold.send(()).unwrap();
         hold
     });
-    for number in 1..100 {
-        sender.send("shard-0-0", probe(number));
-        receiver.expect_message("shard-0-1", &probe(number));
+    for _ in 0..2 * WINDOW_MESSAGES {
+        sender.send("shard-0-0", small.clone());
+        receiver.expect_message("shard-0-1", &small);
     }
 }
 
