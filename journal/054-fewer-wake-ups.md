@@ -17,7 +17,7 @@ the builds ran **side by side**, each with a ledger of its own. The figures comp
 ## What was done
 
 - **The core reads consensus connections itself** (`node/reactor.rs`). It sleeps in a tokio runtime of its own, and such a connection moves
-  there after its handshake. Tokio's timers are too coarse for rounds of 2 ms, so on Linux the core's deadline is a `timerfd`.
+  there after its handshake, and back while its messages average over 16 KiB. Tokio's timers are too coarse for rounds of 2 ms, so on Linux the core's deadline is a `timerfd`.
   The core looks at its sockets just before it takes their messages, so after a long step it has heard all that it would have heard before.
 - **The core writes to colleagues itself, up to 16 KiB at a time** (`node/links/loan.rs`). Larger appends still go through the network thread, so a
   leader whose core is the limit does not also encrypt four copies of its log.
@@ -36,9 +36,14 @@ A profile of a leader's core showed cache misses where we had expected hashing a
 in the rings of actions and effects, which circled through all the memory that they had ever needed. The table is now a tree, and an empty ring
 starts again at its beginning. At 8,000 a second a shard, that took the leader's core from 20.1, 21.8 and 19.1 µs to 19.9, 21.1 and 18.3. The table includes it.
 
+**The price is more work on the core thread,** about 3% of a processor on the leader here. That is a loss where the core is the limit and other processors idle.
+With `bulk` at 100,000 a second on one shard, the five cores went from 6.0, 6.1 and 7.1 µs a payment to 7.3, 6.8 and 8.2, and the network threads from 2.7, 2.4 and 3.3 to
+2.0, 2.3 and 2.3. In the two of those runs that the machine could not keep up with, acknowledgements were slower. This has not been measured on a quiet machine.
+
 ## What was not kept, or not done
 
 - **A current-thread runtime for the network thread,** to save the bookkeeping of work stealing. All threads cost 305, 307 and 317 µs with it, and 308, 307 and 318 without.
+- **Reading every append on the core, however large.** It is simpler, but a follower could not then decrypt one while it executed the last.
 - **Computing an order's size once.** Walking the encoder was under 2% of a leader's core.
 - **Watching for receipts by range.** Receipts of different clients are interleaved in a channel, so a range fits only a client that has a shard to itself.
   A list of tickets would fit any, but needs partial answers. It was not built, and each receipt still has a watch of its own.
