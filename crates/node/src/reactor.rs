@@ -148,7 +148,8 @@ mod tests {
 
     use super::*;
 
-    const HOUR: Duration = Duration::from_secs(3600);
+    /// Only a failing test waits this long.
+    const PATIENCE: Duration = Duration::from_secs(60);
 
     /// Otherwise a core that was busy for long would judge its peers without having heard them.
     #[test]
@@ -178,7 +179,8 @@ mod tests {
         for _ in 0..3 {
             let waker = remote.clone();
             remote.runtime.spawn(async move { waker.wake() });
-            reactor.sleep_until(Instant::now() + HOUR);
+            let later = Instant::now() + PATIENCE;
+            reactor.sleep_until(later);
 
             let deadline = Instant::now() + Duration::from_millis(2);
             let sleeps = (1..).find(|_| {
@@ -186,6 +188,7 @@ mod tests {
                 Instant::now() >= deadline
             });
             assert!(sleeps <= Some(2), "it woke {sleeps:?} times");
+            assert!(Instant::now() < later, "it slept until the later deadline");
         }
     }
 }
