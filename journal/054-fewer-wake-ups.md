@@ -1,4 +1,4 @@
-# Fewer wake-ups in a round of the log
+# 054. Fewer wake-ups in a round of the log
 
 ## The problem
 
@@ -14,7 +14,7 @@ kedge bench --cluster /tmp/ledger/cluster.toml --workload peak --rate 6250 --sec
 CPU time and wake-ups are the differences in `/proc/PID/task/*/schedstat`. The machine was overloaded about three times over, so
 the builds ran **side by side**, each with a ledger of its own. The figures compare builds and are no result.
 
-## What was done
+## What was built, in 329823e
 
 - **The core reads consensus connections itself** (`node/reactor.rs`). It sleeps in a tokio runtime of its own, and such a connection moves
   there after its handshake, and back while its messages average over 16 KiB. Tokio's timers are too coarse for rounds of 2 ms, so on Linux the core's deadline is a `timerfd`.
@@ -40,7 +40,12 @@ starts again at its beginning. At 8,000 a second a shard, that took the leader's
 With `bulk` at 100,000 a second on one shard, the five cores went from 6.0, 6.1 and 7.1 µs a payment to 7.3, 6.8 and 8.2, and the network threads from 2.7, 2.4 and 3.3 to
 2.0, 2.3 and 2.3. In the two of those runs that the machine could not keep up with, acknowledgements were slower. This has not been measured on a quiet machine.
 
-## What was not kept, or not done
+## The decision
+
+**It lost, and is out of the tree.** It saved about 5% of all CPU at the target's rate, where a member has plenty. It cost 550 lines, a second way for a message to be
+read and written, and time on the core thread where that is scarce. The two changes for the cache stay.
+
+## What else was not kept, or not done
 
 - **A current-thread runtime for the network thread,** to save the bookkeeping of work stealing. All threads cost 305, 307 and 317 µs with it, and 308, 307 and 318 without.
 - **Reading every append on the core, however large.** It is simpler, but a follower could not then decrypt one while it executed the last.

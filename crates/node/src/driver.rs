@@ -249,10 +249,8 @@ impl Boot {
             }
             self.host.advance(now);
             driver.door.inbox.set_room(&driver.arrivals, self.host.orders_left());
-            let halt = self.carry_out(driver, now.moment)?;
-            driver.links.flush();
-            if halt.is_some() {
-                return Ok(halt);
+            if let Some(halt) = self.carry_out(driver, now.moment)? {
+                return Ok(Some(halt));
             }
             let deadline = self.host.deadline().min(now.moment + LONGEST_SLEEP);
             driver.arrivals.wait(taken, driver.opener.epoch + deadline.0);

@@ -10,7 +10,7 @@
 
 use std::{
     cell::Cell,
-    io, iter,
+    iter,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -19,19 +19,14 @@ use std::{
     time::Instant,
 };
 
+use crossbeam_utils::sync::{Parker, Unparker};
 use kedge_gateway::Call;
 use kedge_host::{Done, Event};
 use kedge_service::Request;
 use kedge_wire::Traffic;
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{
-    links::TRAFFIC,
-    reactor::{Reactor, Remote},
-};
+use crate::links::TRAFFIC;
 
 /// The most that a batch takes from one queue.
 const BATCH_SHARE: usize = 256;
@@ -60,7 +55,7 @@ pub(crate) struct Inbox {
     orders_allowed: AtomicU64,
     queue_bytes: u32,
     closed: AtomicBool,
-    core: Remote,
+    core: Unparker,
 }
 
 struct PeerQueue {
@@ -74,25 +69,25 @@ pub(crate) struct Arrivals {
     peers: Vec<Receiver<(Event, OwnedSemaphorePermit)>>,
     calls: Receiver<Call>,
     orders_taken: Cell<u64>,
-    reactor: Reactor,
+    parker: Parker,
 }
 
 /// An inbox with room for `queue_bytes` of each kind of traffic.
-pub(crate) fn inbox(queue_bytes: u32) -> io::Result<(Arc<Inbox>, Arrivals)> {
-    let (reactor, core) = Reactor::new()?;
+pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
     let (done, calls) = (channel(), channel());
     let mut arrivals = Arrivals {
         done: done.1,
         peers: Vec::new(),
         calls: calls.1,
         orders_taken: Cell::new(0),
-        reactor,
+        parker: Parker::new(),
     };
     let peers = TRAFFIC.map(|_| {
         let (events, receiver) = channel();
         arrivals.peers.push(receiver);
         PeerQueue { events, room: Arc::new(Semaphore::new(queue_bytes as usize)) }
     });
+    let (closed, core) = (AtomicBool::new(false), arrivals.parker.unparker().clone());
     let inbox = Inbox {
         done: done.0,
         peers,
@@ -100,10 +95,10 @@ pub(crate) fn inbox(queue_bytes: u32) -> io::Result<(Arc<Inbox>, Arrivals)> {
         orders_pushed: 0.into(),
         orders_allowed: WAITING_ORDERS.into(),
         queue_bytes,
-        closed: false.into(),
+        closed,
         core,
     };
-    Ok((Arc::new(inbox), arrivals))
+    (Arc::new(inbox), arrivals)
 }
 
 impl Inbox {
@@ -113,13 +108,8 @@ impl Inbox {
         let charge = (length_bytes + EVENT_BYTES).min(self.queue_bytes as usize) as u32;
         if let Ok(room) = queue.room.clone().acquire_many_owned(charge).await {
             let _ = queue.events.send((event, room));
-            self.core.wake();
+            self.core.unpark();
         }
-    }
-
-    /// The runtime whose tasks run on the core thread, between its batches.
-    pub(crate) fn core_runtime(&self) -> &Handle {
-        &self.core.runtime
     }
 
     /// What waits in the fullest of the peers' queues.
@@ -130,13 +120,13 @@ impl Inbox {
 
     pub(crate) fn push_done(&self, done: Done) {
         let _ = self.done.send(done);
-        self.core.wake();
+        self.core.unpark();
     }
 
     pub(crate) fn push_calls(&self, calls: Vec<Call>) {
         self.orders_pushed.fetch_add(calls.iter().map(orders_in).sum(), Ordering::Relaxed);
         calls.into_iter().for_each(|call| drop(self.calls.send(call)));
-        self.core.wake();
+        self.core.unpark();
     }
 
     /// How many more orders the host will have room for, once it has taken those that wait.
@@ -154,7 +144,7 @@ impl Inbox {
     /// Asks the core to end.
     pub(crate) fn close(&self) {
         self.closed.store(true, Ordering::Release);
-        self.core.wake();
+        self.core.unpark();
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -184,9 +174,7 @@ impl Arrivals {
     /// Up to a share of each queue, the most urgent first.
     pub(crate) fn batch(&self) -> impl Iterator<Item = Input> {
         let done = self.done.try_iter().take(BATCH_SHARE).map(Event::Done);
-        // The sockets are read as late as can be, so that no peer seems silent because the core was busy.
-        let queues = iter::once_with(|| self.reactor.poll()).flat_map(|()| &self.peers);
-        let peers = queues.flat_map(|queue| queue.try_iter().take(BATCH_SHARE));
+        let peers = self.peers.iter().flat_map(|queue| queue.try_iter().take(BATCH_SHARE));
         let mut taken = 0;
         let calls = iter::from_fn(move || {
             let call = (taken < BATCH_SHARE).then(|| self.calls.try_recv().ok())??;
@@ -202,7 +190,7 @@ impl Arrivals {
     /// or more have come since.
     pub(crate) fn wait(&self, taken: usize, deadline: Instant) {
         if taken < BATCH_SHARE {
-            self.reactor.sleep_until(deadline);
+            self.parker.park_deadline(deadline);
         }
     }
 

@@ -7,8 +7,7 @@
 //!                      +------- lanes <---------+    one thread each, for disk and CPU work
 //! ```
 //!
-//! The links and the gateway share a small tokio runtime, but the core itself reads and writes
-//! small consensus messages. Every decision is the host's, so the
+//! The links and the gateway share a small tokio runtime. Every decision is the host's, so the
 //! simulator tests all of them; what is here only carries things to and fro.
 //!
 //! A node may be killed at any moment, so stopping has nothing to save. A panic on any thread, or a
@@ -27,7 +26,6 @@ mod links;
 mod origin;
 mod pki;
 mod process;
-mod reactor;
 mod retired;
 mod run;
 mod settings;

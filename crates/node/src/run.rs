@@ -87,8 +87,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
 async fn supervise(config: Config) -> Result<(), NodeError> {
     let mut signals = StopSignals::listen().map_err(NodeError::System)?;
     let hangups = signal(SignalKind::hangup()).map_err(NodeError::System)?;
-    let (inbox, arrivals) =
-        inbox(config.settings.links.receive_queue_bytes.get()).map_err(NodeError::System)?;
+    let (inbox, arrivals) = inbox(config.settings.links.receive_queue_bytes.get());
     let (report, mut ended) = mpsc::unbounded_channel();
     let start = Start { config: Arc::new(config), inbox: inbox.clone(), arrivals, hangups, report };
     let runtime = Handle::current();

@@ -1,6 +1,6 @@
 //! Real links without a host behind them, for tools that play the part of some nodes.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kedge_host::Event;
 use kedge_ledger::{Generation, Genesis, NodeId};
@@ -26,16 +26,10 @@ pub struct Switchboard {
 
 impl Switchboard {
     /// One with no nodes yet, that can reach `peers`.
-    pub fn new(genesis: Arc<Genesis>, peers: Directory) -> io::Result<Self> {
+    pub fn new(genesis: Arc<Genesis>, peers: Directory) -> Self {
         process::allow_many_files();
-        let (inbox, arrivals) = inbox(LinkSettings::default().receive_queue_bytes.get())?;
-        Ok(Self {
-            genesis,
-            peers: watch::Sender::new(peers),
-            links: BTreeMap::new(),
-            inbox,
-            arrivals,
-        })
+        let (inbox, arrivals) = inbox(LinkSettings::default().receive_queue_bytes.get());
+        Self { genesis, peers: watch::Sender::new(peers), links: BTreeMap::new(), inbox, arrivals }
     }
 
     /// Accepts `node`'s peers on `listener`. It must be called within a tokio runtime.
@@ -55,9 +49,7 @@ impl Switchboard {
 
     /// Sends `message`, or drops it as a node would. `from` must have been added.
     pub fn send(&mut self, from: NodeId, to: NodeId, message: impl Into<Message>) {
-        let links = self.links.get_mut(&from).expect("the sender was added");
-        links.send(to, message.into());
-        links.flush();
+        self.links.get_mut(&from).expect("the sender was added").send(to, message.into());
     }
 
     /// The events that have come. If there are none, it waits for some, but not past `deadline`.

@@ -84,7 +84,7 @@ pub(super) fn play(
 
 /// Real shards seal by their own clocks, so their phases are anything at all.
 async fn stand_in(layout: &Layout, shard: ShardId, manner: Manner) -> Result<StandIn> {
-    let mut board = Switchboard::new(layout.genesis.clone(), layout.peers())?;
+    let mut board = Switchboard::new(layout.genesis.clone(), layout.peers());
     for node in Seat::ALL.map(|seat| NodeId::Shard(shard, seat)) {
         let address = (layout.plan.interface(node), layout.plan.place(node).1);
         let listener = TcpListener::bind(address).await;

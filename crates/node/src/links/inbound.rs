@@ -3,9 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     convert::Infallible,
-    io,
     net::SocketAddr,
-    os::fd::AsFd,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -15,7 +13,6 @@ use kedge_ledger::{Generation, NodeId};
 use kedge_wire::Traffic;
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::Handle,
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep, timeout},
 };
@@ -25,7 +22,6 @@ use super::{
     Endpoint,
     connection::{HANDSHAKE_STALLS, Hello, delay_acknowledgements, read_frame, tune},
     error::LinkError,
-    loan::MOST_BYTES,
 };
 use crate::pki;
 
@@ -39,8 +35,6 @@ const MAX_CONNECTIONS: usize = 2;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The rest after a failure to accept, such as for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// A connection's load is judged over this many messages.
-pub(super) const WINDOW_MESSAGES: usize = 128;
 
 /// A connection from a known peer.
 struct Caller {
@@ -111,12 +105,12 @@ async fn greet(endpoint: Arc<Endpoint>, stream: TcpStream) -> Result<Caller, Lin
     Ok(Caller { peer, generation: hello.generation, traffic, stream })
 }
 
-async fn serve(endpoint: Arc<Endpoint>, caller: Caller) {
+async fn serve(endpoint: Arc<Endpoint>, mut caller: Caller) {
     let Caller { peer, generation, traffic, .. } = caller;
     let error = tokio::select! {
         biased;
         error = endpoint.fence.cuts(peer, generation) => error,
-        Err(error) = receive(&endpoint, caller) => error,
+        Err(error) = receive(&endpoint, &mut caller) => error,
     };
     if error.is_fault() {
         tracing::warn!("closed the {traffic:?} link from {peer}: {error}");
@@ -125,50 +119,8 @@ async fn serve(endpoint: Arc<Endpoint>, caller: Caller) {
     }
 }
 
-/// The core thread reads a consensus connection while its messages are small, which saves a wake-up for
-/// each. Large ones are better decrypted here, while the core executes the last.
-async fn receive(endpoint: &Arc<Endpoint>, mut caller: Caller) -> Result<Infallible, LinkError> {
+async fn receive(endpoint: &Endpoint, caller: &mut Caller) -> Result<Infallible, LinkError> {
     loop {
-        if caller.traffic == Traffic::Consensus {
-            caller = receive_on_core(endpoint.clone(), caller).await?;
-        }
-        while receive_window(endpoint, &mut caller).await? == Load::Heavy {}
-    }
-}
-
-/// Gives the connection back when its load has become heavy. Dropping the future closes it.
-async fn receive_on_core(endpoint: Arc<Endpoint>, mut caller: Caller) -> Result<Caller, LinkError> {
-    let (here, core) = (Handle::current(), endpoint.inbox.core_runtime().clone());
-    let read = async move {
-        move_to(&Handle::current(), caller.stream.get_mut().0)?;
-        while receive_window(&endpoint, &mut caller).await? == Load::Light {}
-        move_to(&here, caller.stream.get_mut().0)?;
-        Ok(caller)
-    };
-    let mut task = JoinSet::new();
-    task.spawn_on(read, &core);
-    task.join_next().await.expect("a task was spawned").map_err(io::Error::from)?
-}
-
-/// A socket wakes the runtime that it was made in, whichever runs its task.
-fn move_to(runtime: &Handle, socket: &mut TcpStream) -> io::Result<()> {
-    let copy = socket.as_fd().try_clone_to_owned()?;
-    let _context = runtime.enter();
-    *socket = TcpStream::from_std(copy.into())?;
-    Ok(())
-}
-
-/// Whether a connection's messages have been larger on average than those that the core writes.
-#[derive(PartialEq)]
-enum Load {
-    Light,
-    Heavy,
-}
-
-/// Passes on a window of messages, or as many as show that the load is heavy.
-async fn receive_window(endpoint: &Endpoint, caller: &mut Caller) -> Result<Load, LinkError> {
-    let mut window_bytes = 0;
-    for _ in 0..WINDOW_MESSAGES {
         if caller.traffic == Traffic::Consensus {
             delay_acknowledgements(caller.stream.get_ref().0)?;
         }
@@ -176,10 +128,5 @@ async fn receive_window(endpoint: &Endpoint, caller: &mut Caller) -> Result<Load
         endpoint.received_bytes.fetch_add(length_bytes as u64, Ordering::Relaxed);
         let event = Event::Message { from: caller.peer, message };
         endpoint.inbox.push_from_peer(caller.traffic, event, length_bytes).await;
-        window_bytes += length_bytes;
-        if window_bytes > WINDOW_MESSAGES * MOST_BYTES {
-            return Ok(Load::Heavy);
-        }
     }
-    Ok(Load::Light)
 }

@@ -17,15 +17,12 @@
 //!   wait as long again before it retransmits. Idle ones are kept warm by TCP's own pings, which
 //!   wake no process.
 //! - **A machine that has been replaced gets no link to a colleague,** and learns why from the hello.
-//! - **The core thread reads and writes small consensus messages itself.** Dialling and
-//!   handshakes never depend on it, so a busy core makes no peer hang up.
 //! - **Bad bytes cost their connection,** and nothing else.
 
 mod connection;
 mod error;
 mod fence;
 mod inbound;
-mod loan;
 mod outbound;
 #[cfg(test)]
 mod tests;
@@ -173,19 +170,12 @@ impl Links {
         links
     }
 
-    /// Queues `message`, and says whether there was room. It may wait for [`Links::flush`].
+    /// Queues `message`, and says whether there was room.
     pub(crate) fn send(&mut self, to: NodeId, message: Message) -> bool {
         if self.addresses.has_changed().unwrap_or(false) {
             self.stand_by();
         }
         self.link(to, message.traffic()).push(message)
-    }
-
-    /// Sends what has gathered for colleagues, in one write each.
-    pub(crate) fn flush(&self) {
-        let links = Seat::ALL.into_iter().filter_map(|seat| self.consensus_link(seat));
-        let bytes: usize = links.map(Outbound::flush).sum();
-        self.endpoint.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
     /// Shuts out the machines that have been replaced, given each seat's committed generation.
@@ -209,11 +199,9 @@ impl Links {
 
     /// The local and remote address of the consensus connection to each seat, if it is up.
     pub(crate) fn consensus_connections(&self) -> [Option<[SocketAddr; 2]>; SEATS] {
-        Seat::ALL.map(|seat| self.consensus_link(seat)?.ends())
-    }
-
-    fn consensus_link(&self, seat: Seat) -> Option<&Outbound> {
-        self.outbound.get(&(self.endpoint.node.colleague(seat)?, Traffic::Consensus))
+        let link =
+            |seat| self.outbound.get(&(self.endpoint.node.colleague(seat)?, Traffic::Consensus));
+        Seat::ALL.map(|seat| link(seat)?.ends())
     }
 
     fn count_into(&self, counters: &mut Counters) {

@@ -33,7 +33,6 @@ use super::{
         write_frame,
     },
     error::LinkError,
-    loan::{Lent, Loan, Writer},
 };
 
 /// The pause between dials starts here, and doubles.
@@ -57,7 +56,6 @@ pub(super) struct Outbound {
     queued_bytes: Arc<AtomicU64>,
     limit_bytes: u64,
     ends: Ends,
-    loan: Arc<Loan>,
 }
 
 struct Queued {
@@ -76,7 +74,6 @@ impl Outbound {
         let (sender, receiver) = mpsc::unbounded_channel();
         let queued_bytes = Arc::<AtomicU64>::default();
         let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
-        let loan = Arc::<Loan>::default();
         let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
         let caller = endpoint.caller(peer).subscribe();
         let ends = Ends::default();
@@ -90,11 +87,10 @@ impl Outbound {
             caller,
             queue,
             ends: ends.clone(),
-            loan: loan.clone(),
             complaint: None,
         };
         runtime.spawn(link.run());
-        Self { sender, queued_bytes, limit_bytes, ends, loan }
+        Self { sender, queued_bytes, limit_bytes, ends }
     }
 
     /// Whether the peer has shaken hands, and the connection has not been found broken since.
@@ -117,21 +113,12 @@ impl Outbound {
             tracing::error!("dropped a message of {length_bytes} bytes, which no peer would take");
             return false;
         }
-        // No message may overtake one that is queued.
-        if self.queued_bytes() == 0 && self.loan.offer(&message, length_bytes as u32) {
-            return true;
-        }
         if self.queued_bytes() >= self.limit_bytes {
             return false;
         }
         self.queued_bytes.fetch_add(length_bytes + QUEUED_BYTES, Ordering::Relaxed);
         let queued = Queued { message, length_bytes: length_bytes as u32, since: Instant::now() };
         self.sender.send(queued).is_ok()
-    }
-
-    /// Writes the messages that did not need the queue, and gives the number of bytes.
-    pub(super) fn flush(&self) -> usize {
-        self.loan.flush()
     }
 }
 
@@ -165,14 +152,16 @@ impl Queue {
         while self.pop_if(|queued| queued.since + age <= now).is_some() {}
     }
 
-    /// Writes `frames`, and then all that is queued. Messages that are waiting together share a write.
+    /// Writes messages as they come, until none has come for `idle`. Those that are waiting together
+    /// share a write.
     async fn write_to(
         &mut self,
-        stream: &mut (impl AsyncWrite + Unpin),
-        mut frames: Vec<u8>,
+        mut stream: impl AsyncWrite + Unpin,
         sent_bytes: &AtomicU64,
+        idle: Duration,
     ) -> Result<(), LinkError> {
-        loop {
+        while timeout(idle, self.wait()).await == Ok(true) {
+            let mut frames = Vec::new();
             while frames.len() < STEP_BYTES
                 && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
             {
@@ -190,49 +179,8 @@ impl Queue {
             }
             stream.flush().await?;
             sent_bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
-            if frames.len() < STEP_BYTES {
-                return Ok(());
-            }
-            frames = Vec::new();
         }
-    }
-
-    /// Writes messages as they come, until the link has fallen idle and need not stand.
-    async fn serve(
-        &mut self,
-        mut writer: impl AsyncWrite + Unpin,
-        endpoint: &Endpoint,
-    ) -> Result<(), LinkError> {
-        loop {
-            match timeout(endpoint.settings.idle(), self.wait()).await {
-                Ok(true) => self.write_to(&mut writer, Vec::new(), &endpoint.sent_bytes).await?,
-                Err(_) if endpoint.stands_by() => {}
-                Ok(false) | Err(_) => return Ok(()),
-            }
-        }
-    }
-
-    /// Writes messages as they come, and lends the connection to the core in between.
-    async fn serve_and_lend(
-        &mut self,
-        writer: Writer,
-        sent_bytes: &AtomicU64,
-        loan: &Loan,
-    ) -> Result<(), LinkError> {
-        loan.lend(writer);
-        loop {
-            let is_open = tokio::select! {
-                is_open = self.wait() => is_open,
-                () = loan.stuck() => true,
-            };
-            let Lent { mut writer, unsent, failure } = loan.recall().expect("it was lent");
-            failure.map_or(Ok(()), Err)?;
-            self.write_to(&mut writer, unsent, sent_bytes).await?;
-            if !is_open {
-                return Ok(());
-            }
-            loan.lend(writer);
-        }
+        Ok(())
     }
 }
 
@@ -246,7 +194,6 @@ struct Link {
     caller: watch::Receiver<Option<Instance>>,
     queue: Queue,
     ends: Ends,
-    loan: Arc<Loan>,
     /// The last failure that was logged. It is not logged again.
     complaint: Option<String>,
 }
@@ -258,10 +205,7 @@ impl Link {
             let began = Instant::now();
             let result = self.connect_and_send().await;
             *self.ends.lock() = None;
-            let seen_by_core = self.loan.recall().and_then(|lent| lent.failure);
             let Err(error) = result else { continue };
-            // A socket that has told of a timeout once looks hung up on from then on.
-            let error = seen_by_core.filter(|_| error.is_hang_up()).map_or(error, LinkError::from);
             self.report(&error).await;
 
             pause = if began.elapsed() > LONGEST_PAUSE {
@@ -300,14 +244,15 @@ impl Link {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }
 
-        let (reader, writer) = tokio::io::split(stream);
-        let Self { endpoint, queue, watches_colleague, loan, .. } = self;
+        let (reader, mut writer) = tokio::io::split(stream);
+        let Self { endpoint, queue, watches_colleague, .. } = self;
         let endpoint = &**endpoint;
         let write = async {
-            if *watches_colleague {
-                queue.serve_and_lend(Box::new(writer), &endpoint.sent_bytes, loan).await
-            } else {
-                queue.serve(writer, endpoint).await
+            loop {
+                queue.write_to(&mut writer, &endpoint.sent_bytes, endpoint.settings.idle()).await?;
+                if queue.receiver.is_closed() || !(*watches_colleague || endpoint.stands_by()) {
+                    return Ok(());
+                }
             }
         };
         tokio::select! {
@@ -420,41 +365,9 @@ async fn restart(caller: &mut watch::Receiver<Option<Instance>>, reached: Instan
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use kedge_wire::Probe;
     use tokio::net::TcpSocket;
 
-    use super::{super::connection::read_frame, *};
-
-    /// The pipe is narrow, so the core's writes are often cut short in the middle of a frame.
-    #[tokio::test]
-    async fn messages_keep_their_order_whether_the_core_or_the_task_writes_them() {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let (queued_bytes, ends, loan) = Default::default();
-        let link = Outbound { sender, queued_bytes, limit_bytes: u64::MAX, ends, loan };
-        let mut queue = Queue { receiver, first: None, bytes: link.queued_bytes.clone() };
-        let (loan, (writer, mut reader)) = (link.loan.clone(), tokio::io::duplex(100));
-        let writer = Box::new(tokio::io::BufWriter::with_capacity(50, writer));
-        tokio::spawn(async move { queue.serve_and_lend(writer, &0.into(), &loan).await });
-
-        let (mut sent, mut heard, mut written_by_core) = (0, 0, 0);
-        for burst in [1, 1, 8, 3, 20, 2000, 1, 9].repeat(3) {
-            for _ in 0..2 {
-                for sent_at_us in sent..sent + burst {
-                    assert!(link.push(Message::Probe(Probe::Reply { sent_at_us })));
-                }
-                sent += burst;
-                written_by_core += link.flush();
-            }
-            while heard < sent {
-                let frame = read_frame(&mut reader, Traffic::Consensus);
-                let (message, _) = timeout(Duration::from_secs(60), frame).await.unwrap().unwrap();
-                let Message::Probe(Probe::Reply { sent_at_us }) = message else { panic!() };
-                assert_eq!(sent_at_us, heard);
-                heard += 1;
-            }
-        }
-        assert!(written_by_core > 0);
-    }
+    use super::*;
 
     /// Linux drops first packets while a listener's queue is full, as a partition would.
     #[tokio::test]

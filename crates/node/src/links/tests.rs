@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{
     connection::{Hello, VERSION},
-    inbound::{MAX_HANDSHAKES, WINDOW_MESSAGES},
+    inbound::MAX_HANDSHAKES,
     *,
 };
 use crate::{
@@ -38,13 +38,6 @@ fn control(number: u64) -> Message {
 fn bulk(length_bytes: usize) -> Message {
     let proof = Bytes::from_iter((0..length_bytes).map(|index| (index % 251) as u8));
     ToVerifier { height: Height(1), proof }.into()
-}
-
-/// Only a committee can make one, so this spells out its encoding.
-fn append(entry_bytes: usize) -> Message {
-    let sender = ([0u8; 16], None::<u8>, [false; 4], Generation(0), None::<u8>);
-    let body = (1u8, 1u64, 0u8, [0u64; 2], vec![(1u64, vec![7u8; entry_bytes])], 0u64);
-    Message::Committee(borsh::from_slice(&borsh::to_vec(&(sender, body)).unwrap()).unwrap())
 }
 
 fn frame(bytes: &[u8]) -> Vec<u8> {
@@ -88,7 +81,7 @@ impl Network {
     fn endpoint(&self, node: &str, authority: &Authority) -> (Arc<Endpoint>, Arrivals) {
         let (node, genesis) = (name(node), self.genesis.clone());
         let tls = Tls::new(node, &authority.issue(node).unwrap()).unwrap();
-        let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get()).unwrap();
+        let (inbox, arrivals) = inbox(self.settings.receive_queue_bytes.get());
         let addresses = self.addresses.subscribe();
         let generation = self.generation;
         (Endpoint::new(node, generation, genesis, tls, addresses, self.settings, inbox), arrivals)
@@ -135,7 +128,6 @@ struct Process {
 impl Process {
     fn send(&mut self, to: &str, message: Message) {
         assert!(self.links.send(name(to), message));
-        self.links.flush();
     }
 
     fn poll(&mut self) -> Option<Event> {
@@ -224,34 +216,6 @@ fn messages_arrive_in_order_under_the_name_in_the_senders_certificate() {
 }
 
 #[test]
-fn large_consensus_messages_need_no_core_thread_and_small_ones_no_network_thread() {
-    let mut network = Network::new();
-    let (mut sender, mut receiver) = (network.start("shard-0-1"), network.start("shard-0-0"));
-    let (large, small) = (append(3 << 20), append(100));
-    sender.send("shard-0-0", large.clone());
-    receiver.expect_message("shard-0-1", &large);
-
-    sender.send("shard-0-0", large.clone());
-    eventually(|| (receiver.links.endpoint.inbox.fullest_bytes() > 3 << 20).then_some(()));
-    receiver.expect_message("shard-0-1", &large);
-
-    for _ in 0..=WINDOW_MESSAGES {
-        sender.send("shard-0-0", small.clone());
-        receiver.expect_message("shard-0-1", &small);
-    }
-    let _holds = [&sender, &receiver].map(|process| {
-        let (hold, held) = std::sync::mpsc::sync_channel(0);
-        process.runtime.spawn(async move { held.iter().count() });
-        hold.send(()).unwrap();
-        hold
-    });
-    for _ in 0..2 * WINDOW_MESSAGES {
-        sender.send("shard-0-0", small.clone());
-        receiver.expect_message("shard-0-1", &small);
-    }
-}
-
-#[test]
 fn a_message_larger_than_both_queues_gets_through() {
     let mut network = Network::new();
     network.settings.send_queue_bytes = 1000.try_into().unwrap();
@@ -300,7 +264,7 @@ fn a_certificate_from_another_authority_is_turned_away() {
         let (node, genesis) = (name("main-0"), network.genesis.clone());
         let mut forged = Authority::generate(genesis.id()).unwrap().issue(node).unwrap();
         forged.authority = network.authority.certificate().into();
-        let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1).unwrap());
+        let (tls, (inbox, _)) = (Tls::new(node, &forged).unwrap(), inbox(1));
         let addresses = network.addresses.subscribe();
         let caller =
             Endpoint::new(node, Generation(0), genesis, tls, addresses, network.settings, inbox);
