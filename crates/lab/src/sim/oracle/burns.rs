@@ -9,6 +9,7 @@ use std::{
 };
 
 use kedge_ledger::{Format, Hash, Height, MAJORITY, NodeId, ShardId};
+use kedge_merkle::Tree;
 use kedge_proof::{Cost, Proof, Span};
 use kedge_wire::{Message, ToShard, ToVerifier};
 use xxhash_rust::xxh3::xxh3_64;
@@ -131,7 +132,9 @@ impl Burns {
             {
                 self.tainted.insert((shard, *height));
             }
-            (_, Message::Verifier(request)) if self.is_paid_for(request) => {
+            (Some(shard), Message::Verifier(request))
+                if self.is_paid_for(request) || self.is_genuine_after_all(shard, request) =>
+            {
                 self.submitted.insert((from, request.height, to));
             }
             _ => {}
@@ -150,14 +153,8 @@ impl Burns {
         if self.is_paid_for(request) {
             return Ok(None);
         }
-        let cpu_of = |segment| {
-            let bytes = borsh::to_vec(segment).expect("writing to memory cannot fail");
-            self.complete(block, &bytes).map(|burn| burn.cpu).max()
-        };
         let proof = Proof::decode(&request.proof).ok();
-        let costs: Option<Vec<_>> =
-            proof.as_ref().and_then(|proof| proof.segments.iter().map(cpu_of).collect());
-        let Some(costs) = costs else {
+        let Some(costs) = proof.as_ref().and_then(|proof| self.costs(block, proof)) else {
             require!(
                 self.tainted.contains(&block),
                 "cost",
@@ -165,9 +162,7 @@ impl Burns {
             );
             return Ok(None);
         };
-        let whole = Duration::from_millis(self.cheapest.cpu_ms.into());
-        let fixed = whole * self.cheapest.segment_fixed_percent.into() / 100;
-        let least = whole + fixed * (costs.len() as u32 - 1);
+        let least = self.least_cost(costs.len());
         if costs.iter().sum::<Duration>() < least {
             require!(
                 self.tainted.contains(&block),
@@ -179,6 +174,36 @@ impl Burns {
         }
         self.proofs.insert(xxh3_64(&request.proof));
         Ok(proof)
+    }
+
+    /// Whether two lies have cancelled out: a liar can put back the segment that another falsified.
+    /// What it sends is then the endorsed header, with all of its inputs in order, in segments that
+    /// were burned for that block at their full cost.
+    fn is_genuine_after_all(&self, shard: ShardId, request: &ToVerifier) -> bool {
+        let Ok(proof) = Proof::decode(&request.proof) else { return false };
+        let block = (shard, request.height);
+        let endorsers = self.endorsers.get(&block).and_then(|it| it.get(&proof.header.hash()));
+        let pieces = proof.segments.iter().flat_map(|segment| &segment.pieces);
+        endorsers.is_some_and(|it| it.len() >= MAJORITY)
+            && Tree::from_iter(pieces.map(Format::leaf)).root() == proof.header.inputs
+            && self
+                .costs(block, &proof)
+                .is_some_and(|costs| costs.iter().sum::<Duration>() >= self.least_cost(costs.len()))
+    }
+
+    /// What each of the proof's segments cost, unless one was never burned for this block.
+    fn costs(&self, block: BlockId, proof: &Proof) -> Option<Vec<Duration>> {
+        let cpu_of = |segment| {
+            let bytes = borsh::to_vec(segment).expect("writing to memory cannot fail");
+            self.complete(block, &bytes).map(|burn| burn.cpu).max()
+        };
+        proof.segments.iter().map(cpu_of).collect()
+    }
+
+    fn least_cost(&self, segments: usize) -> Duration {
+        let whole = Duration::from_millis(self.cheapest.cpu_ms.into());
+        let fixed = whole * self.cheapest.segment_fixed_percent.into() / 100;
+        whole + fixed * (segments as u32).saturating_sub(1)
     }
 
     fn is_paid_for(&self, request: &ToVerifier) -> bool {
