@@ -347,3 +347,16 @@ fn whole_proofs_have_backups_only_for_a_minute_after_a_prover_is_lost() -> Check
     assert!(backups > 100 && traffic.run.count(Counter::ProofsHedged) == backups, "{backups}");
     traffic.finish()
 }
+
+#[test]
+fn heavy_blocks_have_no_backups() -> Check {
+    let mut traffic = Traffic::new(1, |plan| plan.settings.limits.starved_orders = 1)?;
+    let prover = traffic.run.await_cue(Cue::Candidate, &committee(0).members())?;
+    traffic.run.cut_power(&[prover])?;
+    traffic.go_on(seconds(3))?;
+    traffic.run.world.start(prover)?;
+    traffic.go_on(seconds(5))?;
+    assert!(traffic.run.count(Counter::ProversSilent) > 0);
+    assert_eq!(traffic.run.count(Counter::ProofsHedged), 0);
+    traffic.finish()
+}
