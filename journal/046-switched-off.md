@@ -57,4 +57,4 @@ A shard whose main shard stayed down took 1.05 s, because it first waits `disk.r
 
 With real processes on one busy machine, in a debug build, four shards at 500 payments a second were killed together. Eight nodes stayed dead, and their ports dropped every
 packet. In three runs the command took 3.8 to 3.9 s, of which 3 s are its timeouts on the dead, and an audit then passed. Replay comes on top of that, and was short here.
-It has not been tried on separate machines.
+On [separate machines](../docs/failover.md#on-separate-machines), after a real loss of power, it took 6.4 s for nine committees.

@@ -3,7 +3,7 @@
 ## The problem
 
 [Recovery](043-recovery.md) left three targets missed, and [slow leaders](044-slow-leaders.md) one. All figures here are **simulated,** in milliseconds, with proofs that take 105% of their cost.
-None of the changes has been timed on separate machines.
+[Separate machines](../docs/failover.md#on-separate-machines) later agreed, except that a zone with every leader in it cost one credit 3,726.
 
 ```sh
 cargo test -p kedge-lab --lib -- --show-output scenarios::recovery segments::slowness segments::distance
@@ -50,6 +50,9 @@ Only followers that would be idle make backups, and none do while proofs are slo
 
 **The first version was worse than none: 2,939.** It chose a backup only at the seal, so many blocks had none, and a block that was lost then waited for the backups of others. Now a backup may start as soon as a
 follower is free, and the leader proves a lost block if all are busy.
+
+**Near capacity, backups did harm.** At 60,000 payments a second a shard, on separate machines, a busy prover was now and then taken for silent. The minute of backups that followed took a block's
+CPU from 1,003 to 1,435 ms, and its credit p99 was 2,130 where a heavier run without them had 1,969. Heavy blocks now have none.
 
 Segments need no backups. Their p99 had been luck, though: an unrelated change moved it to 1,605. A prover is now replaced after 150 instead of 300 if the log's connection to it is silent too, which one lost packet cannot cause.
 
