@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from pathlib import Path
 
-from . import disks, doctor, provers, report, runbook, seats, subjects
+from . import disks, doctor, forger, losses, provers, report, runbook, seats, subjects
 from .api import Api, Record, load, until
 from .attacks import Attacks
 from .checker import Checker
@@ -23,11 +23,13 @@ from .clients import Clients
 from .evidence import Verifier
 from .faults import Faults
 from .historians import Historians
-from .ledger import DevLedger, NetworkedLedger
+from .ledger import DevLedger, NetworkedLedger, SeparateLedger
 from .moves import Moves
 
 #: Blocks that a pruned ledger keeps: twenty seconds of them or more, so its feeds can be saved.
 RETENTION = 80
+#: Pruning would hide what the first looks at, and the third's machines have folders of their own.
+LEDGERS = ["first", "pruned", "losses"]
 
 
 def record(flags):
@@ -121,16 +123,20 @@ def exercise(flags, ledger):
     recorder = subprocess.Popen([*command, "--cluster", ledger.cluster_file])
     ledger.children.append(recorder)
     until((flags.dir / "started").exists, "the clients")
-    with ThreadPoolExecutor(3) as threads:
-        shipped = [threads.submit(it, ledger, api.record, over)
-                   for it in (subjects.python_client, subjects.identical_commands, payouts)]  # fmt: skip
+    others = [subjects.python_client, subjects.identical_commands, payouts]
+    others += [forger.forge] if flags.losses else []
+    with ThreadPoolExecutor(len(others)) as threads:
+        shipped = [threads.submit(it, ledger, api.record, over) for it in others]
         try:
-            if not flags.pruned:
+            if flags.first:
                 attacks = Attacks(faults)
                 attacks.run(forgeries=30 if flags.quick else 2000)
                 if not flags.quick:
                     attacks.crowd_of_readers()
-            torment(flags, faults)
+            if flags.losses:
+                losses.torment(faults, flags.rounds)
+            else:
+                torment(flags, faults)
         finally:
             over.set()
         for it in shipped:
@@ -148,11 +154,15 @@ def run(flags):
     if not flags.dev and "REVIEW_NAMESPACE" not in os.environ:
         os.environ["REVIEW_NAMESPACE"] = "1"
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
-    is_sound = run_ledger(copy(flags))
-    if not (flags.quick or flags.pruned):
-        # Pruning would hide what the first run looks at, so it has a ledger of its own.
-        flags.pruned, flags.dir = True, flags.dir and Path(f"{flags.dir}-pruned")
-        is_sound &= run_ledger(flags)
+    flags.first = flags.first or flags.quick
+    chosen = [it for it in LEDGERS if getattr(flags, it)] or LEDGERS[: 2 if flags.dev else 3]
+    is_sound = True
+    for name in chosen:
+        own = copy(flags)
+        vars(own).update({it: it == name for it in LEDGERS})
+        if flags.dir and name != chosen[0]:
+            own.dir = Path(f"{flags.dir}-{name}")
+        is_sound &= run_ledger(own)
     return is_sound
 
 
@@ -162,7 +172,12 @@ def run_ledger(flags):
     flags.dir.mkdir(exist_ok=True)
     print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
     folder = flags.dir / "ledger"
-    ledger = (DevLedger if flags.dev else NetworkedLedger)(flags.kedge, folder)
+    kind = SeparateLedger if flags.losses else DevLedger if flags.dev else NetworkedLedger
+    ledger = kind(flags.kedge, folder)
+    if flags.losses:
+        # Orders wait in the gateway for their turn, and links are made only when they are needed.
+        ledger.settings["limits"] = ledger.settings["limits"] | {"pending_orders": 1024}
+        #LINKS
     if flags.pruned:
         ledger.settings["store"], flags.doctor = {"archive_segment_heights": 8}, False
         ledger.settings["proof"] = ledger.settings["proof"] | {"segments": 1}
@@ -173,6 +188,7 @@ def run_ledger(flags):
         ledger.close()
     flags.genesis = ledger.genesis
     floors = {} if flags.quick else report.PRUNED_FLOORS if flags.pruned else report.FLOORS
+    floors = report.LOSSES_FLOORS if flags.losses else floors
     if (is_sound := check(flags, floors)) and not flags.keep:
         shutil.rmtree(flags.dir)
     return is_sound
@@ -190,14 +206,19 @@ def main():
     add("--seconds", type=float, help="run: how long the rounds of faults go on")
     add("--dev", action="store_true", help="run: under `kedge dev`, with no namespaces or cuts")
     add("--quick", action="store_true", help="run: a short --dev --doctor, with no growth")
+    add("--first", action="store_true", help="run: only the first ledger")
     add("--pruned", action="store_true", help="run, record: only the ledger with a retention")
+    add("--losses", action="store_true", help="run: only the ledger that loses machines")
+    add("--rounds", type=int, default=1, help="run: how often that ledger's stories are told")
     add("--crowd", type=int, help="run, record: how many accounts the large bucket has")
     add("--keep", action="store_true", help="run: keep the record even if nothing is wrong")
     add("--doctor", action="store_true", help="also falsify the record, to see the checker fail")
     add("--cluster", type=path, help="record: the operator's cluster file, of an unused ledger")
     add("--genesis", type=path, help="check: the ledger's genesis file")
     flags = parser.parse_args()
-    flags.crowd = flags.crowd or (10_000 if flags.quick else 70_000)
+    if flags.losses and (flags.dev or flags.quick):
+        parser.error("--losses needs a network that can be cut")
+    flags.crowd = flags.crowd or (10_000 if flags.quick or flags.losses else 70_000)
     is_sound = {"run": run, "record": record, "check": check}[flags.task](flags)
     print(f"{flags.task}: {'ok' if is_sound else 'FAILED'}")
     sys.exit(not is_sound)

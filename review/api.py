@@ -48,11 +48,15 @@ def encode(item):
     return struct.pack("<BQQQQ", 0, *numbers) + bytes.fromhex(item["reference"])
 
 
-def sign(ledger_id, key, name, items):
-    """The request for `items`, whose name is `orders` or `openings`."""
+def signing_bytes(ledger_id, name, items):
     kind = f"kedge/{name}".encode()
     head = bytes([len(kind)]) + kind + bytes.fromhex(ledger_id) + struct.pack("<BI", 1, len(items))
-    signature = key.sign(head + b"".join(map(encode, items)))
+    return head + b"".join(map(encode, items))
+
+
+def sign(ledger_id, key, name, items):
+    """The request for `items`, whose name is `orders` or `openings`."""
+    signature = key.sign(signing_bytes(ledger_id, name, items))
     return {name: items, "signer": public(key), "signature": signature.hex()}
 
 

@@ -17,12 +17,13 @@ from . import clients, impostor
 from .api import until
 from .books import BUCKETS
 from .ledger import NetworkedLedger, committee_of, counters, is_running, shell
+from .rpc import Rpc
 
 #: These show which ways of proving and of recovering a run has reached.
 COUNTERS = [
     "blocks_cut", "proofs_made", "proofs_rejected", "provers_silent", "provers_slow",
     "gather_timeouts", "rollbacks_found", "seatings", "leads_passed_for_disk",
-    "leads_passed_for_speed", "leads_passed_for_placement",
+    "leads_passed_for_speed", "leads_passed_for_placement", "proofs_hedged",
 ]  # fmt: skip
 
 
@@ -33,7 +34,7 @@ def a_while():
 class Faults:
     def __init__(self, ledger, api):
         self.ledger, self.api, self.record = ledger, api, api.record
-        self.revoked, self.cards = {}, []
+        self.revoked, self.cards, self.rpc = {}, [], Rpc(ledger.cluster_file, api.record)
         self.deck = [self.kill, self.pause, self.crash_all, self.rolling_restart, self.slow_provers]
         self.deck += [self.empty_disks, self.old_disks, self.flipped_bits, self.liars]
         if isinstance(ledger, NetworkedLedger):
@@ -91,6 +92,11 @@ class Faults:
         status, shard = self.ledger.status, 0 if committee == "main" else committee
         sealed = until(lambda: status()[shard]["sealed"], "a shard's height")
         until(lambda: (status()[shard]["anchored"] or 0) > sealed + 8, f"{committee} to go on")
+
+    def status_of(self, node):
+        """It is empty if the node does not answer."""
+        reply = self.rpc.call(None, "Node/Ask", {"status": {}}, node=node)["reply"] or {}
+        return reply.get("status", {})
 
     def count(self):
         """Counters start again with each process, so the report adds up each one's last."""
@@ -208,20 +214,25 @@ class Faults:
 
     def old_disks(self, members, meanwhile=a_while):
         """The copies are taken in mid-write."""
-        disks = [self.ledger.data(it) for it in members[:2]]
-        for node, disk in zip(members, disks):
+        self.copy_disks(members[:2])
+        meanwhile()
+        self.ledger.stop(*members[:2])
+        self.put_back_disks(members[:2])
+        self.start(*members[:2])
+
+    def copy_disks(self, nodes):
+        for node, disk in zip(nodes, map(self.ledger.data, nodes)):
             self.ledger.send(node, signal.SIGSTOP)
             time.sleep(0.1)
             try:
                 shell("cp", "-a", "--sparse=always", disk, disk.with_suffix(".old"))
             finally:
                 self.ledger.send(node, signal.SIGCONT)
-        meanwhile()
-        self.ledger.stop(*members[:2])
-        for disk in disks:
+
+    def put_back_disks(self, nodes):
+        for disk in map(self.ledger.data, nodes):
             shutil.rmtree(disk)
             disk.with_suffix(".old").rename(disk)
-        self.start(*members[:2])
 
     def forgetful_majority(self, members):
         """Three acknowledge alone. Two of them forget it, and meet the two who never heard."""

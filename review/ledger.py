@@ -255,6 +255,44 @@ class NetworkedLedger(Ledger):
         shell(*self.on(self.hosts[node]), "ip", "neigh", "flush", "dev", "eth0", "nud", "permanent")
 
 
+class SeparateLedger(NetworkedLedger):
+    """Each machine has its own copy of its node's folder, so an old one can outlive its seat.
+
+    Shard 1 proves its blocks whole, and so makes backups. Shard 0 proves them in segments.
+    """
+
+    def __init__(self, kedge, folder):
+        super().__init__(kedge, folder)
+        #: How to start each machine that has been replaced.
+        self.retired = {}
+
+    def data(self, node):
+        return self.folder / "data" / self.hosts[node].replace(".", "-")
+
+    def place(self, node, host):
+        self.hosts[node], own = host, self.folder / "machines" / host
+        shutil.copytree(self.folder / "nodes" / node, own)
+        flags = ["--set", "proof.segments=1"] if committee_of(node) == 1 else []
+        self.argv[node] = self.on(host) + self.command(
+            "node", "--config", own / "node.toml", "--data", self.data(node), *flags
+        )
+        self.start(node)
+
+    def retire(self, node):
+        """The name by which the node's present machine is known from now on."""
+        old = f"{node}-at-{self.hosts[node]}"
+        self.hosts[old], self.retired[old] = self.hosts[node], self.argv[node]
+        self.pids[old] = self.pids.pop(node)
+        return old
+
+    def start_retired(self, old):
+        self.pids[old] = self.spawn(self.retired[old], old)
+
+    def plug(self, nodes, state):
+        for it in nodes:
+            shell("ip", "link", "set", f"v{self.hosts[it]}", state)
+
+
 def topology(committees, tables=SETTINGS):
     lines = [f"main = {json.dumps(committees[0])}", f"shards = {json.dumps(committees[1:])}"]
     for table, settings in tables.items():

@@ -6,10 +6,14 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from .api import until
 from .ledger import SETTINGS, counters
+from .seats import line_up
 
 #: Long enough to aim at, and short enough that a leader still finds cutting worth while.
 COST_MS = 300
+#: Short enough to leave followers idle, as backups need.
+BACKED_UP_COST_MS = 100
 
 
 def is_proving(pid):
@@ -65,4 +69,59 @@ def torment(faults, shard, rounds):
                 faults.ledger.insist("proof-cost", COST_MS, "--shard", shard)
                 interrupt(faults, shard, is_gatherer, is_killed)
     faults.ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"], "--shard", shard)
+    faults.heal()
+
+
+def lose_zones(faults, rounds):
+    """Two seats of every committee go at one instant, the leaders among them, while proofs run."""
+    ledger = faults.ledger
+    ledger.insist("proof-cost", COST_MS)
+    for is_killed in [True, False] * (rounds // 2):
+        victims = [it for each in ledger.status() for it in line_up(faults, each)[:2]]
+        end = time.monotonic() + 3
+        while not any(is_proving(ledger.pids[it]) for it in victims) and time.monotonic() < end:
+            time.sleep(0.005)
+        for it in victims:
+            ledger.send(it, signal.SIGKILL if is_killed else signal.SIGSTOP)
+        faults.note(f"two of every committee {'killed' if is_killed else 'paused'}", *victims)
+        if random.random() < 0.5:
+            for it in (0, 1):
+                faults.see_progress(it)
+        else:
+            # They come back while the deputies are still at work.
+            time.sleep(random.uniform(0.2, 0.8))
+        bring_back(faults, victims, is_killed)
+    ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"])
+
+
+def lose_followers(faults, shard, rounds):
+    """One after another, in mid-proof. The first loss makes the leader back up the later proofs."""
+    ledger = faults.ledger
+    ledger.insist("proof-cost", BACKED_UP_COST_MS, "--shard", shard)
+    for is_killed in [False, True] * (rounds // 2):
+        leader, *followers = line_up(faults, shard)
+        before, end = hedged(faults, leader), time.monotonic() + 3
+        while hedged(faults, leader) <= before and time.monotonic() < end:
+            time.sleep(0.02)
+        when = "beside a backup" if hedged(faults, leader) > before else "with no backup"
+        victim = until(lambda: [it for it in followers if is_proving(ledger.pids[it])]
+                       or time.monotonic() > end + 3 and followers, "a prover")[0]  # fmt: skip
+        ledger.send(victim, signal.SIGKILL if is_killed else signal.SIGSTOP)
+        faults.note(f"a prover lost {when}", victim)
+        time.sleep(1)
+        bring_back(faults, [victim], is_killed)
+    ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"], "--shard", shard)
+
+
+def hedged(faults, node):
+    return faults.status_of(node).get("counters", {}).get("proofs_hedged", 0)
+
+
+def bring_back(faults, victims, are_killed):
+    if are_killed:
+        faults.ledger.stop(*victims)
+        faults.start(*victims)
+    else:
+        for it in victims:
+            faults.ledger.send(it, signal.SIGCONT)
     faults.heal()

@@ -39,6 +39,12 @@ PRUNED_FLOORS = {
     "reasons": ["not_kept", "pruned"],
     "faults": ["prover killed in a whole proof", "prover paused in a whole proof"],
 }
+LOSSES_FLOORS = {
+    "comparisons": ["P1", "signature", "switched-off"],
+    "counters": ["blocks_cut", "proofs_hedged"],
+    "faults": ["a leader's disk stalled while it led"],
+    "forged": ["answers in a run"],
+}
 
 
 def summary(checker):

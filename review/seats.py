@@ -17,6 +17,18 @@ def wait_for_excused(ledger, committee, count):
     until(agree, f"{count} seats of committee {committee} to be excused")
 
 
+def line_up(faults, committee):
+    """The members in a random order but for the leader, who is first, once all five are active."""
+
+    def leader():
+        found = statuses(status := faults.ledger.status()[committee]).values()
+        is_whole = sum(not it["excused"] and not it["called"] for it in found) == 5
+        return is_whole and status["leader"]
+
+    first = until(leader, f"five active seats in committee {committee}")
+    return sorted(random.sample(faults.ledger.members(committee), 5), key=lambda it: it != first)
+
+
 def cut_off_and_excuse(faults, committee):
     """Gives the three that stay, and the two that are away."""
     members = random.sample(faults.ledger.members(committee), 5)

@@ -1,0 +1,151 @@
+"""Losses of power that some machines do not come back from, and `kedge switched-off`."""
+
+import random
+import re
+import shutil
+import signal
+import time
+
+from .api import until
+from .faults import a_while
+from .ledger import statuses
+from .seats import line_up
+
+
+def black_out(faults, committees):
+    """Only the first three of each committee hold its newest entries. It gives when all were dead."""
+    ledger = faults.ledger
+    for members in committees.values():
+        faults.partition(members[:3], members[3:])
+    time.sleep(random.uniform(0.5, 2))
+    ledger.stop(*ledger.argv)
+    began = time.monotonic()
+    faults.mend(ledger.argv)
+    return began
+
+
+def end_outages(faults, committees, began):
+    time.sleep(2)
+    for it in committees:
+        faults.record.write("outage", committee=it, began=began)
+
+
+def refused(faults, why, *words):
+    done = faults.ledger.cli(*words)
+    is_refused = done.returncode == 1 and re.search(why, done.stderr)
+    faults.record.expect(is_refused, "switched-off", f"{words} must fail with {why}", done.stderr)
+
+
+def name(faults, committees, dead):
+    """One command must do, and must leave each committee with a leader."""
+    done = faults.ledger.cli("switched-off", *dead)
+    what = "the command must bring every committee back"
+    faults.record.expect(not done.returncode, "switched-off", what, done.stderr)
+    for it in committees:
+        faults.see_progress(it)
+
+
+def wait_for_roll_calls(ledger, running):
+    def all_answer():
+        return {it for each in ledger.status().values() for it in statuses(each)} >= set(running)
+
+    until(all_answer, "the members to start")
+
+
+def some_stay_dead(faults):
+    """Of the three holders, two are dead, or one is dead and another's disk is empty or old."""
+    ledger = faults.ledger
+    committees = {it: line_up(faults, it) for it in ledger.status()}
+    fates = dict(zip(committees, random.sample(["dead", "empty", "old"], 3)))
+    faults.note("a power cut with machines left dead", fates)
+    [empty], [old] = ([committees[it][1] for it in fates if fates[it] == fate]
+                      for fate in ("empty", "old"))  # fmt: skip
+    dead = [it for key, members in committees.items()
+            for it in members[: 1 + (fates[key] == "dead")]]  # fmt: skip
+    running = [it for it in ledger.argv if it not in dead]
+    faults.copy_disks([old])
+    began = black_out(faults, committees)
+    faults.put_back_disks([old])
+    shutil.rmtree(ledger.data(empty))
+    # Some machines refuse connections, and others drop every packet.
+    unplugged = random.sample(dead, len(dead) // 2)
+    ledger.plug(unplugged, "down")
+    faults.start(*running)
+    wait_for_roll_calls(ledger, running)
+    false_words(faults, dead, random.choice(running))
+    end_outages(faults, committees, began)
+    name(faults, committees, dead)
+    name(faults, committees, dead)
+
+    # The named are excused, so the next loss of power needs no operator.
+    ledger.stop(*running)
+    faults.start(*running)
+    for it in committees:
+        faults.see_progress(it)
+    ledger.plug(unplugged, "up")
+    for it in random.sample(dead, len(dead)):
+        faults.start(it)
+
+
+def false_words(faults, dead, living):
+    """None of these may start any committee."""
+    ledger = faults.ledger
+    refused(faults, "nothing was done", "switched-off", *dead, living)
+    refused(faults, "nothing was done", "switched-off", *dead, "shard-9-0")
+    ledger.send(living, signal.SIGSTOP)
+    refused(faults, "nothing was done", "switched-off", *dead, living)
+    ledger.send(living, signal.SIGCONT)
+    file, token = ledger.cluster_file.with_name("payer.toml"), ledger.insist("token", "pay").strip()
+    file.write_text(ledger.cluster_file.read_text().replace(faults.api.cluster["token"], token))
+    refused(faults, "operate", "switched-off", *dead, "--cluster", file)
+
+
+def past_the_limit(faults):
+    """All three holders of each committee are dead or empty, until one of them starts."""
+    ledger = faults.ledger
+    committees = {it: line_up(faults, it) for it in ledger.status()}
+    faults.note("a power cut past the limit")
+    began, dead = black_out(faults, committees), []
+    for members, count in zip(committees.values(), random.sample([1, 2, 3], 3)):
+        dead += members[:count]
+        for it in members[count:3]:
+            shutil.rmtree(ledger.data(it))
+    running = [it for it in ledger.argv if it not in dead]
+    faults.start(*running)
+    wait_for_roll_calls(ledger, running)
+    refused(faults, "(?s)(more than two seats.*){3}", "switched-off", *dead, "--timeout", 10)
+    refused(faults, "with a leader", "replace", "--dir", ledger.folder, "--fence",
+            "--node", dead[0], "--files-only")  # fmt: skip
+    # The command checks before any member does, so members are also told directly.
+    for _ in range(5):
+        for members in committees.values():
+            word = {"switched_off": {"seats": [int(it[-1]) for it in members if it in dead]}}
+            for it in set(members) - set(dead):
+                faults.rpc.call(None, "Node/Ask", word, node=it)
+        time.sleep(0.3)
+    end_outages(faults, committees, began)
+
+    holders = [members[0] for members in committees.values()]
+    faults.start(*holders)
+    wait_for_roll_calls(ledger, holders)
+    name(faults, committees, dead := [it for it in dead if it not in holders])
+    faults.start(*dead)
+
+
+def waking_meanwhile(faults):
+    """The named machines start while the command runs, so it may end either way."""
+    ledger = faults.ledger
+    committees = {it: line_up(faults, it) for it in ledger.status()}
+    faults.note("named machines woke during the command")
+    black_out(faults, committees)
+    dead = [it for members in committees.values() for it in members[:2]]
+    faults.start(*(running := [it for it in ledger.argv if it not in dead]))
+    wait_for_roll_calls(ledger, running)
+    with ledger.begin("switched-off", *dead):
+        for it in random.sample(dead, len(dead)):
+            time.sleep(random.uniform(0.05, 0.3))
+            ledger.start(it)
+    a_while()
+
+
+STORIES = [some_stay_dead, past_the_limit, waking_meanwhile]
