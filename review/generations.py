@@ -92,6 +92,23 @@ def wakes(faults, committee):
     ledger.stop(old)
 
 
+def split_in_the_change(faults, committee):
+    """Both machines run, and at about the time that the seat moves, each is left with two colleagues."""
+    ledger, (node, *others) = faults.ledger, line_up(faults, committee)
+    faults.note("a committee split while a seat changed hands", node)
+    with old_clients(faults, [node]) as api:
+        old, host = fence(faults, node)
+        ledger.send(old, signal.SIGCONT)
+        faults.see_progress(committee)
+        ledger.place(node, host)
+        time.sleep(random.uniform(0, 1))
+        faults.partition([old, *others[:2]], [node, *others[2:]])
+        time.sleep(4)
+        faults.mend([old, node, *others])
+        until(lambda: says_it_is_replaced(api, node), f"{old} to say that it is replaced")
+    ledger.stop(old)
+
+
 def old_majority(faults, committee):
     """Two old machines, one of them a leader, meet a member that never heard of their successors."""
     ledger, members = faults.ledger, line_up(faults, committee)

@@ -34,6 +34,7 @@ def torment(faults, rounds):
                 story(faults)
             faults.heal()
         in_every_committee(faults, generations.wakes)
+        in_every_committee(faults, generations.split_in_the_change)
         in_turn(faults, generations.old_majority)
         in_turn(faults, generations.leader_lost_meanwhile)
     # The seats now have later generations, and must come through the other faults as before.
