@@ -177,7 +177,7 @@ def run_ledger(flags):
     if flags.losses:
         # Orders wait in the gateway for their turn, and links are made only when they are needed.
         ledger.settings["limits"] = ledger.settings["limits"] | {"pending_orders": 1024}
-        #LINKS
+        ledger.settings["links"] = {"standby_shards": 0, "idle_ms": 1000}
     if flags.pruned:
         ledger.settings["store"], flags.doctor = {"archive_segment_heights": 8}, False
         ledger.settings["proof"] = ledger.settings["proof"] | {"segments": 1}

@@ -18,14 +18,16 @@ from .seats import line_up
 OFFICE = threading.Lock()
 
 
-def fence(faults, node):
+def fence(faults, node, keeps_address=False):
     """Pauses a member, and prepares its successor. It gives the old machine's name, and the new host."""
     ledger = faults.ledger
     ledger.send(node, signal.SIGSTOP)
     with OFFICE:
         host = ledger.new_machine()
-        ledger.insist("replace", "--dir", ledger.folder, "--node", node, "--fence",
-                      "--address", host)  # fmt: skip
+        flags = [] if keeps_address else ["--address", host]
+        ledger.insist("replace", "--dir", ledger.folder, "--node", node, "--fence", *flags)
+    if keeps_address:
+        ledger.take_address(host, node)
     faults.api.reload()
     faults.rpc.reload()
     return ledger.retire(node), host
@@ -93,48 +95,60 @@ def wakes(faults, committee):
 
 
 def split_in_the_change(faults, committee):
-    """Both machines run, and at about the time that the seat moves, each is left with two colleagues."""
+    """Both machines run at one address, and each is reached by two colleagues."""
     ledger, (node, *others) = faults.ledger, line_up(faults, committee)
-    faults.note("a committee split while a seat changed hands", node)
-    with old_clients(faults, [node]) as api:
-        old, host = fence(faults, node)
+    faults.note("a committee split between two machines of one seat", node)
+    with old_clients(faults, [node, *others]) as api:
+        old, host = fence(faults, node, keeps_address=True)
+        ledger.steer([None, *ledger.argv], old)
         ledger.send(old, signal.SIGCONT)
         faults.see_progress(committee)
         ledger.place(node, host)
-        time.sleep(random.uniform(0, 1))
-        faults.partition([old, *others[:2]], [node, *others[2:]])
+        ledger.steer(ledger.argv, node)
+        # The seat has moved by some of its four steps, or by all.
+        time.sleep(random.uniform(0, 3))
+        faults.partition(others[:2], others[2:])
+        ledger.steer(others[:2], old)
         time.sleep(4)
-        faults.mend([old, node, *others])
-        until(lambda: says_it_is_replaced(api, node), f"{old} to say that it is replaced")
-    ledger.stop(old)
+        faults.mend(others)
+        ledger.steer([None, *others], node)
+        ledger.wait(node)
+        see_them_retire(faults, api, {node: old}, others)
 
 
 def old_majority(faults, committee):
     """Two old machines, one of them a leader, meet a member that never heard of their successors."""
     ledger, members = faults.ledger, line_up(faults, committee)
     faults.note("two replaced machines woke beside an unaware member", *members[:3])
-    unaware, olds = members[2], []
+    unaware, olds = members[2], {}
     with old_clients(faults, members[:3]) as api:
         ledger.send(unaware, signal.SIGSTOP)
         for node in members[:2]:
-            old, host = fence(faults, node)
-            olds.append(old)
+            olds[node], host = fence(faults, node, keeps_address=True)
             ledger.place(node, host)
+            for it in olds:
+                ledger.steer([None, *ledger.argv], it)
             ledger.wait(node)
         faults.see_progress(committee)
-        past = [*olds, unaware]
-        present = [it for it in list(ledger.hosts) if it not in past]
-        ledger.cut(past, present)
+        past = [*olds.values(), unaware]
+        ledger.cut(past, [it for it in ledger.argv if it not in members[:3]])
+        for it in olds.values():
+            ledger.steer([None, *past], it)
         for it in past:
             ledger.send(it, signal.SIGCONT)
-        time.sleep(5)
+        time.sleep(8)
         faults.mend(past)
-        for node in members[:2]:
-            until(lambda: says_it_is_replaced(api, node), f"the old {node} to say so")
-    ledger.stop(*olds)
+        see_them_retire(faults, api, olds, members[3:])
 
 
-def leader_lost_meanwhile(faults, committee):
+def see_them_retire(faults, api, olds, colleagues):
+    for node, old in olds.items():
+        faults.ledger.steer([None, *colleagues], old)
+        until(lambda: says_it_is_replaced(api, node), f"{old} to say that it is replaced")
+    faults.ledger.scrap(list(olds.values()))
+
+
+def leader_lost_meanwhile(faults, committee, is_named):
     """The committee loses power between `kedge replace` and the new machine's start."""
     ledger, members = faults.ledger, line_up(faults, committee)
     faults.note("power lost before a successor started", node := members[0])
@@ -147,7 +161,7 @@ def leader_lost_meanwhile(faults, committee):
     faults.record.write("outage", committee=committee, began=began)
     ledger.stop(node)
     shutil.rmtree(ledger.data(node))
-    if random.random() < 0.5:
+    if is_named:
         ledger.insist("switched-off", node)
         ledger.start(node)
     else:

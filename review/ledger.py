@@ -173,6 +173,8 @@ class NetworkedLedger(Ledger):
         self.subnet, self.bridge = f"10.99.{subnet}", f"bridge{subnet}"
         #: The process that holds each address's namespace, and each node's address.
         self.machines, self.hosts = {}, {}
+        #: The machines that have taken over another's address, and that address.
+        self.borrowed = {}
         #: The operator's folder as it was before the ledger first started.
         self.unused_copy = folder.with_name(f"{folder.name}-unused")
         shell("ip", "link", "set", "lo", "up")
@@ -243,10 +245,13 @@ class NetworkedLedger(Ledger):
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(listen).result(), (host, port + 2)
 
+    def address(self, node):
+        return self.borrowed.get(self.hosts[node], self.hosts[node])
+
     def cut(self, senders, receivers):
         """What the senders send to the receivers goes to a card that does not exist."""
         for sender in senders:
-            lines = [f"neigh replace {self.hosts[it]} lladdr 02:00:00:00:00:01 dev eth0\n"
+            lines = [f"neigh replace {self.address(it)} lladdr 02:00:00:00:00:01 dev eth0\n"
                      for it in receivers]  # fmt: skip
             command = [*self.on(self.hosts[sender]), "ip", "-batch", "-"]
             subprocess.run(command, input="".join(lines), text=True, check=True)
@@ -287,6 +292,30 @@ class SeparateLedger(NetworkedLedger):
 
     def start_retired(self, old):
         self.pids[old] = self.spawn(self.retired[old], old)
+
+    def take_address(self, host, old):
+        """The old machine keeps it too. `steer` says which of the two anybody reaches there."""
+        self.borrowed[host] = self.address(old)
+        shell(*self.on(host), "ip", "address", "flush", "dev", "eth0")
+        shell(*self.on(host), "ip", "address", "add", f"{self.address(old)}/24", "dev", "eth0")
+
+    def steer(self, senders, node):
+        """A sender that is None stands for the clients."""
+        command = [*self.on(self.hosts[node]), "ip", "-json", "link", "show", "eth0"]
+        card = json.loads(subprocess.check_output(command))[0]["address"]
+        for it in senders:
+            prefix, device = (self.on(self.hosts[it]), "eth0") if it else ([], self.bridge)
+            shell(*prefix, "ip", "neigh", "replace", self.address(node), "lladdr", card,
+                  "dev", device)  # fmt: skip
+
+    def scrap(self, olds):
+        self.stop(*olds)
+        self.plug(olds, "down")
+        for it in olds:
+            del self.hosts[it]
+        for it in [*self.hosts]:
+            self.mend(it)
+        shell("ip", "neigh", "flush", "dev", self.bridge, "nud", "all")
 
     def plug(self, nodes, state):
         for it in nodes:

@@ -2,6 +2,7 @@
 
 import random
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from . import generations, power, provers, stalls
 
@@ -34,9 +35,10 @@ def torment(faults, rounds):
                 story(faults)
             faults.heal()
         in_every_committee(faults, generations.wakes)
-        in_every_committee(faults, generations.split_in_the_change)
+        in_turn(faults, generations.split_in_the_change)
         in_turn(faults, generations.old_majority)
-        in_turn(faults, generations.leader_lost_meanwhile)
+        for is_named in (True, False):
+            in_turn(faults, partial(generations.leader_lost_meanwhile, is_named=is_named))
     # The seats now have later generations, and must come through the other faults as before.
     with faults.operating():
         power.some_stay_dead(faults)
