@@ -5,13 +5,19 @@ forgeries, made of that message so that they have the right boot, term and heigh
 key, and never lies about replication in a colleague's name, since no promise covers that.
 """
 
+import json
+import os
 import random
 import socket
 import ssl
 import struct
+import subprocess
+import sys
 import threading
 from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache, partial
+from pathlib import Path
 
 from .ledger import committee_of
 
@@ -68,10 +74,15 @@ def peer_address(api, node):
 
 
 class Tap:
-    def __init__(self, ledger, node, listener, behind, forged):
-        self.ledger, self.node, self.behind, self.forged = ledger, node, behind, forged
-        self.listener = listener
-        self.server = context(ledger.folder, node, ssl.PROTOCOL_TLS_SERVER)
+    """Each has a process of its own. Most forgeries end their link, and five taps that shared one
+    interpreter spent so long on handshakes that a busy machine's members could not keep a leader.
+    """
+
+    def __init__(self, folder, nodes, node, listener, behind):
+        self.nodes, self.node, self.behind, self.forged = nodes, node, tuple(behind), Counter()
+        self.listener = socket.socket(fileno=listener)
+        self.client = cache(partial(context, Path(folder)))
+        self.server = context(Path(folder), node, ssl.PROTOCOL_TLS_SERVER)
         self.server.num_tickets = 0
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -84,7 +95,7 @@ class Tap:
     def dial(self, name, hello):
         stream = socket.create_connection(self.behind, timeout=2)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        stream = context(self.ledger.folder, name).wrap_socket(stream, server_hostname=self.node)
+        stream = self.client(name).wrap_socket(stream, server_hostname=self.node)
         stream.sendall(hello)
         return stream, receive(stream, HELLO_BYTES)
 
@@ -95,7 +106,7 @@ class Tap:
             onward, answer = self.dial(sender, hello)
             caller.sendall(answer)
             # The same seat of another committee, or any other node at all.
-            others = [it for it in self.ledger.argv if it not in (sender, self.node)]
+            others = [it for it in self.nodes if it not in (sender, self.node)]
             outsiders = [it for it in others if committee_of(it) != committee_of(self.node)]
             double = random.choice([it for it in outsiders if it[-1] == sender[-1]] or outsiders)
             anybody = random.choice(others)
@@ -130,12 +141,22 @@ def tapped(ledger, api, members):
     with ExitStack() as taps:
         for node in members:
             listener, behind = ledger.displace(*peer_address(api, node))
-            taps.enter_context(listener)
-            taps.callback(listener.shutdown, socket.SHUT_RDWR)
+            with listener:
+                about = [str(ledger.folder), list(ledger.argv), node, listener.fileno(), behind]
+                tap = subprocess.Popen([sys.executable, "-m", __name__, json.dumps(about)],
+                                       pass_fds=[listener.fileno()], stdin=subprocess.PIPE,
+                                       stdout=subprocess.PIPE)  # fmt: skip
+            taps.callback(lambda it: forged.update(json.loads(it.communicate()[0])), tap)
             ledger.start(node, "--set", 'listen.peers="{}:{}"'.format(*behind))
-            Tap(ledger, node, listener, behind, forged)
         ledger.wait(*members)
         yield forged
         ledger.stop(*members)
     for node in members:
         ledger.start(node)
+
+
+if __name__ == "__main__":
+    tap = Tap(*json.loads(sys.argv[1]))
+    sys.stdin.read()
+    print(json.dumps(dict(tap.forged)), flush=True)
+    os._exit(0)  # Its threads are still in mid-handshake.
