@@ -9,7 +9,7 @@ import time
 from .api import until
 from .faults import a_while
 from .ledger import statuses
-from .seats import line_up
+from .seats import line_up, wait_for_excused
 
 
 def black_out(faults, committees):
@@ -18,7 +18,7 @@ def black_out(faults, committees):
     for members in committees.values():
         faults.partition(members[:3], members[3:])
     time.sleep(random.uniform(0.5, 2))
-    ledger.stop(*ledger.argv)
+    ledger.stop(*ledger.pids)
     began = time.monotonic()
     faults.mend(ledger.argv)
     return began
@@ -132,6 +132,43 @@ def past_the_limit(faults):
     faults.start(*dead)
 
 
+def after_excuses(faults, count):
+    """Kills seats until they are excused. It gives the committees, those seats, and the leaders."""
+    ledger = faults.ledger
+    committees = {it: line_up(faults, it) for it in ledger.status()}
+    excused = [it for members in committees.values() for it in members[-count:]]
+    ledger.stop(*excused)
+    for it in committees:
+        wait_for_excused(ledger, it, count)
+        faults.see_progress(it)
+    return committees, excused, [members[0] for members in committees.values()]
+
+
+def one_was_excused(faults):
+    """It costs nothing, so there is room for a second dead machine and for an empty disk."""
+    faults.note("a power cut after one seat was excused")
+    ledger, (committees, excused, dead) = faults.ledger, after_excuses(faults, 1)
+    black_out(faults, committees)
+    for members in committees.values():
+        shutil.rmtree(ledger.data(members[1]))
+    faults.start(*(running := [it for it in ledger.argv if it not in excused + dead]))
+    wait_for_roll_calls(ledger, running)
+    name(faults, committees, excused + dead)
+    faults.start(*excused, *dead)
+
+
+def two_were_excused(faults):
+    """They start again, but cannot stand in for the active seat that is named."""
+    faults.note("a power cut after two seats were excused")
+    ledger, (committees, _, dead) = faults.ledger, after_excuses(faults, 2)
+    began = black_out(faults, committees)
+    faults.start(*(running := [it for it in ledger.argv if it not in dead]))
+    wait_for_roll_calls(ledger, running)
+    refused(faults, "(?s)(needs a replacement.*){3}", "switched-off", *dead, "--timeout", 10)
+    end_outages(faults, committees, began)
+    faults.start(*dead)
+
+
 def waking_meanwhile(faults):
     """The named machines start while the command runs, so it may end either way."""
     ledger = faults.ledger
@@ -148,4 +185,4 @@ def waking_meanwhile(faults):
     a_while()
 
 
-STORIES = [some_stay_dead, past_the_limit, waking_meanwhile]
+STORIES = [some_stay_dead, past_the_limit, one_was_excused, two_were_excused, waking_meanwhile]
