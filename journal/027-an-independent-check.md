@@ -5,7 +5,8 @@ misunderstandings. Neither had put the HTTP API through faults. So a reviewer wh
 listed what the documents promise, and wrote [a client and a checker](../review/README.md) from them, the
 schemas and `--help`. Of the code, only the messages between nodes and their framing were read first, to forge them.
 A second such reviewer made the list again, and added the rows from `retention` to `bytes`. A third added those from `replay` on, and read the code
-of the messages, of the check for old disks, of cutting blocks and of `kedge bootstrap` to aim them.
+of the messages, of the check for old disks, of cutting blocks and of `kedge bootstrap` to aim them. A fourth added those from `stall` on, and read
+the code of the signature batch, of `kedge switched-off`, of `kedge replace` and of the links.
 
 ## What is promised, and how each is tried
 
@@ -47,6 +48,12 @@ The first column is the name that a violation is reported under. "The books" are
 | P3, heals | A lost prover or gatherer costs only time, in segments or in whole proofs. | Each is killed or paused while its proving thread runs. The gatherer is taken to be the follower that has just gathered most. |
 | P3, heals | Three members go on without two that are excused, and excusing loses nothing. | The three restart, two of them empty. Two disks go back to when seats were excused. A third dies before the excused return. |
 | P3, heals | Moving a lead or draining a member loses nothing. | Leads are moved all through the rounds of faults, and leaders are drained. |
+| stall: P1, P3 | A member goes on without its own disk, but only with three others. | A leader's writing threads are stopped. With three followers it goes on; it is then killed, and two of the three forget. With two followers nothing may be acknowledged. |
+| deputy: P3, heals | Losing leaders and provers together costs only time. | Two seats of every committee, leaders included, are killed or paused at one instant. Followers are lost one after another while backups are made. |
+| switched-off | One command restarts every committee that is within the limit, and no other. It does nothing if a named node lives. The named may wake at any time. | All nodes are killed while only three of each committee hold its newest entries. Two of those stay dead, or one does and another's disk is empty or old. False words, and true ones past the limit, must leave the outage as it is. |
+| generation: P3, P7, heals | A fenced machine does no harm, and says that it is replaced. The steps for a leader that is lost meanwhile work. | A paused leader is replaced, and wakes before, during or after the change, while clients still ask it. Old and new share an address, and split the committee. Two old ones meet a member that never heard of the new. |
+| signature | A forgery never executes, and costs the good orders beside it nothing. What ZIP-215 allows is valid everywhere. | Twelve kinds go just ahead of good orders with the same nonce, on the exchange in both encodings and on `PayStream`, under ever new tokens. One good order in twenty has a commitment of small order. |
+| exchange: P3, refusal | A `RecordRun` is the books' record. An order that is refused for want of room has no effect. | Bursts of up to 3,000 submissions meet a queue of 1,024, and other orders then take the nonces that are left. Eight malformed encodings must be refused. |
 
 Most of it is checked while buckets move, a shard and a verifier are admitted, and leaders change address. Some clients
 use gRPC, with its two streams, and their answers are held to the same rules.
