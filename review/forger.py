@@ -109,12 +109,19 @@ class Forger:
 
         def refusal(data):
             asks = {"encoded_submissions": [{"id": 1, "input": data}]}
-            reply = self.rpc.call(None, "Node/Exchange", asks, node=self.leader(), token=token)["reply"]
+            reply = self.rpc.call(None, "Node/Exchange", asks, node=self.leader(), token=token)[
+                "reply"
+            ]
             return reply and reply.get("reason") not in EXCUSES | DETOURS and reply
 
         for what, data in inputs.items():
             reply = until(lambda: refusal(data), f"an answer to {what}")
-            is_refused = reply.get("reason") in ("malformed", "batch_size", "zero_amount", "forbidden")
+            is_refused = reply.get("reason") in (
+                "malformed",
+                "batch_size",
+                "zero_amount",
+                "forbidden",
+            )
             self.record.expect(is_refused, "attack", f"{what} must be refused", reply)
 
     def signed(self, order):

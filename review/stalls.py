@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from .api import until
 from .faults import a_while
 from .seats import hold_outage, line_up
 
