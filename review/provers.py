@@ -6,7 +6,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from .api import until
 from .ledger import SETTINGS, counters
 from .seats import line_up
 
@@ -78,9 +77,7 @@ def lose_zones(faults, rounds):
     ledger.insist("proof-cost", COST_MS)
     for is_killed in [True, False] * (rounds // 2):
         victims = [it for each in ledger.status() for it in line_up(faults, each)[:2]]
-        end = time.monotonic() + 3
-        while not any(is_proving(ledger.pids[it]) for it in victims) and time.monotonic() < end:
-            time.sleep(0.005)
+        catch_proving(ledger, victims)
         for it in victims:
             ledger.send(it, signal.SIGKILL if is_killed else signal.SIGSTOP)
         faults.note(f"two of every committee {'killed' if is_killed else 'paused'}", *victims)
@@ -104,13 +101,22 @@ def lose_followers(faults, shard, rounds):
         while hedged(faults, leader) <= before and time.monotonic() < end:
             time.sleep(0.02)
         when = "beside a backup" if hedged(faults, leader) > before else "with no backup"
-        victim = until(lambda: [it for it in followers if is_proving(ledger.pids[it])]
-                       or time.monotonic() > end + 3 and followers, "a prover")[0]  # fmt: skip
+        victim = catch_proving(ledger, followers)
         ledger.send(victim, signal.SIGKILL if is_killed else signal.SIGSTOP)
         faults.note(f"a prover lost {when}", victim)
         time.sleep(1)
         bring_back(faults, [victim], is_killed)
     ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"], "--shard", shard)
+
+
+def catch_proving(ledger, nodes):
+    """The first that is seen in a proof, or any of them after three seconds."""
+    end = time.monotonic() + 3
+    while time.monotonic() < end:
+        if found := [it for it in nodes if is_proving(ledger.pids[it])]:
+            return found[0]
+        time.sleep(0.005)
+    return nodes[0]
 
 
 def hedged(faults, node):
