@@ -235,9 +235,10 @@ class NetworkedLedger(Ledger):
 
     def displace(self, host, port):
         """A socket belongs to the namespace of the thread that made it."""
+        machine = next(self.hosts[it] for it in self.argv if self.address(it) == host)
 
         def listen():
-            with open(f"/proc/{self.machines[host]}/ns/net") as namespace:
+            with open(f"/proc/{self.machines[machine]}/ns/net") as namespace:
                 if ctypes.CDLL(None).setns(namespace.fileno(), 0):
                     raise OSError(f"cannot enter the namespace of {host}")
             return socket.create_server((host, port))
