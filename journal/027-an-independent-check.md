@@ -180,12 +180,34 @@ sends whole, though most often in its accounts if it has any. The second makes a
 
 ### With segments and excused seats
 
-[These runs](../docs/fault-testing.md#the-latest-check) found no broken promise. Three of the new checks were wrong when first tried, and were mended:
+[These runs](../docs/fault-testing.md#with-segments-and-excused-seats) found no broken promise. Three of the new checks were wrong when first tried, and were mended:
 
 - Readers never reached the limit of 1,024 streams, because unread ones are closed sooner than that many can be opened. The member now has a limit of 64.
 - `kedge excuse` refuses a member that is cut off from its colleagues and still answers the operator. It is now paused meanwhile.
 - `kedge bootstrap` twice exited 0 beside a wiped main shard, which stayed down. It had written to the old copy of the operator's folder in an
   earlier attempt. Each attempt now has a fresh copy. But the command can still say that all is well in the moment before empty members have held their roll call.
+
+### With stalled disks, power cuts and generations
+
+These are the runs after the last fix, in a release build on one busy machine, several at a time. `--quick` took two minutes, and caught all 39 falsified records.
+
+| `python -m review` | commit | calls | records | faults | violations |
+|---|---|--:|--:|--:|--:|
+| `--first --seconds 40` | 1db213a | 112,556 | 381,283 | 313 | 0 |
+| `--pruned` | 1db213a | 38,647 | 198,790 | 171 | 0 |
+| `--quick` | 1db213a | 8,424 | 40,887 | 36 | 0 |
+| `--losses`, twice | 1db213a | 253,367; 258,117 | 486,975; 482,238 | 426; 411 | 0; 0 |
+
+[The new faults are counted here](../docs/fault-testing.md#the-latest-check). By chance no lone replaced leader woke *after* the change in these runs, as some did in earlier ones.
+A third `--losses` was stopped unjudged, as was one at an earlier commit which had hung: the check put its taps on old machines whose addresses others had taken over.
+
+**The new stories can fail.** With the stall left out, so that a leader and two followers do have three disks, the checker reported 983 acknowledgements under P1.
+With the file `generation` removed from the replacements, two old machines and an unaware member left their shard halted, with no leader.
+That story first gave the replacements new addresses, and then passed even so, because nobody dialled the old machines. Old and new now share an address.
+
+**The taps were too slow.** On a machine with four times more work than cores, a main shard behind them once failed to heal in time. Most forgeries end their link, and true
+frames waited for the next handshake, in one interpreter that all five taps shared. Healing took 49 and 86 s, against 3 to 4 s behind taps that forged nothing, and came
+within 10 s whenever the forging was stopped. Each tap now has a process of its own, with the same forgeries and the same limits. Six heals then took 0.9 to 2.5 s, on a machine that was somewhat less busy.
 
 ## What was found
 
@@ -211,11 +233,16 @@ the election after the restart, and the slowest member stopped in 2.4 s.
 - An opening whose bucket was between shards for the call's whole ten seconds was refused as `ELSEWHERE`, which the front
   door should never say, in place of `MOVING`. That was seen at cf182d7 and at 0ed808a, once in each run, and mended in ea3908f.
 
+**One replacement that fenced another.** A committee lost its leader between `kedge replace --fence` and the new machine's start. As `running.md` advises, that machine was stopped,
+and the node was replaced again, in the old generation. The committee then elected a leader, who had heard the stopped machine less than two seconds before, and seated it.
+So the running one was told that it had been replaced, and the seat stayed empty. It was seen in three runs, and mended in 7378ece.
+
 **Where the documents fell short:**
 
 - The bytes of evidence and of the genesis were not described. So nobody could check evidence without Kedge's own
   code, and this check could not either. [They are now](../docs/evidence.md), and a checker was written from that page alone.
 - Nor was the way from `accounts.seed` to the treasury's key, so the first payment is made with `kedge pay`.
+- The bytes of an `encoded_submissions` input are not described, and had to be taken from the code.
 - `Pay` can say `is_final` of a record with no `anchored_height`, and `/record` answers an unused nonce with an
   error. The checker first reported both as violations. Neither breaks a promise, and `api.md` now has them.
 
@@ -237,4 +264,6 @@ the election after the restart, and the slowest member stopped in 2.4 s.
   P9 is judged only by its effect on the books. Nor does it forge a colleague's checkpoint or archive, or invent a hand-over. `kedge-lab tamper` and the simulator have such liars.
   So this check shows that [the last fixes](033-what-vouches-for-a-checkpoint.md) broke no promise, and only the simulator that they stop those lies.
 - That `destination_busy` is said only when the channel is full, and any other limit, rate or wait.
+- That tokens get equal shares, the budget of memory, and a stall long enough to leave 32 MiB unsynced.
+- That a deputy ever assigned a proof, since no counter shows it. Nor can a client see which signatures were checked together, or choose the library that checks them.
 - Size. The load is some hundreds of orders a second, on some hundreds of busy accounts.
