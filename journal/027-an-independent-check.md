@@ -162,7 +162,7 @@ The virtual machines had [71 faults from outside](../docs/fault-testing.md#over-
 112 large ones, 7 rebalances and 59 revocations. The 71 were drawn from the same seeds as at 5fb9e67, and no step of them failed.
 The recorder's first start there failed before any order or fault, because it was run from a folder with an older copy of the check.
 The record was judged afterwards, on another machine. The same reviewer ran the fault runner with three fresh
-seeds: [1,903,395 operations](../docs/fault-testing.md#the-latest-check), and no violation.
+seeds: [1,903,395 operations](../docs/fault-testing.md#before-that), and no violation.
 
 The reviewer also read the changes that the checker's author had made to it.
 
