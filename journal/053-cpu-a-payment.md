@@ -63,6 +63,9 @@ thread that has slept finds none of that memory warm:
 So a batch gains only once it has hundreds, and a quiet shard should not wait for that. After each batch the gateway now pauses for three times as long as the batch took, and at most
 `gateway.batch_wait_us`. At the target's rate that is a fraction of a millisecond. From about 15,000 a second on, batches grow until they are cheap, and acknowledgements wait up to 4 ms longer.
 
+**It gains less than we expected, and may not be worth keeping.** On one machine at 25,000 a second, [alternate runs](../docs/results/cpu-ifma.jsonl) cost 106, 102 and 107 µs without the pause and 96, 101 and 99 with it.
+On separate machines it [did not raise capacity](../docs/performance.md#a-shards-capacity). Without IFMA it saved little and nearly doubled the median acknowledgement, so there it is off.
+
 ## The rest
 
 | Change | Effect |

@@ -16,6 +16,8 @@ the builds ran **side by side**, each with a ledger of its own. The figures comp
 
 ## What was built, in 329823e
 
+These files and behaviours are that commit's, and are no longer in the tree.
+
 - **The core reads consensus connections itself** (`node/reactor.rs`). It sleeps in a tokio runtime of its own, and such a connection moves
   there after its handshake, and back while its messages average over 16 KiB. Tokio's timers are too coarse for rounds of 2 ms, so on Linux the core's deadline is a `timerfd`.
   The core looks at its sockets just before it takes their messages, so after a long step it has heard all that it would have heard before.
@@ -44,6 +46,7 @@ With `bulk` at 100,000 a second on one shard, the five cores went from 6.0, 6.1 
 
 **It lost, and is out of the tree.** It saved about 5% of all CPU at the target's rate, where a member has plenty. It cost 550 lines, a second way for a message to be
 read and written, and time on the core thread where that is scarce. The two changes for the cache stay.
+It also had a bug: a fenced connection stayed open until the core next ran.
 
 ## What else was not kept, or not done
 
