@@ -28,6 +28,8 @@ pub(crate) struct Burns {
     tainted: BTreeSet<BlockId>,
     /// The hash of each segment that a member meant to send, with the span that it named.
     segments: BTreeSet<(Span, u64)>,
+    /// The hash of all but the segments, for each proof that a member meant to send.
+    envelopes: BTreeSet<u64>,
     /// The hashes of the proofs that were gathered from burned segments.
     proofs: BTreeSet<u64>,
     /// Each prover, block and verifier for which such a proof went out unchanged.
@@ -47,8 +49,9 @@ pub(crate) struct Burn {
 
 impl Burns {
     pub(super) fn new(cheapest: Cost) -> Self {
-        let (endorsers, burns, tainted, segments, proofs, submitted) = Default::default();
-        Self { cheapest, endorsers, burns, tainted, segments, proofs, submitted }
+        let (endorsers, burns, tainted, segments, envelopes, proofs, submitted) =
+            Default::default();
+        Self { cheapest, endorsers, burns, tainted, segments, envelopes, proofs, submitted }
     }
 
     /// Every burn that was begun for a block, in order.
@@ -154,6 +157,7 @@ impl Burns {
             return Ok(None);
         }
         let proof = Proof::decode(&request.proof).ok();
+        self.envelopes.extend(proof.as_ref().map(envelope));
         let Some(costs) = proof.as_ref().and_then(|proof| self.costs(block, proof)) else {
             require!(
                 self.tainted.contains(&block),
@@ -177,14 +181,16 @@ impl Burns {
     }
 
     /// Whether two lies have cancelled out: a liar can put back the segment that another falsified.
-    /// What it sends is then the endorsed header, with all of its inputs in order, in segments that
-    /// were burned for that block at their full cost.
+    /// What it sends is then the endorsed header, with the endorsements and enrolment that honest
+    /// code gave it, and all of its inputs in order, in segments that were burned for that block at
+    /// their full cost.
     fn is_genuine_after_all(&self, shard: ShardId, request: &ToVerifier) -> bool {
         let Ok(proof) = Proof::decode(&request.proof) else { return false };
         let block = (shard, request.height);
         let endorsers = self.endorsers.get(&block).and_then(|it| it.get(&proof.header.hash()));
         let pieces = proof.segments.iter().flat_map(|segment| &segment.pieces);
         endorsers.is_some_and(|it| it.len() >= MAJORITY)
+            && self.envelopes.contains(&envelope(&proof))
             && Tree::from_iter(pieces.map(Format::leaf)).root() == proof.header.inputs
             && self
                 .costs(block, &proof)
@@ -214,5 +220,101 @@ impl Burns {
         let segment = xxh3_64(segment);
         let burns = self.burns.get(&block).into_iter().flatten();
         burns.filter(move |burn| burn.is_complete && burn.segment == segment)
+    }
+}
+
+fn envelope(Proof { header, endorsements, enrolment, segments: _ }: &Proof) -> u64 {
+    xxh3_64(&Proof::assemble(header, endorsements, enrolment, &[]))
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        Sealed, Seat, VerifierId,
+        testing::{Fixture, Setup, shard, transfer},
+    };
+    use kedge_proof::Segment;
+
+    use super::*;
+
+    /// A ledger, and the proof of its first block in three segments.
+    fn proved() -> (Fixture, Proof) {
+        let ledger = Setup::new(1, [100, 100]).build();
+        let mut state = ledger.origin(shard(0));
+        for nonce in 0..3 {
+            let piece = ledger.piece([ledger.pay(transfer(0, nonce, 1, 10))]);
+            state.execute(&ledger.genesis, piece).unwrap();
+        }
+        let sealed = state.seal(&ledger.genesis).unwrap();
+        let Sealed { block, witness, flaws } = &sealed;
+        let spans = (0..3).map(|start| Span { start, end: start + 1 });
+        let cut = |span| Segment::cut(&ledger.genesis, block, witness, flaws, span);
+        let proof = Proof {
+            header: block.header,
+            endorsements: ledger.endorse(&block.header),
+            enrolment: None,
+            segments: spans.map(cut).collect(),
+        };
+        (ledger, proof)
+    }
+
+    /// Each segment is burned for `cpu_ms`, and a liar mints money in one. The gatherer lies too: it
+    /// sends the genuine proof, changed by `lie`, as that of the block at `height`. This tells
+    /// whether the oracle lets a verifier accept it.
+    fn is_excused(cpu_ms: u64, height: u64, lie: impl FnOnce(&mut Proof)) -> bool {
+        let (ledger, mut proof) = proved();
+        let [gatherer, liar, ..] = Seat::ALL.map(|seat| NodeId::Shard(shard(0), seat));
+        let id = VerifierId::new(0).unwrap();
+        let (verifier, cpu) = (NodeId::of_verifier(id), Duration::from_millis(cpu_ms));
+        let request = |height, proof: &Proof| {
+            Message::Verifier(ToVerifier { height, proof: proof.encode().into() })
+        };
+        let mut burns =
+            Burns::new(Cost { cpu_ms: 30, segment_fixed_percent: 50, ..Cost::default() });
+        let (first, header) = (proof.header.height(), proof.header.hash());
+        for &(seat, signature) in &proof.endorsements.0 {
+            let message = Message::Shard(ToShard::Endorsement { height: first, header, signature });
+            burns.sent(NodeId::Shard(shard(0), seat), gatherer, &message).unwrap();
+        }
+        for segment in &proof.segments {
+            let bytes = borsh::to_vec(segment).unwrap();
+            burns.began(Time::ZERO, liar, (first, &bytes), cpu).unwrap();
+            burns.ended(cpu, liar, first);
+        }
+
+        let mut gathered = proof.clone();
+        gathered.segments[1].witness.books.balances.0 += 1;
+        let bytes = borsh::to_vec(&gathered.segments[1]).unwrap().into();
+        let minted = ToShard::Segment { height: first, span: Span { start: 1, end: 2 }, bytes };
+        burns.sent_in_fact(liar, gatherer, &Message::Shard(minted));
+        burns.sent(gatherer, verifier, &request(first, &gathered)).unwrap();
+
+        lie(&mut proof);
+        let (height, verdict) = (Height(height), ledger.verdict(&proof.header, id, true));
+        burns.sent_in_fact(gatherer, verifier, &request(height, &proof));
+        let accepted = ToShard::Verdict { height, prover: Seat::ALL[0], verdict };
+        burns.sent(verifier, gatherer, &Message::Shard(accepted)).is_ok()
+    }
+
+    #[test]
+    fn only_the_genuine_proof_is_excused_when_two_lies_cancel_out() {
+        assert!(is_excused(20, 1, |_| {}));
+        assert!(!is_excused(19, 1, |_| {}), "too cheap");
+        assert!(!is_excused(20, 2, |_| {}), "another block");
+        type Lie = fn(&mut Proof);
+        let lies: [(&str, Lie); 10] = [
+            ("no segments", |it| it.segments.clear()),
+            ("a missing segment", |it| drop(it.segments.pop())),
+            ("a repeated segment", |it| it.segments.push(it.segments[2].clone())),
+            ("reordered segments", |it| it.segments.swap(1, 2)),
+            ("a false witness", |it| it.segments[1].witness.books.balances.0 += 1),
+            ("another header", |it| it.header.records.0[0] ^= 1),
+            ("too few endorsements", |it| it.endorsements.0.truncate(2)),
+            ("a repeated endorsement", |it| it.endorsements.0[1] = it.endorsements.0[0]),
+            ("a false endorsement", |it| it.endorsements.0[1].1.0[0] ^= 1),
+            ("another enrolment", |it| it.enrolment = Some(proved().0.enrolment(shard(0)))),
+        ];
+        let excused = lies.into_iter().filter(|&(_, lie)| is_excused(40, 1, lie));
+        assert_eq!(Vec::from_iter(excused.map(|it| it.0)), [""; 0]);
     }
 }
