@@ -1,7 +1,6 @@
 """One shard of Kedge and its main shard, under an open loop at a fixed rate."""
 
 import json
-import os
 import re
 import signal
 import subprocess
@@ -20,9 +19,6 @@ SETTINGS = [
     # Each proof has a processor to itself.
     "runtime.prover_processors=3",
 ]
-# Asks for huge pages, which Linux may give only to those who ask, and keeps memory that is freed.
-MALLOC = ["hugetlb=1", "mmap_threshold=33554432", "trim_threshold=1073741824", "top_pad=67108864"]
-MEMORY = {"GLIBC_TUNABLES": ":".join(f"glibc.malloc.{setting}" for setting in MALLOC)}
 
 
 def add_arguments(add):
@@ -44,17 +40,16 @@ def run(options, folder, workload, rate, flags):
     # As in the peers' runs, even the busiest payer never runs out of money.
     shape = ["--shards", 1, "--accounts", options.accounts, "--balance", 10**9, *flags]
     settings = [f"--set={setting}" for setting in SETTINGS + options.kedge_set]
-    command = [options.kedge, "dev", "--dir", folder, *shape, *settings]
-    environment = MEMORY | os.environ
-    how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "env": environment}
+    command = [options.kedge, "dev", "--dir", folder, *shape, "--proof-segments", 1, *settings]
+    how = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     with server(command, signal.SIGTERM, **how) as dev:
         if not any(line.startswith("ready") for line in dev.stdout):
             raise RuntimeError("the ledger did not start")
         cluster = ["--cluster", folder / "cluster.toml"]
         bench = [options.kedge, "bench", *cluster, "--workload", workload, "--rate", rate, "--json"]
         if options.warm_seconds:
-            output(*bench, "--seconds", options.warm_seconds, env=environment)
-        report = json.loads(output(*bench, "--seconds", options.seconds, "--check", env=environment))
+            output(*bench, "--seconds", options.warm_seconds)
+        report = json.loads(output(*bench, "--seconds", options.seconds, "--check"))
         peak_bytes = max(map(most_memory, folder.glob("pids/shard-*")))
     p99_ms = report["final_ms"]["p99"]
     is_complete = report["credited"] == report["offered"] and report["check"]["ok"]
@@ -64,7 +59,6 @@ def run(options, folder, workload, rate, flags):
         "seconds": options.seconds,
         "counts": is_complete and p99_ms <= FINAL_P99_MS,
         "settings": SETTINGS + options.kedge_set,
-        "tunables": environment["GLIBC_TUNABLES"],
         "memory_bytes": peak_bytes,
         "disk_bytes": disk_bytes(folder / "data/shard-0-0"),
         "raw": report,
