@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The yardstick: starts a fresh local ledger, loads it, checks every balance, and prints one line.
+# The yardstick: starts a fresh local ledger, loads it, checks every balance, and prints the figures.
 #
 #     scripts/peak.sh [SHARDS [ACCOUNTS [RATE [SECONDS [WORKLOAD [more flags for kedge dev]]]]]]
 #
@@ -22,7 +22,12 @@ until grep -q '^ready' "$dir/out"; do kill -0 "$dev"; sleep 0.1; done
 # A run whose check fails is recorded too.
 status=0
 "$kedge" bench --cluster "$dir/ledger/cluster.toml" --workload "$workload" --rate "$rate" \
-    --seconds "$seconds" --seed "$RANDOM" --check --json >"$dir/report.json" || status=$?
+    --seconds "$seconds" --seed "$RANDOM" --check --json >"$dir/report.json" &
+bench=$!
+"$(dirname "$0")/cpu.py" "$kedge" "$dir/ledger/cluster.toml" "$bench" "$dir/report.json" >"$dir/cpu.json" &
+sampler=$!
+wait "$bench" || status=$?
+wait "$sampler" || echo null >"$dir/cpu.json"
 [ -s "$dir/report.json" ] || exit "$status"
 python3 - "$dir" "$results" "$command" "$("$kedge" --version)" <<'PYTHON'
 import json, os, pathlib, sys
@@ -30,11 +35,14 @@ folder, results, command, version = pathlib.Path(sys.argv[1]), *sys.argv[2:]
 report = json.loads((folder / "report.json").read_text())
 about = {"command": command, "version": version, "cores": os.cpu_count()}
 about["node_toml"] = (folder / "ledger/nodes/shard-0-0/node.toml").read_text()
+about["cpu_us_per_payment"] = cpu = json.loads((folder / "cpu.json").read_text())
 with open(results, "a") as file:
     print(json.dumps(report | about), file=file)
 counts = ("offered", "credited", "declined", "busy", "refused", "unknown", "refusals")
 print(*(f"{name}={report[name]}" for name in counts), f"final_per_s={report['final_per_s']:.0f}")
 for wait in ("ack_ms", "final_ms", "credit_ms"):
     print(*(f"{wait}_{name}={value}" for name, value in report[wait].items()))
+if cpu:
+    print(*(f"cpu_us_{name}={cpu[name]}" for name in ("nodes", "generator", "proofs")))
 PYTHON
 exit "$status"
