@@ -24,7 +24,7 @@ SETTINGS = [
 def add_arguments(add):
     add("--kedge", default="target/release/kedge", help="its binary")
     add("--kedge-set", action="append", default=[], metavar="KEY=VALUE", help="a node's setting")
-    add("--signed-rate", type=int, default=42_000, help="transfers a second, signed one by one")
+    add("--signed-rate", type=int, default=39_000, help="transfers a second, signed one by one")
     add("--bulk-rate", type=int, default=400_000, help="transfers a second, signed in batches")
 
 
