@@ -93,12 +93,13 @@ def torment(flags, faults):
             faults.round()
         event()
     moves.back_and_forth(1, 1 if flags.quick else 4)
-    runbook.vouch(faults, random.randrange(2))
+    runbook.three_are_left(faults, random.randrange(2))
+    runbook.one_is_gone(faults, random.choice([0, 1, "main"]))
     if not flags.quick:
         with ThreadPoolExecutor(2) as threads:
             list(threads.map(lambda shard: provers.torment(faults, shard, 2), range(2)))
     if not (flags.quick or flags.pruned):
-        runbook.vouch(faults, "main")
+        runbook.three_are_left(faults, "main")
         for committee in (random.randrange(2), "main"):
             runbook.lost_majority(faults, committee)
             # The rounds leave it to chance which kind of committee meets the liars.

@@ -18,6 +18,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 BROKEN = (OSError, http.client.HTTPException, json.JSONDecodeError)
 #: How long anything may take once the faults are undone. Time is not judged, but it must end.
 PATIENCE_S = 300
+#: The states of an order that leave its nonce open. `refused` is for one shard's part of a batch.
+UNDECIDED = ("unknown", "refused")
 
 
 @cache
@@ -181,7 +183,7 @@ class Api:
         return self.call("cancel", path, {it: body[it] for it in ("signer", "signature")},
                          orders=[order])  # fmt: skip
 
-    def settle(self, key, orders, pending=("unknown",), wait_for="acknowledged", **about):
+    def settle(self, key, orders, pending=UNDECIDED, wait_for="acknowledged", **about):
         """Sends the same orders until none is in a `pending` state, and gives their states."""
 
         def attempt():
@@ -225,3 +227,15 @@ def payments(entry):
 
 def states(entry):
     return [it["state"] for it in payments(entry)]
+
+
+def is_decided(found):
+    """Whether a call gave these states, and each says what took its nonce."""
+    return bool(found) and not set(found) & set(UNDECIDED)
+
+
+def unrefused(entry, orders):
+    """Those of a call's orders that it may have made take effect."""
+    if entry["outcome"] == "unknown":
+        return orders
+    return [order for order, state in zip(orders, states(entry)) if state != "refused"]

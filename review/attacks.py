@@ -33,6 +33,8 @@ class Attacks:
         path.write_text(topology([[f"{it}-{seat}" for seat in range(5)] for it in "ab"]))
         shell(self.other.kedge, "init", path, "--dir", self.other.folder)
         self.key, self.token_ids = key_of(ATTACKED), itertools.count(4)
+        # No token is issued with an id that has been revoked, so this one is made once.
+        self.revoked = self.token("operate", 3)
         self.honest = [transfer(ATTACKED, 0, BANK, 5)]
         self.api.settle(self.key, self.honest)
 
@@ -77,7 +79,7 @@ class Attacks:
         reads = """/ledger /accounts/1 /accounts/1/statement /accounts/1/evidence /payments/1/0
             /payments/1/0/record /payments/1/0/evidence /shards/0/feed /shards/0/feed/events"""
         calls = dict.fromkeys(reads.split()) | {"/balances": {"accounts": [1]}} | writes
-        read, pay, revoked = self.token("read", 1), self.token("pay", 2), self.token("operate", 3)
+        read, pay, revoked = self.token("read", 1), self.token("pay", 2), self.revoked
         self.ledger.insist("revoke", 3)
         tokens = {
             "no token": ("", "token_missing"),
@@ -105,7 +107,8 @@ class Attacks:
         opening = [{"account": NOBODY, "owner": public(self.key)}]
         openings = self.signed(opening, self.api.operator_key(), "openings")
         exchange = {"submissions": [{"id": 1, "orders": signed}]}
-        instructions = {"vouch": {}, "hand_over": {}, "set_proof_cost": {}}
+        instructions = {it: {} for it in ("hand_over", "set_proof_cost", "stop_waiting")}
+        instructions |= {it: {"seats": [0]} for it in ("switched_off", "force_start")}
         calls = [
             ("read", "Node/Ask", {"account": BANK}),
             ("read", "Node/Download", {"snapshot_at": 1}),
@@ -118,7 +121,7 @@ class Attacks:
         ]
         read, pay = self.token("read", 1), self.token("pay", 2)
         too_small = {"read": [], "pay": [read], "operate": [read, pay]}
-        false = {"token_missing": "", "token_revoked": self.token("operate", 3)}
+        false = {"token_missing": "", "token_revoked": self.revoked}
         for scope, method, request in calls:
             for reason, token in [*false.items(), *(("forbidden", it) for it in too_small[scope])]:
                 self.refused(f"a call that needs `{scope}`", reason, method, request, token)

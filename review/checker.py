@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 from math import inf
 
-from .api import encode, payments
+from .api import UNDECIDED, encode, payments, unrefused
 from .books import Books, order_of, place
 from .pruning import REASONS, Pruning
 
@@ -23,7 +23,7 @@ MAX_VERIFIED = 300
 #: The fields of a record that are not in its claim.
 UNPROVED = ("shard", "place", "time_us", "anchored_height")
 #: The states that do not say that the order took its nonce.
-UNSETTLED = {"conflict", "not_kept", "unknown"}
+UNSETTLED = {"conflict", "not_kept", *UNDECIDED}
 
 
 def unsalted(entry):
@@ -145,9 +145,8 @@ class Checker:
         """All that took effect was signed, and was sent by a call that was not refused."""
         self.first_sent = {}
         for entry in self.writes():
-            if entry["outcome"] in ("answered", "unknown"):
-                for it in map(encode, unsalted(entry)):
-                    self.first_sent[it] = min(self.first_sent.get(it, inf), entry["began"])
+            for it in map(encode, unrefused(entry, unsalted(entry))):
+                self.first_sent[it] = min(self.first_sent.get(it, inf), entry["began"])
         others = {0, *(it["payer"] for it in self.calls["claim"] + self.calls["commands"])}
         self.by_reference = defaultdict(list)
         for (payer, _), fact in self.books.orders.items():
@@ -178,7 +177,7 @@ class Checker:
         told = defaultdict(lambda: defaultdict(set))
         for entry in self.calls["salted"]:
             order, salt = entry["orders"]
-            states = {it["state"] for it in payments(entry)[:1]} - {"unknown"}
+            states = {it["state"] for it in payments(entry)[:1]} - set(UNDECIDED)
             told[order["payer"], order["nonce"]][salt["reference"]] |= states
         for order, batches in told.items():
             winners = [it for it in batches.values() if it - UNSETTLED]
@@ -231,7 +230,7 @@ class Checker:
         for order, payment in zip(entry["orders"], told):
             if payment["state"] == "not_kept":
                 self.pruning.judge_outcome(entry, order)
-            if payment["state"] in ("unknown", "not_kept"):
+            if payment["state"] in (*UNDECIDED, "not_kept"):
                 continue
             fact = self.books.orders.get((order["payer"], order["nonce"]))
             won = fact and order_of(fact.record) == order
@@ -247,7 +246,7 @@ class Checker:
         order, payment = entry["orders"][0], reply["payments"][0]
         if payment["state"] == "not_kept":
             self.pruning.judge_outcome(entry, order)
-        elif payment["state"] != "unknown":
+        elif payment["state"] not in UNDECIDED:
             fact = self.books.orders.get((order["payer"], order["nonce"]))
             self.judge_payment(entry, payment, fact, payment["state"] != "conflict")
 

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
-from .api import cancellation, key_of, public, sign, states, transfer, until
+from .api import UNDECIDED, cancellation, is_decided, key_of, public, sign, states, transfer, until
 from .books import BUCKETS
 from .rpc import Rpc
 
@@ -120,7 +120,7 @@ class Clients:
 
     def see_through(self, orders, **about):
         key = owner_of(orders[0]["payer"])
-        return self.api.settle(key, orders, ("unknown", "in_flight"), "credited", **about)
+        return self.api.settle(key, orders, (*UNDECIDED, "in_flight"), "credited", **about)
 
     def draft(self, payees, payer, nonce):
         if random.random() < 0.04:
@@ -159,7 +159,7 @@ class Clients:
                 entry = api.cancel(key, orders[0])
             else:
                 entry = api.pay(key, orders, stage, random.choice([1, 50, *[2000] * 8]))
-            if states(entry) and "unknown" not in states(entry):
+            if is_decided(states(entry)):
                 return True
             only_refused &= entry["outcome"] in ("refused", "unsent")
             if random.random() < 0.3:
@@ -194,7 +194,7 @@ class Clients:
 
             def attempt():
                 entry = api.pay(key, batch, timeout_ms=random.choice([1, 2000]), call="salted")
-                return states(entry)[:1] not in ([], ["unknown"])
+                return is_decided(states(entry)[:1])
 
             for _ in range(2):
                 until(attempt, "a salted batch")

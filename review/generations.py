@@ -12,6 +12,7 @@ from .api import BROKEN, Api, until
 from .clients import CUSTODY, WALLETS
 from .faults import a_while
 from .rpc import Rpc
+from .runbook import last_resort, refused
 from .seats import line_up
 
 #: Only one operator at a time may write to the ledger's folder.
@@ -166,7 +167,8 @@ def leader_lost_meanwhile(faults, committee, is_named):
         ledger.start(node)
     else:
         flags = ["--files-only"] if committee == "main" else []
-        ledger.insist("replace", "--dir", ledger.folder, "--node", node, "--old-machine-is-off",
-                      *flags)  # fmt: skip
+        where = ["--dir", ledger.folder, "--node", node, "--old-machine-is-off", *flags]
+        refused(faults, "no leader", "replace", *where)
+        last_resort(faults, "stand-in", *where)
         shutil.rmtree(ledger.folder / "machines" / host)
         ledger.place(node, host)

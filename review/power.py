@@ -1,14 +1,14 @@
 """Losses of power that some machines do not come back from, and `kedge switched-off`."""
 
 import random
-import re
 import shutil
 import signal
 import time
+from functools import partial
 
 from .api import until
 from .faults import a_while
-from .ledger import statuses
+from .runbook import last_resort, refused, wait_for_advice, wait_for_roll_calls
 from .seats import line_up, wait_for_excused
 
 
@@ -30,12 +30,6 @@ def end_outages(faults, committees, began):
         faults.record.write("outage", committee=it, began=began)
 
 
-def refused(faults, why, *words):
-    done = faults.ledger.cli(*words)
-    is_refused = done.returncode == 1 and re.search(why, done.stderr)
-    faults.record.expect(is_refused, "switched-off", f"{words} must fail with {why}", done.stderr)
-
-
 def name(faults, committees, dead):
     """One command must do, and must leave each committee with a leader."""
     done = faults.ledger.cli("switched-off", *dead)
@@ -45,18 +39,39 @@ def name(faults, committees, dead):
         faults.see_progress(it)
 
 
-def wait_for_roll_calls(ledger, running):
-    def all_answer():
-        return {it for each in ledger.status().values() for it in statuses(each)} >= set(running)
+def tell_members(faults, committees, dead):
+    """The command checks the word before any member does, so members are also told directly."""
+    for _ in range(5):
+        for members in committees:
+            word = {"switched_off": {"seats": [int(it[-1]) for it in members if it in dead]}}
+            for it in set(members) - set(dead):
+                faults.rpc.call(None, "Node/Ask", word, node=it)
+        time.sleep(0.3)
 
-    until(all_answer, "the members to start")
+
+def two_are_too_many(faults, committees, stuck, dead, began):
+    """The committee `stuck` has two dead machines, so it waits, whatever it is told, and says why.
+
+    The main shard has just started, so it waits for that committee too. No shard waits for another.
+    """
+    ledger, named = faults.ledger, [it for it in committees[stuck] if it in dead]
+    refused(faults, "last-resort start", "switched-off", *dead, "--timeout", 15)
+    tell_members(faults, [committees[stuck]], dead)
+    wait_for_advice(faults, "last-resort start", named)
+    if stuck != "main":
+        for it in set(committees) - {stuck, "main"}:
+            until(lambda: ledger.status()[it]["leader"], f"shard {it} to go on without {stuck}")
+    end_outages(faults, {stuck, "main"}, began)
 
 
-def some_stay_dead(faults):
-    """Of the three holders, two are dead, or one is dead and another's disk is empty or old."""
+def some_stay_dead(faults, worst="dead"):
+    """Of the three holders, one is dead, and another is dead too, or its disk is empty or old.
+
+    Only two dead machines need the last resort. With `worst="sound"`, no committee has those.
+    """
     ledger = faults.ledger
     committees = {it: line_up(faults, it) for it in ledger.status()}
-    fates = dict(zip(committees, random.sample(["dead", "empty", "old"], 3)))
+    fates = dict(zip(committees, random.sample([worst, "empty", "old"], 3)))
     faults.note("a power cut with machines left dead", fates)
     [empty], [old] = ([committees[it][1] for it in fates if fates[it] == fate]
                       for fate in ("empty", "old"))  # fmt: skip
@@ -74,6 +89,9 @@ def some_stay_dead(faults):
     wait_for_roll_calls(ledger, running)
     false_words(faults, dead, random.choice(running))
     end_outages(faults, committees, began)
+    for stuck in (it for it in fates if fates[it] == "dead"):
+        two_are_too_many(faults, committees, stuck, dead, began)
+        last_resort(faults, "start", committees[stuck][-1])
     name(faults, committees, dead)
     name(faults, committees, dead)
 
@@ -101,7 +119,7 @@ def false_words(faults, dead, living):
 
 
 def past_the_limit(faults):
-    """All three holders of each committee are dead or empty, until one of them starts."""
+    """All three holders of each committee are dead or empty, until enough of them start."""
     ledger = faults.ledger
     committees = {it: line_up(faults, it) for it in ledger.status()}
     faults.note("a power cut past the limit")
@@ -113,22 +131,22 @@ def past_the_limit(faults):
     running = [it for it in ledger.argv if it not in dead]
     faults.start(*running)
     wait_for_roll_calls(ledger, running)
-    refused(faults, "(?s)(more than two seats.*){3}", "switched-off", *dead, "--timeout", 10)
+    refused(faults, "(?s)(last-resort start.*){3}", "switched-off", *dead, "--timeout", 10)
     refused(faults, "with a leader", "replace", "--dir", ledger.folder, "--fence",
             "--node", dead[0], "--files-only")  # fmt: skip
-    # The command checks before any member does, so members are also told directly.
-    for _ in range(5):
-        for members in committees.values():
-            word = {"switched_off": {"seats": [int(it[-1]) for it in members if it in dead]}}
-            for it in set(members) - set(dead):
-                faults.rpc.call(None, "Node/Ask", word, node=it)
-        time.sleep(0.3)
+    tell_members(faults, committees.values(), dead)
     end_outages(faults, committees, began)
 
     holders = [members[0] for members in committees.values()]
     faults.start(*holders)
     wait_for_roll_calls(ledger, holders)
-    name(faults, committees, dead := [it for it in dead if it not in holders])
+    dead = [it for it in dead if it not in holders]
+    [stuck] = (it for it, members in committees.items() if members[2] in dead)
+    two_are_too_many(faults, committees, stuck, dead, began)
+    dead.remove(second := committees[stuck][1])
+    faults.start(second)
+    wait_for_roll_calls(ledger, [second])
+    name(faults, committees, dead)
     faults.start(*dead)
 
 
@@ -164,18 +182,18 @@ def two_were_excused(faults):
     began = black_out(faults, committees)
     faults.start(*(running := [it for it in ledger.argv if it not in dead]))
     wait_for_roll_calls(ledger, running)
-    refused(faults, "(?s)(needs a replacement.*){3}", "switched-off", *dead, "--timeout", 10)
+    refused(faults, "(?s)(last-resort stand-in.*){3}", "switched-off", *dead, "--timeout", 10)
     end_outages(faults, committees, began)
     faults.start(*dead)
 
 
-def waking_meanwhile(faults):
+def waking_meanwhile(faults, count):
     """The named machines start while the command runs, so it may end either way."""
     ledger = faults.ledger
     committees = {it: line_up(faults, it) for it in ledger.status()}
     faults.note("named machines woke during the command")
     black_out(faults, committees)
-    dead = [it for members in committees.values() for it in members[:2]]
+    dead = [it for members in committees.values() for it in members[:count]]
     faults.start(*(running := [it for it in ledger.argv if it not in dead]))
     wait_for_roll_calls(ledger, running)
     with ledger.begin("switched-off", *dead):
@@ -185,4 +203,35 @@ def waking_meanwhile(faults):
     a_while()
 
 
-STORIES = [some_stay_dead, past_the_limit, one_was_excused, two_were_excused, waking_meanwhile]
+def main_waits_for_a_shard(faults):
+    """After a loss of power, a whole shard stays dead. It may hold the main shard's newest anchor."""
+    ledger, (down, other) = faults.ledger, random.sample([0, 1], 2)
+    faults.note("a power cut that a whole shard did not come back from", down)
+    dead = ledger.members(down)
+    for is_waived in (False, True):
+        for it in ledger.status():
+            line_up(faults, it)
+        ledger.stop(*ledger.pids)
+        began = time.monotonic()
+        faults.start(*(it for it in ledger.argv if it not in dead))
+        wait_for_advice(faults, "newest anchor", [f"shard {down}"])
+        until(lambda: ledger.status()[other]["leader"], f"shard {other} to go on")
+        end_outages(faults, ["main"], began)
+        if is_waived:
+            last_resort(faults, "serve", "main-0")
+            faults.see_progress(other)
+        faults.start(*dead)
+        faults.see_progress(down)
+        faults.heal()
+
+
+STORIES = [
+    partial(some_stay_dead, worst="sound"),
+    some_stay_dead,
+    past_the_limit,
+    one_was_excused,
+    two_were_excused,
+    partial(waking_meanwhile, count=1),
+    partial(waking_meanwhile, count=2),
+    main_waits_for_a_shard,
+]

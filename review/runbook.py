@@ -1,85 +1,143 @@
 """What docs/runbook.md tells an operator to do, while payments, moves and revocations go on."""
 
 import random
+import re
 import shutil
 import time
 
 from .api import until
-from .ledger import NetworkedLedger
+from .ledger import NetworkedLedger, statuses
+from .seats import line_up
+
+CONSENT = "--accept-data-loss"
 
 
-def lose(faults, committee, stopped):
-    """Some members stop. Two machines are gone for good, and the others start on their own disks.
+def refused(faults, why, *words):
+    """The command must fail, and what it prints must match `why`."""
+    done = faults.ledger.cli(*words)
+    is_refused = done.returncode == 1 and re.search(why, done.stderr)
+    what = f"{words} must fail with {why}"
+    faults.record.expect(is_refused, "switched-off", what, [done.returncode, done.stderr])
 
-    That leaves fewer than three ready, so the committee must do nothing until the operator acts.
+
+def wait_for_roll_calls(ledger, running):
+    def all_answer():
+        return {it for each in ledger.status().values() for it in statuses(each)} >= set(running)
+
+    until(all_answer, "the members to start")
+
+
+def wait_for_advice(faults, advice, nodes):
+    """`kedge status` must fail, with one line that gives this advice and names all these nodes."""
+
+    def is_given():
+        done = faults.ledger.cli("status")
+        lines = (done.stdout + done.stderr).splitlines()
+        return done.returncode == 1 and any(
+            all(it in line for it in [advice, *nodes]) for line in lines
+        )
+
+    until(is_given, f"`kedge status` to name {nodes}, and advise `{advice}`")
+
+
+def last_resort(faults, *words):
+    """It must do nothing without the operator's consent, and succeed with it."""
+    refused(faults, CONSENT, "last-resort", *words)
+    faults.ledger.insist("last-resort", *words, CONSENT)
+
+
+def lose(faults, committee, stopped, lost):
+    """Some members stop. Of those, `lost` are gone for good, and the rest start on their own disks.
+
+    That leaves fewer than three ready, so the committee must do nothing until the operator gives
+    a word that it can take, and must say which.
     """
     ledger = faults.ledger
-    members = random.sample(ledger.members(committee), stopped)
+    members = random.sample(line_up(faults, committee), stopped)
+    gone, left = members[:lost], members[lost:]
     ledger.stop(*members)
     began = time.monotonic()
-    for it in members[:2]:
+    for it in gone:
         shutil.rmtree(ledger.data(it))
-    faults.start(*members[2:])
+    faults.start(*left)
+    wait_for_roll_calls(ledger, left)
+    wait_for_advice(faults, "switched-off" if lost == 1 else "last-resort start", gone)
+    words = ["replace", "--dir", ledger.folder, "--node", gone[0], "--old-machine-is-off"]
+    refused(faults, "no leader", *words)
+    if lost > 1:
+        refused(faults, "last-resort start", "switched-off", *gone)
     time.sleep(3)
     faults.record.write("outage", committee=committee, began=began)
-    return members[:2], members[2:]
+    return gone, left
 
 
-def replace(faults, nodes, *flags):
+def replace(faults, nodes, *flags, command=("replace",)):
     """The first gets a new address, where there are any. The second keeps its old one."""
     ledger, commands = faults.ledger, []
     for node in nodes:
-        words = ["replace", "--dir", ledger.folder, "--node", node]
-        is_refused = ledger.cli(*words).returncode
+        where = ["--dir", ledger.folder, "--node", node]
+        is_refused = ledger.cli(*command, *where).returncode
         faults.record.expect(
             is_refused, "replace", "it needs the word that the old machine is off", node
         )
+        words = [*command, *where, "--old-machine-is-off", *flags]
         if node == nodes[0] and isinstance(ledger, NetworkedLedger):
             host = ledger.new_machine()
-            commands.append(["relocate", *words[1:], "--address", host])
-            ledger.insist(*words, "--old-machine-is-off", "--address", host, *flags)
+            commands.append(["relocate", *where, "--address", host])
+            ledger.insist(*words, "--address", host)
             ledger.place(node, host)
         else:
-            ledger.insist(*words, "--old-machine-is-off", *flags)
+            ledger.insist(*words)
             ledger.start(node)
     faults.api.reload()
     return commands
 
 
 def lost_majority(faults, committee):
-    """Three stop, and two of their machines are replaced."""
+    """Three stop, and two of their machines get stand-ins, which are then replaced in turn."""
     faults.note("two machines replaced", committee)
-    ledger = faults.ledger
+    ledger, stand_in = faults.ledger, ("last-resort", "stand-in", CONSENT)
     node = random.choice(ledger.members(committee))
-    done = ledger.cli("replace", "--dir", ledger.folder, "--node", node, "--old-machine-is-off")
-    faults.record.expect(
-        done.returncode, "replace", "a node that still answers is not replaced", node
-    )
+    for command in (["replace"], stand_in):
+        done = ledger.cli(*command, "--dir", ledger.folder, "--node", node, "--old-machine-is-off")
+        faults.record.expect(
+            done.returncode, "replace", "a node that still answers is not replaced", node
+        )
     with faults.operating():
-        gone, _ = lose(faults, committee, 3)
+        gone, _ = lose(faults, committee, 3, lost=2)
         # The main shard cannot announce a new address until it works again.
         if committee == "main":
-            for it in replace(faults, gone, "--files-only"):
+            for it in replace(faults, gone, "--files-only", command=stand_in):
                 ledger.insist(*it)
         else:
-            replace(faults, gone)
+            replace(faults, gone, command=stand_in)
+        faults.heal()
+        for it in gone:
+            ledger.stop(it)
+            shutil.rmtree(ledger.data(it))
+            replace(faults, [it])
+            ledger.wait(it)
     faults.heal()
 
 
-def vouch(faults, committee):
-    """All five stop, and only three machines are left. With the operator's word, they go on."""
-    faults.note("three disks vouched for", committee)
-    ledger, shard = faults.ledger, 0 if committee == "main" else committee
-
-    def has_leader():
-        for it in left:
-            ledger.cli("vouch", it, "--yes")
-        return (status := ledger.status())[committee]["leader"] and status[shard]["sealed"]
-
+def one_is_gone(faults, committee):
+    """One machine is gone, and two restart. It is named and then replaced, with no last resort."""
+    faults.note("one machine named and replaced", committee)
     with faults.operating():
-        gone, left = lose(faults, committee, 5)
-        sealed = until(has_leader, "members that were vouched for to elect a leader")
-        until(lambda: (ledger.status()[shard]["anchored"] or 0) > sealed + 2, "three to go on")
+        gone, _ = lose(faults, committee, 3, lost=1)
+        faults.ledger.insist("switched-off", *gone)
+        faults.see_progress(committee)
+        replace(faults, gone)
+    faults.heal()
+
+
+def three_are_left(faults, committee):
+    """All five stop, and only three machines are left. They wait, and go on at the last resort."""
+    faults.note("three machines left", committee)
+    with faults.operating():
+        gone, left = lose(faults, committee, 5, lost=2)
+        last_resort(faults, "start", left[0])
+        faults.see_progress(committee)
         replace(faults, gone)
     faults.heal()
 
