@@ -1,0 +1,133 @@
+"""Runs one ledger: its nodes, its callers and its stories. All that happens goes into a record."""
+
+import json
+import re
+import subprocess
+import sys
+import threading
+import time
+
+from ..api import Api, Record
+from ..ledger import DevLedger, SeparateLedger, statuses
+from .apart import Apart
+from .cast import SHARDS
+from .stage import APART, HEALS_S, Stuck
+from .stories import Stories
+
+#: Small, so that a light load makes checkpoints and archive files, fills channels, and copies ahead.
+SETTINGS = {
+    "proof": {"cpu_ms": 30, "segments": 4},
+    "block": {"interval_ms": 250},
+    "disk": {"checkpoint_log_bytes": 262144},
+    "store": {"archive_segment_heights": 32},
+    "limits": {"channel_receipts": 2000, "uncopied_accounts": 4096, "transfer_proof_ms": 2000},
+}
+#: Ledgers take their subnets one at a time.
+BUILDING = threading.Lock()
+
+
+def close_books(stories):
+    ledger, scribe, api = stories.ledger, stories.scribe, stories.api
+
+    def is_at_rest():
+        done = ledger.cli("audit", "--json")
+        return done.stdout and not json.loads(done.stdout)["in_flight"] and scribe.catch_up()
+
+    is_closed = stories.within(
+        HEALS_S, lambda: is_at_rest() and time.sleep(1) is None and is_at_rest()
+    )
+    if stories.expect(
+        "B15 B17", is_closed, "money was still in flight at the end", stories.report()
+    ):
+        rows = [list(map(int, it.split(",")[:3])) for it in ledger.insist("export").split()[1:]]
+        api.record.write("export", rows=rows)
+        scribe.save_books(compare=True)
+        api.record.write("closed", supply=int(api.read(None, "/ledger")["supply"]))
+    for status in ledger.status().values():
+        for node, it in statuses(status).items():
+            stories.expect("B17", not it["alarms"], "an alarm stands", [node, it["alarms"]])
+
+
+def look_at_logs(stories):
+    for log in (stories.ledger.folder / "logs").iterdir():
+        found = re.findall(r".*panicked.*\n?.*", log.read_text(errors="replace"))
+        stories.expect("B17", not found, "a node panicked", [log.stem, found[:1]])
+
+
+def tamper(stories):
+    """No real node can be made to lie, so this promise is left to the project's own forger."""
+    lab, seed = stories.ledger.kedge.with_name("kedge-lab"), str(int(time.time()))
+    words = [lab, "tamper", "--cases", "2000", "--seed", seed, "--json"]
+    done = subprocess.run(words, capture_output=True, text=True)
+    is_sound = not done.returncode and json.loads(done.stdout)["accepted"] == 0
+    stories.expect("B13", is_sound, "tampering passed", words[1:])
+
+
+def new_ledger(flags, folder):
+    if flags.quick:
+        ledger = DevLedger(flags.kedge, folder)
+    else:
+        with BUILDING:
+            ledger = SeparateLedger(flags.kedge, folder)
+        ledger.hosts["clients"] = f"{ledger.subnet}.254"
+    ledger.settings = {table: dict(it) for table, it in SETTINGS.items()}
+    for table, name, value in (re.split("[.=]", it, maxsplit=2) for it in flags.set):
+        ledger.settings.setdefault(table, {})[name] = value
+    return ledger
+
+
+def start_callers(stories, part):
+    """Each part has a process of its own, so that it has an interpreter to itself."""
+    flags, folder = stories.flags, stories.folder
+    command = [sys.executable, "-m", __package__, "--part", part, "--dir", folder]
+    command += ["--kedge", flags.kedge, *["--no-rust"] * flags.no_rust]
+    stories.ledger.children.append(callers := subprocess.Popen(command))
+    if not stories.within(60, (folder / "started").exists):
+        raise RuntimeError("the accounts were not opened")
+    return callers
+
+
+def tell(stories, names, is_loaded):
+    over, folder = threading.Event(), stories.folder
+    parts = ["load", "users"] if is_loaded else ["accounts"]
+    callers = [start_callers(stories, it) for it in parts]
+    if is_loaded:
+        for it in (stories.scribe.run, *[stories.operate] * 3):
+            stories.visitors.append(threading.Thread(target=it, args=[over], daemon=True))
+            stories.visitors[-1].start()
+    try:
+        for name in names:
+            (folder / "watch").write_text("")
+            stories.tell(name)
+    except Stuck:
+        print("   The ledger cannot be brought back, so its other stories are left out.")
+    over.set()
+    (folder / "stop").touch()
+    stories.ids = ""
+
+    def all_have_ended():
+        is_calling = any(it.poll() is None for it in callers)
+        return not is_calling and not any(it.is_alive() for it in stories.visitors)
+
+    is_over = stories.within(HEALS_S, all_have_ended)
+    stories.expect("D2 B17", is_over, "some client never got a definite answer")
+    if any(it.returncode for it in callers):
+        stories.record.write("flaw", text="a process of callers failed")
+
+
+def record(flags, folder, names):
+    """One ledger, and its stories. One that is told apart makes its own payments."""
+    is_loaded = names[0] not in APART
+    folder.mkdir()
+    ledger = new_ledger(flags, folder / "ledger")
+    try:
+        ledger.open(len(SHARDS))
+        api = Api(ledger.cluster_file, Record(folder / "faults.jsonl"))
+        stories = (Stories if is_loaded else Apart)(ledger, folder, api, flags)
+        tell(stories, names, is_loaded)
+        close_books(stories)
+        look_at_logs(stories)
+        if is_loaded and not flags.quick:
+            tamper(stories)
+    finally:
+        ledger.close()
