@@ -110,7 +110,7 @@ class Judge(Books):
             paid = sum(it.state == "credited" for it in self.by_reference[key])
             count, client = Counter(it["paid"] for it in group), group[0]["client"]
             steps = " ".join(step for it in group for step in it["steps"])
-            ids = CLIENTS[client] + " D2" * any(it in steps for it in ("6", "nknown"))
+            ids = CLIENTS[client] + " D2" * any(it in steps.lower() for it in ("exit 6", "unknown"))
             longest = max((it["steps"] for it in group if not it["paid"]), key=len, default=[])
             last = (longest or max((it["steps"] for it in group), key=len) or ["at once"])[-1]
             got = (

@@ -11,7 +11,8 @@ from .timing import at_once, within
 class Scribe:
     """Saves each shard's final records as they come, since the last story prunes them."""
 
-    def __init__(self, api):
+    def __init__(self, api, patience_s):
+        self.patience_s = patience_s
         self.api, self.cursors, self.pen = api, dict.fromkeys(SHARDS, "0.0"), threading.Lock()
 
     def run(self, over):
@@ -57,7 +58,7 @@ class Scribe:
             reply.update(self.page(shard, cursor, node=node, timeout=12)["reply"] or {})
             return "next" in reply or reply.get("reason") == "pruned"
 
-        while place(cursor) < place(end) and within(10, is_answered):
+        while place(cursor) < place(end) and within(self.patience_s, is_answered):
             if "next" not in reply:
                 start = cursor = reply["from"]
                 records = []

@@ -51,7 +51,8 @@ def flip(path):
 
 class Stage:
     def __init__(self, ledger, folder, api, flags):
-        self.flags, self.scribe = flags, Scribe(api)
+        self.flags = flags
+        self.scribe = Scribe(api, self.limit(10))
         self.ledger, self.folder, self.api, self.record = ledger, folder, api, api.record
         self.ids, self.users = "", Users(ledger.kedge, folder, name="visitors")
         self.visitors, self.nonce, self.rpc = [], 0, Rpc(ledger.cluster_file, api.record)
