@@ -10,7 +10,7 @@ BUCKETS = 4096
 
 def place(text):
     """(epoch, height, index). Only a statement's cursor has an epoch."""
-    epoch, _, rest = text.rpartition(":")
+    epoch, _, rest = text.partition("@")[0].rpartition(":")
     return (int(epoch or 0), *map(int, rest.split(".")))
 
 

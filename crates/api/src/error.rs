@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_ledger::{AmendmentError, Epoch, Flaw, Height, Home, Nonce, OrderId};
-use kedge_service::{Cursor, Failure, Overload, Refusal};
+use kedge_service::{Cursor, Failure, Mark, Overload, Refusal};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -33,6 +33,12 @@ pub enum Error {
     /// The request makes no sense.
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    /// Going on from that cursor would skip whatever this ledger has before it.
+    #[error(
+        "that cursor does not name this ledger, so it is another's or from before a restore; \
+         begin again at 0.0"
+    )]
+    OtherLedger,
     /// Nobody answered a read in time, or nobody could be handed a submission.
     #[error("{0}")]
     Unreachable(String),
@@ -50,7 +56,7 @@ impl Error {
             Self::Unknown | Self::Unreachable(_) | Self::BadReply(_) => {
                 Some(Duration::from_millis(25))
             }
-            Self::Token(_) | Self::Forbidden(_) | Self::Malformed(_) => None,
+            Self::Token(_) | Self::Forbidden(_) | Self::Malformed(_) | Self::OtherLedger => None,
         }
     }
 
@@ -70,6 +76,7 @@ impl Error {
             Self::Forbidden(_) | Self::Refused(Refusal::NotOwner(_)) => Code::PermissionDenied,
             Self::BadReply(_) => Code::Internal,
             Self::Malformed(_)
+            | Self::OtherLedger
             | Self::Refused(Refusal::Flawed(_) | Refusal::ZeroAmount | Refusal::TooLarge) => {
                 Code::InvalidArgument
             }
@@ -144,6 +151,7 @@ impl From<Error> for proto::Failure {
             Error::Token(TokenError::Revoked) => (Reason::TokenRevoked, 0),
             Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
             Error::Malformed(_) => (Reason::Malformed, 0),
+            Error::OtherLedger => (Reason::OtherLedger, 0),
             Error::Unreachable(_) => (Reason::Unreachable, 0),
             Error::BadReply(_) => (Reason::BadReply, 0),
         };
@@ -159,6 +167,10 @@ impl From<Error> for proto::Failure {
                     Refusal::Elsewhere(Home { epoch, .. }) | Refusal::Pruned(Cursor { epoch, .. }),
                 ) => epoch.0,
                 _ => 0,
+            },
+            ledger: match error {
+                Error::Refused(Refusal::Pruned(kept)) => kept.mark.map(|it| it.0),
+                _ => None,
             },
         }
     }
@@ -214,6 +226,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::Unreachable => Error::Unreachable(failure.message),
         Reason::BadReply => Error::BadReply(failure.message),
         Reason::Malformed => Malformed(failure.message).into(),
+        Reason::OtherLedger => Error::OtherLedger,
         Reason::TokenMissing => TokenError::Missing.into(),
         Reason::TokenMalformed => TokenError::Malformed.into(),
         Reason::TokenNotIssued => TokenError::NotIssued.into(),
@@ -241,7 +254,10 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         }
         Reason::Moving => Refusal::Moving.into(),
         Reason::NotKept => Refusal::NotKept.into(),
-        Reason::Pruned => Refusal::Pruned(Cursor::at(Epoch(failure.epoch), Height(subject))).into(),
+        Reason::Pruned => {
+            let kept = Cursor::at(Epoch(failure.epoch), Height(subject));
+            Refusal::Pruned(Cursor { mark: failure.ledger.map(Mark), ..kept }).into()
+        }
         Reason::Earlier => Refusal::Earlier.into(),
         Reason::NoSuchShard => Refusal::Flawed(Flaw::NoSuchShard).into(),
         Reason::BatchSize => Refusal::Flawed(Flaw::BatchSize).into(),

@@ -25,6 +25,7 @@ mod cluster;
 mod homes;
 mod member;
 mod network;
+mod pages;
 mod pipeline;
 mod race;
 mod roster;

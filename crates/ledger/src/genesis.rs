@@ -59,7 +59,8 @@ impl Default for Limits {
 /// The content of the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Charter {
-    /// Random, so that no two ledgers have one id even if they share every key.
+    /// Random, so that no two ledgers have one id even if they share every key. In a ledger that was
+    /// restored from a backup, it begins with [`Charter::RESTORED`].
     pub salt: [u8; 32],
     /// Who opens accounts.
     pub operator: PublicKey,
@@ -74,6 +75,17 @@ pub struct Charter {
     /// The state that each of those shards starts from.
     #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub origins: Vec<Summary>,
+}
+
+impl Charter {
+    /// How a restored ledger's salt begins. It is no field of its own, because `kedge restore`
+    /// must go on reading every older genesis file.
+    pub const RESTORED: [u8; 8] = *b"restored";
+
+    /// Whether the ledger starts from a backup of another, whose clients it has taken over.
+    pub fn is_restored(&self) -> bool {
+        self.salt.starts_with(&Self::RESTORED)
+    }
 }
 
 /// Why a charter cannot start a ledger.

@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod counters;
+mod cursor;
 mod failure;
 mod outlook;
 mod reply;
@@ -19,9 +20,10 @@ mod status;
 mod waits;
 
 pub use counters::{Counter, Counters};
+pub use cursor::{Cursor, Mark};
 pub use failure::{Failure, Overload, Refusal};
 pub use outlook::Outlook;
-pub use reply::{Answer, Cursor, Finality, Line, Opened, Page, Recorded, Reply};
+pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
 pub use status::{Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};

@@ -1,14 +1,14 @@
 //! The answers.
 
-use std::{fmt, num::ParseIntError, str::FromStr, sync::Arc};
+use std::sync::Arc;
 
 use kedge_ledger::{
-    Account, Amount, Anchor, Balance, BucketMap, Bundle, Epoch, Evidence, Height, Home, Inclusion,
+    Account, Amount, Anchor, Balance, BucketMap, Bundle, Evidence, Height, Home, Inclusion,
     MainHeight, Order, Place, Record, RosterEvidence, ShardId, Snapshot, Stamp, Standing,
     Timestamp,
 };
 
-use crate::Status;
+use crate::{Cursor, Status};
 
 /// The answer to a request that succeeded.
 #[derive(Clone, Debug)]
@@ -149,50 +149,6 @@ pub struct Line {
     pub balance: Amount,
 }
 
-/// A position in a statement, which runs through each home that the account has had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Cursor {
-    /// Which home.
-    pub epoch: Epoch,
-    /// Where on that shard.
-    pub place: Place,
-}
-
-impl Cursor {
-    /// The start of block `height`, at the home of `epoch`.
-    pub fn at(epoch: Epoch, height: Height) -> Self {
-        Self { epoch, place: Place { height, index: 0 } }
-    }
-}
-
-/// A place in the account's first home.
-impl From<Place> for Cursor {
-    fn from(place: Place) -> Self {
-        Self { epoch: Epoch(0), place }
-    }
-}
-
-/// As a place is shown, after the epoch and a colon if the account has moved.
-impl fmt::Display for Cursor {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.epoch {
-            Epoch(0) => self.place.fmt(out),
-            epoch => write!(out, "{epoch}:{}", self.place),
-        }
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, ParseIntError> {
-        let (epoch, place) = text.split_once(':').unwrap_or(("0", text));
-        let (height, index) = place.split_once('.').unwrap_or((place, "0"));
-        let place = Place { height: Height(height.parse()?), index: index.parse()? };
-        Ok(Self { epoch: Epoch(epoch.parse()?), place })
-    }
-}
-
 /// Some items of a list that only ever grows at its end.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page<T, C = Place> {
@@ -211,4 +167,11 @@ pub struct Finality {
     pub height: Height,
     /// The main block that anchored it.
     pub main_height: MainHeight,
+}
+
+impl<T, C> Page<T, C> {
+    /// The same page, with `next` in another form.
+    pub fn map_next<D>(self, convert: impl FnOnce(C) -> D) -> Page<T, D> {
+        Page { items: self.items, next: convert(self.next), more: self.more }
+    }
 }

@@ -187,8 +187,8 @@ impl TryFrom<proto::StatementPage> for Page<Line, Cursor> {
     }
 }
 
-impl From<Page<Recorded>> for proto::FeedPage {
-    fn from(Page { items, next, more }: Page<Recorded>) -> Self {
+impl<C: Into<proto::Place>> From<Page<Recorded, C>> for proto::FeedPage {
+    fn from(Page { items, next, more }: Page<Recorded, C>) -> Self {
         Self { records: each(items), next: Some(next.into()), more }
     }
 }

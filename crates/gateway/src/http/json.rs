@@ -15,10 +15,11 @@ pub(super) struct Amount(pub(super) u64);
 
 /// Where a record is in its shard, for good: its block, and its position there. As a cursor it
 /// stays valid unless pruned, and `0.0` is the beginning. A statement's cursor starts with an epoch and
-/// a colon once it has followed the account to another shard.
+/// a colon once it has followed the account to another shard. A cursor ends with `@` and its ledger's mark.
+/// Save it whole: no other ledger takes it, and a restored ledger takes none without a mark but `0.0`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]
-#[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}$", examples("12.3"))]
+#[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}(@[0-9a-f]{16})?$", examples("12.3"))]
 pub(super) struct Place(pub(super) proto::Place);
 
 /// Bytes, in hexadecimal.
@@ -30,6 +31,11 @@ pub(super) struct Hex(pub(super) Bytes);
 /// Digits alone: Rust's own parser would allow a sign.
 fn decimal<T: FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+'))
+}
+
+/// A ledger's mark, exactly as it is given out.
+fn mark(digits: &str) -> Option<u64> {
+    u64::from_str_radix(digits, 16).ok().filter(|mark| format!("{mark:016x}") == digits)
 }
 
 impl TryFrom<String> for Amount {
@@ -50,12 +56,17 @@ impl TryFrom<String> for Place {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let (epoch, text) = text.split_once(':').unwrap_or(("0", &text));
+        let (text, ledger) = match text.split_once('@') {
+            Some((text, digits)) => (text, Some(mark(digits).ok_or("a mark is 16 hexadecimal digits")?)),
+            None => (&text[..], None),
+        };
+        let (epoch, text) = text.split_once(':').unwrap_or(("0", text));
         let read = |(height, index)| {
             Some(proto::Place {
                 height: decimal(height)?,
                 index: decimal(index)?,
                 epoch: decimal(epoch)?,
+                ledger,
             })
         };
         text.split_once('.').and_then(read).map(Self).ok_or("a cursor is of the form 12.3")

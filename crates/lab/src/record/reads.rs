@@ -200,7 +200,7 @@ impl Session {
                 Reply::Statement(client.statement(account, from, limit).await?)
             }
             Request::Query(Query::Feed { from, limit }) => {
-                Reply::Feed(client.feed(shard, from, limit).await?)
+                Reply::Feed(client.feed(shard, from, limit).await?.map_next(|it| it.place))
             }
             Request::Query(Query::RecordEvidence(place)) => {
                 Reply::RecordEvidence(Box::new(client.record_evidence(shard, place).await?))

@@ -179,6 +179,6 @@ async fn count_in_order(stage: &Stage, shard: ShardId, sent: &[Payment]) -> Resu
             }
             count += 1;
         }
-        from = page.next;
+        from = page.next.place;
     }
 }

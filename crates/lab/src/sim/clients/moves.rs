@@ -147,7 +147,7 @@ impl Clients {
     ) -> Request {
         let Mover { map, gap: Some(_), dice, .. } = &mut self.mover else { return other };
         let epoch = Epoch(dice.within(0..map.home(account.bucket()).epoch.0 + 2));
-        let from = Cursor { epoch, place: dice.pick(&[Place::default(), place]) };
+        let from = Cursor::new(epoch, dice.pick(&[Place::default(), place]));
         Request::Query(match dice.within(0..20) {
             0..3 => Query::Statement { account, from, limit: dice.pick(&[1, 3, 40]) },
             3 => Query::Map(dice.percent(70).then_some(place.height)),

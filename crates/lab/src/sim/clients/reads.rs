@@ -64,7 +64,7 @@ impl Clients {
             record.arrival().map(Request::Delivery),
             account.map(Request::Account),
             account.map(|account| {
-                let from = Cursor { epoch: self.home_of(account.bucket()).epoch, place };
+                let from = Cursor::new(self.home_of(account.bucket()).epoch, place);
                 Request::Query(Query::Statement { account, from, limit: 40 })
             }),
             Some(Request::Query(Query::Feed { from: place, limit: 40 })),

@@ -1,0 +1,90 @@
+//! Where a reader has got to in a statement or a feed.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use kedge_ledger::{Epoch, Genesis, Height, Place};
+
+/// A position in a feed, or in a statement, which runs through each home that the account has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cursor {
+    /// Which home. In a feed it is zero.
+    pub epoch: Epoch,
+    /// Where on that shard.
+    pub place: Place,
+    /// The ledger that gave it out. A client adds and checks this, and members ignore it.
+    pub mark: Option<Mark>,
+}
+
+/// The first eight bytes of a ledger's id. Every ledger has a block 11, so a place alone does not
+/// tell a restored ledger from the one that was backed up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark(pub u64);
+
+impl Mark {
+    /// The mark of the ledger that begins with `genesis`.
+    pub fn of(genesis: &Genesis) -> Self {
+        let first = genesis.id().0.0.first_chunk().copied();
+        Self(u64::from_be_bytes(first.expect("a hash has 32 bytes")))
+    }
+}
+
+impl Cursor {
+    /// A place at the home of `epoch`, with no mark.
+    pub fn new(epoch: Epoch, place: Place) -> Self {
+        Self { epoch, place, mark: None }
+    }
+
+    /// The start of block `height`, at the home of `epoch`.
+    pub fn at(epoch: Epoch, height: Height) -> Self {
+        Self::new(epoch, Place { height, index: 0 })
+    }
+
+    /// The same position, as one in the ledger that begins with `genesis`.
+    #[must_use]
+    pub fn marked(self, genesis: &Genesis) -> Self {
+        Self { mark: Some(Mark::of(genesis)), ..self }
+    }
+
+    /// Whether the ledger that begins with `genesis` may go on from here. A restored ledger takes
+    /// no place without a mark but the beginning, since that could be from before the restore.
+    pub fn fits(self, genesis: &Genesis) -> bool {
+        match self.mark {
+            Some(mark) => mark == Mark::of(genesis),
+            None => self == Self::default() || !genesis.is_restored(),
+        }
+    }
+}
+
+/// A place in a feed, or in the account's first home.
+impl From<Place> for Cursor {
+    fn from(place: Place) -> Self {
+        Self::new(Epoch(0), place)
+    }
+}
+
+/// As a place is shown, after the epoch and a colon if the account has moved, and before `@` and
+/// the mark.
+impl fmt::Display for Cursor {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.epoch != Epoch(0) {
+            write!(out, "{}:", self.epoch)?;
+        }
+        write!(out, "{}", self.place)?;
+        self.mark.map_or(Ok(()), |Mark(mark)| write!(out, "@{mark:016x}"))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (text, mark) = match text.split_once('@') {
+            Some((text, mark)) => (text, Some(Mark(u64::from_str_radix(mark, 16)?))),
+            None => (text, None),
+        };
+        let (epoch, place) = text.split_once(':').unwrap_or(("0", text));
+        let (height, index) = place.split_once('.').unwrap_or((place, "0"));
+        let place = Place { height: Height(height.parse()?), index: index.parse()? };
+        Ok(Self { epoch: Epoch(epoch.parse()?), place, mark })
+    }
+}
