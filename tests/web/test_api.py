@@ -110,6 +110,16 @@ def test_a_payment_that_may_have_been_taken_is_unknown_and_never_refused(ledger)
     assert payer.balance() == "7"
 
 
+def test_a_cursor_of_another_ledger_is_refused_for_good(ledger):
+    for path in ["/v1/accounts/0/statement", "/v1/shards/0/feed", "/v1/shards/0/feed/events"]:
+        own = ledger.get(path.removesuffix("/events")).json()["next"]
+        place, mark = own.split("@")
+        other = f"{place}@{int(mark, 16) ^ 1:016x}"
+        problem = ledger.get(path, params={"from": other}).json()
+        assert (problem["status"], problem["reason"]) == (400, "other_ledger")
+        assert "retry_after_ms" not in problem
+
+
 def test_cursors_give_each_line_of_the_largest_batch_once(ledger):
     payer = ledger.open(0, funds=4096)
     batch = payer.orders(range(4096), 2, 1, timeout_ms=60_000)

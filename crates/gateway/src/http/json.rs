@@ -57,7 +57,9 @@ impl TryFrom<String> for Place {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let (text, ledger) = match text.split_once('@') {
-            Some((text, digits)) => (text, Some(mark(digits).ok_or("a mark is 16 hexadecimal digits")?)),
+            Some((text, digits)) => {
+                (text, Some(mark(digits).ok_or("a mark is 16 hexadecimal digits")?))
+            }
             None => (&text[..], None),
         };
         let (epoch, text) = text.split_once(':').unwrap_or(("0", text));

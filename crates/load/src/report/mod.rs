@@ -44,7 +44,7 @@ pub struct Report {
     pub credit_ms: Quantiles,
     /// From acknowledged to credited, of those of them that were debited.
     pub ack_to_credit_ms: Quantiles,
-    /// For each shard, the longest time between one acknowledgement and the next.
+    /// For each shard, the longest wait for an acknowledgement since the last, or since the start.
     pub longest_ack_gap_ms: Vec<f64>,
     /// How well the generator kept time.
     pub generator: Generator,

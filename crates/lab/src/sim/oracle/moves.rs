@@ -84,8 +84,7 @@ impl Judge<'_> {
             let is_open = page.more || end.is_none_or(|end| end > self.floor);
             return self.page((from.place, limit), &page, view, all).filter(|_| is_open);
         }
-        let leads_on =
-            page.more && page.next == Cursor::new(from.epoch.next(), Place::default());
+        let leads_on = page.more && page.next == Cursor::new(from.epoch.next(), Place::default());
         let is_whole = all.filter(|it| it.0 >= from.place).eq(page.items.iter().map(view));
         end.filter(|_| leads_on && is_whole)
     }
