@@ -149,6 +149,7 @@ impl From<Error> for proto::Failure {
             Error::Token(TokenError::Malformed) => (Reason::TokenMalformed, 0),
             Error::Token(TokenError::NotIssued) => (Reason::TokenNotIssued, 0),
             Error::Token(TokenError::Revoked) => (Reason::TokenRevoked, 0),
+            Error::Token(TokenError::Unsigned { challenge }) => (Reason::Unsigned, *challenge),
             Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
             Error::Malformed(_) => (Reason::Malformed, 0),
             Error::OtherLedger => (Reason::OtherLedger, 0),
@@ -231,6 +232,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::TokenMalformed => TokenError::Malformed.into(),
         Reason::TokenNotIssued => TokenError::NotIssued.into(),
         Reason::TokenRevoked => TokenError::Revoked.into(),
+        Reason::Unsigned => TokenError::Unsigned { challenge: subject }.into(),
         Reason::Forbidden => Error::Forbidden(match subject {
             0 => Scope::Read,
             1 => Scope::Pay,

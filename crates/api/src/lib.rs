@@ -9,11 +9,13 @@
 
 mod convert;
 mod error;
+mod instruction;
 mod progress;
 mod token;
 
 pub use convert::{AccountChunk, Malformed, MaybeBalance, list, number, required};
 pub use error::Error;
+pub use instruction::{Addressee, Authorization, Delegation, Instruction, TokenKey};
 pub use progress::{Outcome, Progress, Stage};
 pub use token::{Grant, Scope, Token, TokenError};
 

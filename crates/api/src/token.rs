@@ -1,6 +1,7 @@
 //! Bearer tokens. The operator signs them, so a node needs only the genesis to check one.
 //!
-//! A token opens the door and nothing more: money moves only on its owner's signature.
+//! A token opens the door and nothing more: money moves only on its owner's signature, and
+//! a node takes an instruction only on that of a [`TokenKey`](crate::TokenKey).
 
 use std::{fmt, str::FromStr};
 
@@ -33,7 +34,7 @@ pub enum Scope {
     /// Submitting orders.
     #[display("pay")]
     Pay,
-    /// Opening accounts, and giving nodes instructions.
+    /// Opening accounts, and with a [`TokenKey`](crate::TokenKey), giving nodes instructions.
     #[display("operate")]
     Operate,
 }
@@ -79,6 +80,15 @@ pub enum TokenError {
     /// The operator has withdrawn it.
     #[error("the token has been revoked; ask the operator for another")]
     Revoked,
+    /// The token is good, but the instruction is not signed by its key for this run of this node.
+    #[error(
+        "an instruction must be signed: the cluster file needs the `operator_key`, or the \
+         `token_key` that `kedge token operate --with-key` gave with its token"
+    )]
+    Unsigned {
+        /// What the signature must cover.
+        challenge: u64,
+    },
 }
 
 impl Token {

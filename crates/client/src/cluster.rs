@@ -5,7 +5,8 @@
 //! authority = "authority.pem"    # the certificate of the ledger's own CA
 //! token = "kedge_01..."
 //! edition = 3                    # optional: [nodes] is as of this edition of the roster
-//! operator_key = "operator.key"  # optional: needed to open accounts
+//! operator_key = "operator.key"  # optional: opens accounts, and signs instructions to nodes
+//! token_key = "kedgekey_01..."   # optional: signs instructions, and nothing else
 //!
 //! [trial]                        # optional: accounts whose keys follow from one seed
 //! seed = "accounts.seed"
@@ -28,7 +29,7 @@ use std::{
     sync::Arc,
 };
 
-use kedge_api::Token;
+use kedge_api::{Token, TokenKey};
 use kedge_ledger::{AccountId, Charter, Edition, Format, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub struct Cluster {
     pub edition: Edition,
     /// What is shown to the nodes.
     pub token: Token,
+    /// What signs instructions to nodes, for a holder who has not got the operator's key.
+    pub token_key: Option<TokenKey>,
     /// The key that opens accounts, if this is the operator's file.
     pub operator: Option<SecretKey>,
     /// The seeded accounts, if this is a ledger for trials.
@@ -86,6 +89,8 @@ pub struct ClusterFile {
     pub authority: PathBuf,
     /// What is shown to the nodes.
     pub token: Token,
+    /// What signs instructions to nodes, for a holder who has not got the operator's key.
+    pub token_key: Option<TokenKey>,
     /// The edition of the roster that `nodes` is as of.
     #[serde(default)]
     pub edition: Edition,
@@ -135,6 +140,7 @@ impl Cluster {
             nodes: file.nodes,
             edition: file.edition,
             token: file.token,
+            token_key: file.token_key,
             operator: operator.map(SecretKey::from_seed),
             trial: file.trial.map(trial).transpose()?,
         })

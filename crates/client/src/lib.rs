@@ -35,7 +35,7 @@ pub use anchored::{Attested, BadEvidence, Cut};
 pub use client::{Client, Fate};
 pub use cluster::*;
 pub use homes::Holdings;
-pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError};
+pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError, TokenKey};
 pub use member::Member;
 pub use network::{ConnectError, Network};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};

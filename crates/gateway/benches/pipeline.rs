@@ -137,6 +137,7 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         nodes.insert(node, listener.local_addr().unwrap().to_string());
         let config = Config {
+            node,
             genesis: genesis.clone(),
             certificate: authority.certify(node),
             strain: Arc::default(),
@@ -160,6 +161,7 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
         authority: authority.pem(),
         nodes,
         token,
+        token_key: None,
         operator: None,
         trial: None,
     }

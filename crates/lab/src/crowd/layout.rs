@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kedge_client::{Client, Grant, Network, Scope, Token, read_genesis, read_seed, write_seed};
+use kedge_client::{
+    Client, Grant, Network, Scope, Token, TokenKey, read_genesis, read_seed, write_seed,
+};
 use kedge_ledger::{
     Amount, BUCKETS, Charter, CommitteeKeys, Format, Genesis, Limits, NodeId, Registry, SEATS,
     Seat, SecretKey, ShardId, VerifierId,
@@ -172,10 +174,9 @@ impl Layout {
         let network =
             Network::new(self.genesis.clone(), self.authority.certificate(), &self.clients())?;
         let grant = Grant { id: 0, scope: Scope::Operate };
-        Ok(Client::new(
-            network,
-            &Token::issue(self.genesis.id(), &self.secrets.key("operator"), grant),
-        ))
+        let (ledger, operator) = (self.genesis.id(), self.secrets.key("operator"));
+        let key = TokenKey::issue(ledger, &operator, grant.id, rand::random());
+        Ok(Client::new(network, &Token::issue(ledger, &operator, grant)).with_token_key(key))
     }
 
     fn clients(&self) -> Directory {
