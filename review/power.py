@@ -8,7 +8,7 @@ from functools import partial
 
 from .api import until
 from .faults import a_while
-from .runbook import last_resort, refused, wait_for_advice, wait_for_roll_calls
+from .runbook import TOO_MANY, last_resort, refused, wait_for_advice, wait_for_roll_calls
 from .seats import line_up, wait_for_excused
 
 
@@ -55,9 +55,9 @@ def two_are_too_many(faults, committees, stuck, dead, began):
     The main shard has just started, so it waits for that committee too. No shard waits for another.
     """
     ledger, named = faults.ledger, [it for it in committees[stuck] if it in dead]
-    refused(faults, "last-resort start", "switched-off", *dead, "--timeout", 15)
+    refused(faults, TOO_MANY, "switched-off", *dead, "--timeout", 15)
     tell_members(faults, [committees[stuck]], dead)
-    wait_for_advice(faults, "last-resort start", named)
+    wait_for_advice(faults, TOO_MANY, named)
     if stuck != "main":
         for it in set(committees) - {stuck, "main"}:
             until(lambda: ledger.status()[it]["leader"], f"shard {it} to go on without {stuck}")
@@ -131,7 +131,7 @@ def past_the_limit(faults):
     running = [it for it in ledger.argv if it not in dead]
     faults.start(*running)
     wait_for_roll_calls(ledger, running)
-    refused(faults, "(?s)(last-resort start.*){3}", "switched-off", *dead, "--timeout", 10)
+    refused(faults, f"(?s)({TOO_MANY}.*){{3}}", "switched-off", *dead, "--timeout", 10)
     refused(faults, "with a leader", "replace", "--dir", ledger.folder, "--fence",
             "--node", dead[0], "--files-only")  # fmt: skip
     tell_members(faults, committees.values(), dead)
@@ -182,7 +182,7 @@ def two_were_excused(faults):
     began = black_out(faults, committees)
     faults.start(*(running := [it for it in ledger.argv if it not in dead]))
     wait_for_roll_calls(ledger, running)
-    refused(faults, "(?s)(last-resort stand-in.*){3}", "switched-off", *dead, "--timeout", 10)
+    refused(faults, "(?s)(fewer than three active.*){3}", "switched-off", *dead, "--timeout", 10)
     end_outages(faults, committees, began)
     faults.start(*dead)
 
@@ -214,7 +214,7 @@ def main_waits_for_a_shard(faults):
         ledger.stop(*ledger.pids)
         began = time.monotonic()
         faults.start(*(it for it in ledger.argv if it not in dead))
-        wait_for_advice(faults, "newest anchor", [f"shard {down}"])
+        wait_for_advice(faults, f"waits for shard {down}", ["main shard"])
         until(lambda: ledger.status()[other]["leader"], f"shard {other} to go on")
         end_outages(faults, ["main"], began)
         if is_waived:

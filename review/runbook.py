@@ -10,6 +10,8 @@ from .ledger import NetworkedLedger, statuses
 from .seats import line_up
 
 CONSENT = "--accept-data-loss"
+#: How the commands say that only a missing disk, or the last resort, would start a committee.
+TOO_MANY = "too many seats"
 
 
 def refused(faults, why, *words):
@@ -61,11 +63,11 @@ def lose(faults, committee, stopped, lost):
         shutil.rmtree(ledger.data(it))
     faults.start(*left)
     wait_for_roll_calls(ledger, left)
-    wait_for_advice(faults, "switched-off" if lost == 1 else "last-resort start", gone)
+    wait_for_advice(faults, "switched-off" if lost == 1 else TOO_MANY, gone)
     words = ["replace", "--dir", ledger.folder, "--node", gone[0], "--old-machine-is-off"]
     refused(faults, "no leader", *words)
     if lost > 1:
-        refused(faults, "last-resort start", "switched-off", *gone)
+        refused(faults, TOO_MANY, "switched-off", *gone)
     time.sleep(3)
     faults.record.write("outage", committee=committee, began=began)
     return gone, left

@@ -63,7 +63,7 @@ def parse():
     needs += (
         []
         if flags.quick
-        else [flags.kedge.with_name("kedge-lab"), "unshare", "nsenter", "ip", "tc"]
+        else [flags.kedge.with_name("kedge-lab"), "unshare", "nsenter", "ip", "tc", "cc"]
     )
     if not (flags.list or flags.judge or flags.part):
         if missing := [str(it) for it in needs if not shutil.which(it)]:

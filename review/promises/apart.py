@@ -1,6 +1,7 @@
 """The stories that could lose data for good. Each has a ledger of its own, with no other load."""
 
 import os
+import time
 
 from ..api import is_decided, key_of, states, transfer
 from ..runbook import CONSENT
@@ -33,10 +34,17 @@ class Apart(Stage):
 
     @story("D24 D30", is_apart=True)
     def last_resort_beside_a_flipped_bit(self):
-        """One holder is dead and one is damaged. Even the last resort must find the third's copy."""
+        """One holder is dead and one is damaged. No word may make them pass over the third's copy.
+
+        The command should refuse, since a milder one will do, so each member is also told directly.
+        """
         dead, *left = self.pay_on_three_disks_and_flip_a_bit()
         self.start_roll_calls(*left)
-        self.command("", "last-resort", "start", left[1], CONSENT, "--timeout", self.limit(60))
+        self.ledger.cli("last-resort", "start", left[1], CONSENT, "--timeout", 6)
+        for it in [*left[1:], left[0]]:
+            self.rpc.call(None, "Node/Ask", {"force_start": {"seats": [int(dead[-1])]}}, node=it)
+            time.sleep(1.5)
+        self.command("", "switched-off", dead, "--timeout", self.limit(60))
         self.start(dead)
 
     @story("D29", is_apart=True)

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 
 from ..api import Api, Record
 from ..ledger import DevLedger, SeparateLedger, statuses
@@ -129,5 +130,7 @@ def record(flags, folder, names):
         look_at_logs(stories)
         if is_loaded and not flags.quick:
             tamper(stories)
+    except Exception:  # The verdict says so, and the other ledgers are still run and judged.
+        Record(folder / "flaws.jsonl").write("flaw", text=traceback.format_exc())
     finally:
         ledger.close()

@@ -15,6 +15,7 @@ from itertools import product
 from ..ledger import is_running, statuses
 from ..rpc import Rpc
 from .cast import CROWD, MOVABLE, PROBES, SHARDS
+from .hardware import Hardware
 from .scribe import Scribe
 from .timing import at_once, within
 from .users import Users
@@ -235,6 +236,23 @@ class Stage:
         yield
         for it in shards:
             (self.folder / f"flood-{it}").unlink()
+
+    @contextmanager
+    def faulty_hardware(self):
+        """All nodes restart with clocks and disks that can be steered, and afterwards without."""
+        with self.stopped(*self.ledger.argv):
+            hardware = Hardware(self.ledger)
+        self.heal()
+        yield hardware
+        self.heal()
+        with self.stopped(*self.ledger.argv):
+            hardware.remove()
+
+    def tried(self, count, what):
+        """A story whose fault did not take hold has shown nothing, and must not pass."""
+        print(f"   {count} {what}", flush=True)
+        if not count:
+            self.record.write("flaw", text=f"{self.name}: no {what}")
 
     def copy_disks(self, nodes):
         with self.paused(*nodes):

@@ -14,7 +14,7 @@ from itertools import product
 
 from ..api import BROKEN, key_of, transfer
 from ..ledger import statuses
-from ..runbook import CONSENT
+from ..runbook import CONSENT, TOO_MANY
 from .cast import CROWD, MERCHANT, PATIENT, PROBED, SHARDS
 from .faults import Faults
 from .stage import COMMITTEES, HEALS_S, story
@@ -296,12 +296,10 @@ class Stories(Faults):
         dead = [it for members in lines for it in members[:2]]
         with self.outage(*committees):
             self.start_roll_calls(*(it for it in nodes if it not in dead))
-            self.refused("D29", "last-resort start", "switched-off", *dead)
+            self.refused("D29", TOO_MANY, "switched-off", *dead)
             self.refused("D32", CONSENT, "last-resort", "start", lines[0][2])
             said = self.report()
-            self.expect(
-                "D34", said.count("last-resort start") >= 2, "status gave no way back", said
-            )
+            self.expect("D34", said.count(TOO_MANY) >= 2, "status did not say why", said)
         for members in lines:
             self.command(
                 "", "last-resort", "start", members[2], CONSENT, "--timeout", self.limit(60)
@@ -356,6 +354,58 @@ class Stories(Faults):
         self.everywhere(restart)
         over.set()
         payer.join()
+
+    @story("B3 D23")
+    def unsynced_writes_are_lost(self):
+        """Syncs are slow, and then one committee loses power, or three of each, or all nodes."""
+        lost, nodes = 0, list(self.ledger.argv)
+        with self.faulty_hardware() as hardware, self.flood(0):
+            for turn in range(6):
+                lines = random.sample([self.line_up(it) for it in COMMITTEES], len(COMMITTEES))
+                victims = [lines[0], [it for each in lines for it in each[:3]], nodes][turn % 3]
+                hardware.turn(nodes, "sync_delay_us", random.choice([5_000, 40_000, 150_000]))
+                nap(1, 2)
+                with self.stopped(*victims):
+                    lost += sum(map(hardware.forget, victims))
+                    hardware.turn(nodes, "sync_delay_us", 0)
+                self.heal()
+        self.tried(lost, "writes were taken back")
+
+    @story("B19 D32")
+    def reads_fail(self):
+        """For a while, some reads fail on two disks of each committee, and then on all five.
+
+        No byte is damaged. A node may exit meanwhile, and is then started again.
+        """
+        with self.faulty_hardware() as hardware:
+            for count, share in (2, 1000), (2, 30), (5, 30), (5, 1000):
+                nodes = [it for each in COMMITTEES for it in self.line_up(each)[:count]]
+                hardware.turn(nodes, "failed_reads_in_1000", share)
+                self.watch(nodes)
+                at_once(self.ask_for_the_past, nodes)
+                nap(1, 2)
+                self.lose_power(nodes)
+                nap(1, 2)
+                with self.stopped(*nodes):
+                    hardware.turn(nodes, "failed_reads_in_1000", 0)
+                self.heal()
+            self.tried(sum(map(hardware.reads_failed, self.ledger.argv)), "reads failed")
+
+    @story("D45")
+    def wrong_clocks(self):
+        """Every clock jumps by up to an hour, and payments must go on. Then some are years out."""
+        nodes = list(self.ledger.argv)
+        with self.faulty_hardware() as hardware:
+            for most_s in 5, 3600, 5 * 365 * 86400:
+                for fault in self.kill_two, self.pause_in_turn:
+                    lines = [self.line_up(it) for it in COMMITTEES]
+                    for it in nodes:
+                        hardware.turn([it], "clock_offset_s", random.randint(-most_s, most_s))
+                    at_once(fault, lines)
+                    if most_s <= 3600:
+                        self.goes_on()
+                    hardware.turn(nodes, "clock_offset_s", 0)
+                    self.heal()
 
     @story("D32")
     def storm(self):

@@ -6,6 +6,7 @@ import re
 import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
+from textwrap import shorten
 
 from ..api import load
 from . import falsify
@@ -53,7 +54,7 @@ def print_promises(checks, broken):
     for key in sorted({*texts, *checks}, key=number):
         result = f"BROKEN {len(broken[key])} of" if key in broken else "held"
         result = f"{result} {checks[key]}" if checks[key] else "not checked here"
-        print(f"{key:4} {result:22} {texts[key][:90]}")
+        print(f"{key:4} {result:22} {shorten(texts[key], 90, placeholder=' …')}")
 
 
 def number(key):
