@@ -7,7 +7,12 @@ use std::{error::Error, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use tokio::{signal::unix::Signal, sync::watch, task, time::sleep};
 
-use crate::{Config, addresses::AddressBook, file, pki::Tls};
+use crate::{
+    Config,
+    addresses::AddressBook,
+    file,
+    pki::{self, Tls},
+};
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,7 +37,11 @@ pub(crate) fn follow_files(
         alarm: None,
     };
     let relocate: Apply = Box::new(move |texts| Ok(book.set_listed(toml::from_str(&texts[0])?)?));
-    let renew: Apply = Box::new(move |texts| Ok(tls.renew(&texts[0], &texts[1])?));
+    let generation = config.generation;
+    let renew: Apply = Box::new(move |texts| {
+        pki::ensure_certifies(&texts[0], generation)?;
+        Ok(tls.renew(&texts[0], &texts[1])?)
+    });
     let mut groups =
         [group(&[file::PEERS], relocate), group(&[file::CERTIFICATE, file::TLS_KEY], renew)];
 

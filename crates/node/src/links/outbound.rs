@@ -34,6 +34,7 @@ use super::{
     },
     error::LinkError,
 };
+use crate::pki;
 
 /// The pause between dials starts here, and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -288,6 +289,10 @@ impl Link {
             let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
             let own = Hello::of(&self.endpoint, self.peer, self.traffic);
             let hello = own.exchange(&mut stream).await?;
+            let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            if hello.generation > certificate.map(pki::certified_generation).unwrap_or_default() {
+                return Err(LinkError::Uncertified(hello.generation));
+            }
             self.endpoint.fence.hear(self.peer, &hello)?;
             Ok((stream, hello))
         };

@@ -1,0 +1,26 @@
+# SE10 and ED9. A replaced machine could take its seat back
+
+## How it showed
+
+Whoever had a replaced machine's folder wrote a larger number in its `generation` file, and started it. It got the seat, and the new machine
+stopped (SE10). With the first mend, which checked only callers, a colleague that dialled such a machine still believed it, and sent it the
+committee's messages (ED9).
+
+## Cause
+
+A generation was the machine's own word.
+
+## Fix
+
+The authority signs the latest generation that a machine may claim, in its certificate's serial number. Both ends of a link refuse a hello
+that claims more, and a committee's message must have the generation of its link's hello.
+
+## Cost
+
+`kedge replace` and `kedge renew` must issue the right generation, which brought [another bug](bug-to6-ed8-renewing-shuts-a-machine-out.md).
+The old certificate is still not revoked, and works towards other committees and clients.
+
+## Tests
+
+- `a_replaced_machine_cannot_take_its_seat_back`
+- `nothing_is_sent_to_a_machine_that_claims_a_later_generation_than_its_certificate`
