@@ -43,7 +43,7 @@ pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
         "\nMade ledger {}.\n\
          Copy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
          When all are running, start the ledger with `kedge bootstrap`, which is needed only once.\n\
-         Clients use {}. Keep that and the operator folder secret, and back them up.",
+         Clients use {}. Keep that and the operator folder secret, and back them up after the bootstrap.",
         ledger.genesis.id(),
         ledger.cluster_file().display()
     );

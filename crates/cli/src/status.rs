@@ -187,7 +187,7 @@ impl Overview {
         }
         if !awaited.is_empty() {
             let command = format!("kedge switched-off {}", awaited.join(" "));
-            lines.push(format!("only if they are off, and not just out of reach, run `{command}`"));
+            lines.push(format!("only if they will not start, and are off, run `{command}`"));
         }
         lines
     }

@@ -69,6 +69,7 @@ fn a_node_says_that_it_cannot_read_data_of_another_version_and_leaves_it_alone()
     fs::write(&path, &future).unwrap();
 
     refuse(&mut node.command(), "in format 99, which this build cannot read; run the build that");
+    refuse(&mut node.command(), "make a backup with that build and restore it with this one");
     assert_eq!(fs::read_to_string(&path).unwrap(), future);
 }
 

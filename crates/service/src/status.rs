@@ -49,6 +49,9 @@ pub struct Status {
     /// The seats that its roll call waits for, if one is open.
     #[serde(default)]
     pub awaited: Vec<Seat>,
+    /// The other committees that must show that its disks are not old before it serves, in words.
+    #[serde(default)]
+    pub awaited_committees: Vec<String>,
     /// Whether it started with an empty log, and has yet to get that back. No other damage shows.
     #[serde(default)]
     pub damaged: bool,

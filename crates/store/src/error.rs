@@ -19,7 +19,7 @@ pub enum StoreError {
     WrongOwner { folder: PathBuf, found: String, expected: String },
 
     /// The folder is in a format that this build does not know.
-    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it", folder.display())]
+    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it. To upgrade, make a backup with that build and restore it with this one, as \"Upgrading\" in CHANGELOG.md says", folder.display())]
     UnknownVersion { folder: PathBuf, found: u32 },
 
     /// The folder holds data, but nothing legible says whose.

@@ -11,6 +11,7 @@ use rustix::process::{Signal, kill_process};
 
 use super::{DEFAULT_FOLDER, PID_FILE, ports, tether};
 use crate::{
+    bootstrap,
     enrol::Office,
     provision::{Address, Ledger},
     rebalance,
@@ -35,10 +36,11 @@ pub(crate) fn run(Args { dir, shards }: Args) -> Result<()> {
     let dev = tether::holder(&dir.join(PID_FILE));
     let dev = dev.with_context(|| format!("`kedge dev` is not running in {}", dir.display()))?;
     tether::claim(&dir.join(GROW_PID_FILE))?;
-    let (office, mut ledger) =
-        (Office { dir: dir.clone(), timeout: PATIENCE }, Ledger::open(&dir)?);
+    let office = Office { dir: dir.clone(), timeout: PATIENCE };
+    let (mut ledger, lock) = Ledger::lock(&dir)?;
     let had = ledger.topology.shards.len();
     ensure!(usize::from(shards) >= had, "it has {had} shards, and none can be retired");
+    bootstrap::start_added_shards(&ledger, true, PATIENCE)?;
     // A ledger that answers shows that `kedge dev` is past its start, and listens for the signal.
     office.run(&mut ledger, async |_| Ok(()))?;
 
@@ -50,6 +52,7 @@ pub(crate) fn run(Args { dir, shards }: Args) -> Result<()> {
 
     office.run(&mut ledger, async |session| {
         session.admit_all().await?;
+        drop(lock);
         rebalance::even_out(&session.client, &session.operator).await
     })
 }

@@ -29,7 +29,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::{fleet::Fleet, ports::Claim, share::Sharing};
 use crate::{
     bootstrap, output,
-    provision::{Address, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
+    provision::{Address, Committee, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
     wait,
 };
 
@@ -47,6 +47,8 @@ const DATA: &str = "data";
 const LOG_LINES: usize = 5;
 /// How long the main shard, once it is up, has to name the nodes that have been admitted.
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the nodes of the genesis are waited for, between looks for shards that hold them up.
+const GLANCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -219,13 +221,24 @@ async fn supervise(
 /// Waits for the nodes of the genesis, and then for those that they know to have been admitted. Once
 /// all have caught up, a script can kill any two members of each committee.
 async fn bring_up(ledger: &Ledger, client: &Client) -> Result<()> {
+    // Only this command and `dev-grow` start these committees, and both note it in this folder.
     let start = async |registry: &Registry| {
-        bootstrap::start_new_committees(ledger, client, registry, Duration::MAX).await?;
+        bootstrap::start(ledger, client, Committee::all(registry).collect(), true, Duration::MAX)
+            .await
+    };
+    let wait = async |registry: &Registry, patience| {
         let nodes = Vec::from_iter(registry.nodes());
-        wait::until(client, &nodes, Readiness::FillingHistory, Duration::MAX).await
+        wait::until(client, &nodes, Readiness::FillingHistory, patience).await
     };
     start(&ledger.genesis.registry).await?;
-    start(&client.with_timeout(ROSTER_TIMEOUT).roster().await?.roster).await
+    // The main shard waits for a shard that an interrupted `dev-grow` admitted and did not start.
+    while wait(&ledger.genesis.registry, GLANCE).await.is_err() {
+        client.status().await;
+        start(&client.known_roster()).await?;
+    }
+    let roster = client.with_timeout(ROSTER_TIMEOUT).roster().await?.roster.clone();
+    start(&roster).await?;
+    wait(&roster, Duration::MAX).await
 }
 
 impl Args {

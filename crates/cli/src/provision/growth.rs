@@ -28,13 +28,6 @@ impl Ledger {
         }
         let amended = self.topology.amended(roster)?;
         let before = std::mem::replace(&mut self.topology, amended);
-        // The copy that admitted a shard is the one to bootstrap it, and this one must never.
-        let unheard_of = before.shards.len()..self.topology.shards.len();
-        if !unheard_of.is_empty() {
-            let mut started = self.bootstrapped()?;
-            started.extend(unheard_of.map(|shard| format!("shard-{shard}")));
-            self.set_bootstrapped(&started)?;
-        }
         for (node, address) in before.nodes() {
             if self.topology.address(node)? != address && self.node_folder(node).exists() {
                 self.update_settings(node, &before)?;

@@ -1,0 +1,178 @@
+//! A committee in which nobody serves waits for those that could show its disks to be old. No other does.
+
+use kedge_ledger::NodeId;
+use kedge_service::{Counter, Reply, Request};
+
+use crate::sim::{
+    agenda::{Time, seconds},
+    scenarios::{Check, Committee, Mode, Plan, Run, committee, in_both_modes, ticket},
+};
+
+impl Run {
+    fn start_each(&mut self, nodes: &[NodeId]) -> Check {
+        nodes.iter().try_for_each(|&node| self.world.start(node))
+    }
+
+    fn tell_to_stop_waiting(&mut self, nodes: &[NodeId]) -> Check {
+        nodes.iter().try_for_each(|&node| self.call(node, Request::StopWaiting).map(drop))
+    }
+}
+
+/// A ledger of three shards that has been in use, and whose last shard has lost power.
+fn without_shard_2(mode: Mode) -> Check<Run> {
+    let mut run = Run::started(mode.quiet(3))?;
+    run.run_loaded(seconds(2))?;
+    run.calm()?;
+    run.cut_power(&committee(2).members())?;
+    Ok(run)
+}
+
+fn after_all_power_is_lost_only_the_main_shard_waits_for_a_shard_that_is_down(mode: Mode) -> Check {
+    let mut run = without_shard_2(mode)?;
+    let others = run.others(committee(2));
+    run.cut_power(&others)?;
+    run.start_each(&others)?;
+    let sent = [ticket(run.pay(0, 1)?), ticket(run.pay(1, 0)?)];
+    run.run_for(seconds(120))?;
+    run.assert_waits(Committee::Main, "shard 2")?;
+
+    run.start_each(&committee(2).members())?;
+    sent.into_iter().try_for_each(|it| run.await_arrival(it).map(drop))?;
+    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
+
+fn the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down(mode: Mode) -> Check {
+    let mut run = without_shard_2(mode)?;
+    let others = run.others(committee(2));
+    run.cut_power(&others)?;
+    run.start_each(&others)?;
+    run.run_for(seconds(5))?;
+    run.tell_to_stop_waiting(&Committee::Main.members())?;
+
+    let sent = ticket(run.pay(0, 1)?);
+    run.await_arrival(sent)?;
+    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
+
+fn a_main_shard_of_which_any_one_member_stays_up_waits_for_no_shard(mode: Mode) -> Check {
+    let mut run = without_shard_2(mode)?;
+    // After the first round, none of the five has heard from that shard since it started.
+    for kept in Committee::Main.members() {
+        let others = Vec::from_iter(Committee::Main.members().into_iter().filter(|it| *it != kept));
+        run.cut_power(&others)?;
+        run.start_each(&others)?;
+        let sent = ticket(run.pay(0, 1)?);
+        run.await_arrival(sent)?;
+        run.run_for(seconds(3))?;
+    }
+    run.finish()
+}
+
+fn a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard(mode: Mode) -> Check {
+    for kept in committee(0).members() {
+        let mut run = Run::started(mode.quiet(1))?;
+        let others = Vec::from_iter(committee(0).members().into_iter().filter(|it| *it != kept));
+        run.cut_power(&[&Committee::Main.members()[..], &others].concat())?;
+        run.start_each(&others)?;
+        run.pay(0, 1)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+in_both_modes!(
+    after_all_power_is_lost_only_the_main_shard_waits_for_a_shard_that_is_down,
+    the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down,
+    a_main_shard_of_which_any_one_member_stays_up_waits_for_no_shard,
+    a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard,
+);
+
+/// By the old disks, that shard has never made a block, so it looks like one that is yet to be started.
+#[test]
+fn five_old_disks_of_the_main_shard_take_no_answer_from_five_empty_ones() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let old = run.copy_disks(Committee::Main);
+    run.pay(1, 3)?;
+    run.calm()?;
+    let real_main = run.swap_disks(Committee::Main, old)?;
+    let real_shard = run.swap_disks(committee(1), Default::default())?;
+    // The oracle requires that no height ever gets a second main block.
+    run.pay(0, 2)?;
+    run.run_for(seconds(10))?;
+    run.assert_waits(Committee::Main, "shard 1")?;
+
+    run.swap_disks(committee(1), real_shard)?;
+    run.run_for(seconds(5))?;
+    run.assert_stopped(Committee::Main, "this committee's log lacks it")?;
+    run.swap_disks(Committee::Main, real_main)?;
+    run.finish()
+}
+
+#[test]
+fn a_member_that_has_not_rejoined_does_not_keep_the_word_to_stop_waiting() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let members = committee(0).members();
+    let (early, late) = members.split_at(3);
+    run.cut_power(&run.world.nodes())?;
+    run.start_each(early)?;
+    run.run_for(seconds(2))?;
+    run.tell_to_stop_waiting(early)?;
+    run.start_each(late)?;
+    run.run_for(seconds(10))?;
+    run.assert_waits(committee(0), "the main shard")?;
+    run.finish()
+}
+
+fn keep_promises(story: impl FnOnce() -> Check) {
+    if let Err(violation) = story() {
+        panic!("{} is broken: {violation}", violation.promise);
+    }
+}
+
+/// Every node is then just as it would be had the payment never been sent, so nothing can tell.
+#[test]
+#[should_panic(expected = "P3 is broken")]
+fn five_equally_old_disks_lose_no_payment_that_was_not_yet_anchored() {
+    keep_promises(|| {
+        let mut run = Run::started(Plan::quiet(1))?;
+        run.world.network.separate(&committee(0).members(), &run.others(committee(0)), Time::MAX);
+        let old = run.copy_disks(committee(0));
+        run.pay(0, 1)?;
+        run.swap_disks(committee(0), old)?;
+        run.run_for(seconds(1))?;
+        run.world.network.heal();
+        run.run_loaded(seconds(5))?;
+        run.finish()
+    });
+}
+
+/// The member that stayed up still serves, so the four take it that their disks have been checked.
+#[test]
+#[should_panic(expected = "P3 is broken")]
+fn four_old_disks_beside_a_member_that_was_cut_off_deny_no_final_payment() {
+    keep_promises(|| {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (_, [hermit, ..]) = run.leader_and_followers(committee(0))?;
+        let old = run.copy_disks(committee(0));
+        run.world.network.separate(&[hermit], &run.world.nodes(), Time::MAX);
+        let payment = run.pay(0, 1)?.record.order().expect("it is a payment").id();
+        run.run_for(seconds(5))?;
+
+        run.cut_power(&Committee::Main.members())?;
+        let four = Vec::from_iter(committee(0).members().into_iter().filter(|it| *it != hermit));
+        run.cut_power(&four)?;
+        for (node, disk) in committee(0).members().into_iter().zip(old).filter(|it| it.0 != hermit)
+        {
+            let machine = run.world.machine(node);
+            (machine.disk, machine.index) = (disk, Default::default());
+        }
+        run.world.network.heal();
+        run.start_each(&four)?;
+        run.run_for(seconds(10))?;
+        let answer = run.call(hermit, Request::Order(payment))?;
+        assert!(!matches!(answer, Some(Ok(Reply::Record(None)))), "P3 is broken: it is denied");
+        Ok(())
+    });
+}
