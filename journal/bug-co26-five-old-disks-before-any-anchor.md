@@ -1,0 +1,26 @@
+# CO26. Five equally old disks lose a payment that was not yet final
+
+**This bug is open.**
+
+## How it showed
+
+A payment is acknowledged, and no word of it has left its shard. All five disks go back to just before it. The shard starts, serves, and
+says that the payment was never made. There is no alarm.
+
+## Cause
+
+Only another committee can tell that five disks are old, and it knows only what has been anchored.
+
+## What was tried
+
+No fix is possible. Take a second run, in which power fails at the earlier moment and the payment is never sent. Every node of the ledger is
+then in the same state in both runs, and the second must go on. To acknowledge only what another committee has logged would be to make
+acknowledgement the same as finality, which a client can already ask for.
+
+## Cost
+
+The runbook forbids putting back the nodes' disks. A client that must survive even that waits for finality.
+
+## Tests
+
+`five_equally_old_disks_lose_no_payment_that_was_not_yet_anchored` is expected to fail.

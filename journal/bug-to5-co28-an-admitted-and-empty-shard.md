@@ -1,0 +1,27 @@
+# TO5 and CO28. The main shard, and a shard that is admitted and empty
+
+## How it showed
+
+Power failed after `kedge admit` had made its amendment, and before it had started the shard. The main shard then waited for the empty
+shard, and `kedge admit` waited for the main shard, so nothing became final (TO5).
+
+The first mend let five empty disks answer that they had no anchor. With five old disks in the main shard, and a shard whose volumes were
+not mounted, the main shard then signed a height twice (CO28).
+
+## Cause
+
+Five empty disks cannot know whether their shard is new, and old main disks cannot tell them. Only the operator knows.
+
+## Fix
+
+The first mend is gone, so empty disks never answer. `kedge admit` first starts any shard that is admitted and empty, which needs no main
+shard, and `kedge dev` does the same. The empty members' alarm names that command.
+
+## Cost
+
+After such a power cut, nothing becomes final until `kedge admit` is run again.
+
+## Tests
+
+- `admit_starts_a_shard_for_which_the_main_shard_waits_after_a_power_cut`
+- `five_old_disks_of_the_main_shard_take_no_answer_from_five_empty_ones`

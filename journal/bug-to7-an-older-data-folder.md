@@ -1,0 +1,23 @@
+# TO7. On an older data folder, every shard member rebuilt in a loop
+
+## How it showed
+
+The fixes that changed what a block's header covers were run on data folders from 38db579. Every shard member said that its first block
+differed from its committee's, and rebuilt again and again.
+
+## Cause
+
+The formats had changed, and the data folder's version had not.
+
+## Fix
+
+The folder's version is 4. A node refuses an older folder before it writes anything, and says to back up with the old build and restore with
+the new.
+
+## Cost
+
+A ledger cannot be upgraded in place. [The changelog](../CHANGELOG.md#upgrading) says what restoring loses.
+
+## Tests
+
+- `a_node_says_that_it_cannot_read_data_of_another_version_and_leaves_it_alone`
