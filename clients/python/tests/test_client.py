@@ -109,3 +109,14 @@ def test_a_payment_that_cannot_arrive_is_pending_and_arrives_later(bank):
             bank.client.submit(signed, timeout=1)
     assert bank.client.submit(signed)[0].state == "credited"
     assert bank.balances(payer, payee) == [6, 4]
+
+
+def test_a_batch_that_is_half_paid_is_neither_unknown_nor_refused(bank):
+    payer, payee = bank.open(0, funds=10), bank.open(0)
+    missing = payee + 1_000_001  # On the other shard.
+    orders = [kedge.Transfer(payer=it, nonce=0, payee=payee, amount=5) for it in (payer, missing)]
+    signed = bank.client.sign(bank.key, *orders)
+    with pytest.raises(kedge.PartlyPaid):
+        bank.client.submit(signed)
+    assert [payment.state for payment in signed.payments] == ["credited", "refused"]
+    assert bank.balances(payee) == [5]

@@ -1,8 +1,11 @@
 """Nodes die in mid-payment. No committee here loses more than two of its five."""
 
+import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 
+import httpx
 import pytest
 from ledger import PATIENCE, eventually
 
@@ -63,3 +66,33 @@ def test_threads_share_a_wallet_while_its_node_and_both_leaders_die(bank):
     assert {payment.result().state for payment in payments} == {"credited"}
     assert nonces == list(range(120))
     assert bank.balances(payer, payee) == [10_000 - 120, 120]
+
+
+class BreaksOnce(httpx.HTTPTransport):
+    """The connection breaks under the first submission."""
+
+    has_broken = False
+
+    def handle_request(self, request):
+        if request.method == "POST" and not self.has_broken:
+            self.has_broken = True
+            raise httpx.ReadError("reset")
+        return super().handle_request(request)
+
+
+def test_a_wallet_goes_on_after_an_unknown_payment_that_no_node_will_ever_take(bank):
+    payer, payee = bank.open(0, funds=10), bank.open(0)
+    authority = kedge.Cluster.load(bank.cluster).authority
+    transport = BreaksOnce(verify=ssl.create_default_context(cafile=authority))
+    with kedge.Client(bank.cluster, transport=transport) as client:
+        wallet = kedge.Wallet(client, payer, bank.key)
+        with suppress(kedge.KedgeError):
+            wallet.pay(payee, 0)
+        transport.has_broken = True
+        failures = []
+        for _ in range(3):
+            try:
+                wallet.pay(payee, 1)
+            except kedge.KedgeError as error:
+                failures.append(repr(error))
+    assert failures == []

@@ -80,6 +80,36 @@ def test_what_was_acknowledged_is_never_again_in_doubt():
     assert [payment.state for payment in signed.payments] == ["in_flight", "declined"]
 
 
+def batch(client):
+    return client.sign(KEY, TRANSFER, TRANSFER.model_copy(update={"payer": 4}))
+
+
+@pytest.mark.parametrize(
+    ("script", "failure", "second"),
+    [
+        ([states("in_flight", "refused"), states("credited", "refused")], "PartlyPaid", "refused"),
+        ([states("credited", "in_flight"), states("credited", "refused")], "Pending", "in_flight"),
+        ([states("credited", "unknown"), states("credited", "refused")], "Unknown", "unknown"),
+        ([httpx.ReadError("reset"), states("credited", "refused")], "Unknown", "unknown"),
+        ([states("in_flight", "refused"), httpx.ReadError("reset")], "Unknown", "unknown"),
+    ],
+)
+def test_one_order_of_a_batch_is_refused_only_if_every_attempt_says_so(script, failure, second):
+    client, _ = scripted(*script, REVOKED)
+    signed = batch(client)
+    with pytest.raises(getattr(kedge, failure)):
+        client.submit(signed)
+    assert signed.payments[1].state == second
+
+
+def test_a_cancellation_that_is_refused_leaves_the_payment_unknown():
+    transport = httpx.MockTransport(
+        lambda it: REVOKED if it.method == "POST" else httpx.Response(200, json=READS[it.url.path])
+    )
+    with pytest.raises(kedge.Unknown, match="token_revoked"):
+        kedge.Client(CLUSTER, transport=transport).cancel(KEY, 1, 0)
+
+
 def test_a_call_that_never_returns_does_not_hold_the_caller():
     client, _ = scripted(Event().wait)
     with pytest.raises(kedge.Unknown):

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from ledger import PATIENCE, ROOT, eventually
 
+import kedge
+
 SHOP = ROOT / "clients/python/examples/shop.py"
 # Runs the shop, with SIGKILL once its functions have begun the given number of lines.
 KILLER = """
@@ -31,9 +33,11 @@ class Shop:
         self.customer, self.till = bank.open(0, funds=1000), bank.open(1)
         bank.key.save(folder / "key")
 
-    def start(self, order, price=1, killed_at=-1):
-        words = [killed_at, SHOP, self.bank.cluster, "key", order, self.customer, self.till, price]
-        return subprocess.Popen([sys.executable, "-c", KILLER, *map(str, words)], cwd=self.folder)
+    def start(self, order, price=1, killed_at=-1, cwd=None):
+        key = self.folder / "key"
+        words = [killed_at, SHOP, self.bank.cluster, key, order, self.customer, self.till, price]
+        command = [sys.executable, "-c", KILLER, *map(str, words)]
+        return subprocess.Popen(command, cwd=cwd or self.folder)
 
     def sell(self, *words, **options):
         return self.start(*words, **options).wait(PATIENCE)
@@ -91,3 +95,25 @@ def test_it_does_not_ship_what_was_declined_until_the_customer_can_pay(shop, ban
 def test_an_order_that_was_paid_at_one_price_is_not_called_paid_at_another(shop, bank):
     assert [shop.sell("tea", 450), shop.sell("tea", 900), shop.sell("tea", 450)] == [0, 1, 0]
     assert bank.balances(shop.customer) == [550]
+
+
+def test_the_same_command_charges_once_from_whichever_folder(shop, bank, tmp_path_factory):
+    assert [shop.sell("tea", 5, cwd=tmp_path_factory.mktemp("elsewhere")) for _ in "ab"] == [0, 0]
+    assert bank.balances(shop.till) == [5]
+
+
+def test_an_order_that_could_not_be_shipped_under_its_name_is_not_charged(shop, bank):
+    assert [shop.sell(name, 5) for name in ["2027/17", ".."]] == [1, 1]
+    assert bank.balances(shop.customer) == [1000]
+
+
+def test_an_order_whose_nonce_was_cancelled_is_never_charged(shop, bank):
+    # The wrong key has the run refused, after it has written its nonce down.
+    (shop.folder / "key").rename(shop.folder / "right")
+    kedge.Key.generate().save(shop.folder / "key")
+    assert shop.sell("tea", 5) == 1
+    (shop.folder / "right").replace(shop.folder / "key")
+    assert bank.client.cancel(bank.key, shop.customer, 0).state == "cancelled"
+
+    assert [shop.sell("tea", 5), shop.sell("tea", 5)] == [1, 1]
+    assert (shop.shipped(), bank.balances(shop.customer)) == ([], [1000])

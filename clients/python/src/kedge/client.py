@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -30,6 +31,8 @@ from .signing import Items, Key, Name
 BEGINNING = "0.0"
 # Seconds between reads of a list that has come to its end.
 FOLLOW_PAUSE = 0.1
+# The states that speak only for one attempt, and say nothing of what took the nonce.
+UNANSWERED = ("unknown", "refused")
 
 P = TypeVar("P", bound=model.Page)
 
@@ -43,6 +46,9 @@ class Submission:
     payments: list[Payment] = field(default_factory=list)
     """The latest answer, with one for each order. It is empty until there has been one."""
 
+    _refusals: Counter[int] = field(default_factory=Counter, repr=False)
+    """For each order's position, how many answers have given it the state `refused`."""
+
     def has_reached(self, stage: Stage) -> bool:
         """Whether the money of every order has come that far."""
         return bool(self.payments) and all(it.has_reached(stage) for it in self.payments)
@@ -52,13 +58,23 @@ class Submission:
 
     def _note(self, news: list[Payment]) -> None:
         def merge(old: Payment, new: Payment) -> Payment:
-            if "unknown" in (old.state, new.state):
-                return old if new.state == "unknown" else new
+            if old.state in UNANSWERED:
+                return new
+            if new.state in UNANSWERED:
+                return old
             # Waiting for a later stage sends the order again, so only the first answer can tell.
             return new.model_copy(update={"replayed": old.replayed})
 
         news = news[: len(self.orders)]  # The answer to a salt says nothing.
         self.payments = [merge(*pair) for pair in zip(self.payments or news, news, strict=True)]
+        self._refusals.update(index for index, it in enumerate(news) if it.state == "refused")
+        self._doubt_refusals()
+
+    def _doubt_refusals(self) -> None:
+        """An order is refused only if every attempt that could have had an effect has said so."""
+        for index, payment in enumerate(self.payments):
+            if payment.state == "refused" and self._refusals[index] < len(self._call.doubts):
+                self.payments[index] = payment.model_copy(update={"state": "unknown"})
 
     def _raise_for_failure(self) -> None:
         states = [payment.state for payment in self.payments]
@@ -143,6 +159,7 @@ class Client:
             while not submission._is_wait_over(wait_for):
                 submission._note(next(answers).payments)
         except KedgeError as error:
+            submission._doubt_refusals()
             failure = Pending if submission._is_wait_over("acknowledged") else _failure(call)
             raise failure(error.reason, error.detail, submission) from None
         submission._raise_for_failure()
@@ -151,12 +168,16 @@ class Client:
     def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
         """Races a payment for its nonce, and gives whichever won. That answer is definite.
 
-        If a transfer won, it may be another process's. Submitting your own again tells.
+        If a transfer won, it may be another process's. Submitting your own again tells. With no
+        answer it raises `Unknown`, even if the cancellation was refused: the payment may yet win.
         """
         deadline = self._deadline(timeout)
         body = self._sign(key, "orders", [Cancellation(payer=payer, nonce=nonce)], deadline)
         del body["orders"]
-        return self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
+        try:
+            return self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
+        except Refused as error:
+            raise Unknown(error.reason, f"the nonce is not cancelled: {error.detail}") from None
 
     def open_accounts(
         self, operator: Key, *openings: Opening, timeout: float | None = None

@@ -29,6 +29,7 @@ pub(super) struct Payment {
     /// - `conflict`: a different order took the nonce. The record is that order's.
     /// - `unused`: nothing has taken the nonce so far. An order that is on its way still may.
     /// - `not_kept`: the nonce is used, and its outcome is no longer kept. It may have been paid.
+    /// - `refused`: a shard refused its part of a batch for good, so this call did nothing with this order.
     /// - `unknown`: it is not known whether this order took the nonce. Send it again.
     #[schema(examples("credited"))]
     state: String,
