@@ -70,7 +70,7 @@ fn a_restored_ledger_has_the_money_and_nonces_of_that_height_and_takes_nothing_o
 
     fs::write(dev.path().join("due.csv"), "payer,payee,amount,reference\n3,6,1,june\n").unwrap();
     refuse(&mut dev.command_line("pay --file due.csv"), "came before this ledger was restored");
-    assert_eq!(dev.ask("pay --file due.csv --after-restore")["lines"][0]["nonce"], 1);
+    assert_eq!(dev.ask("pay --file due.csv --after-restore=3/1")["lines"][0]["nonce"], 1);
 
     let node = dev.node("shard-0-0");
     node.kill();

@@ -1,0 +1,156 @@
+//! What is said of one order, as news of it comes.
+
+use std::time::Instant;
+
+use kedge_client::{Error, EventKind, Outcome, Stage};
+use kedge_ledger::{AccountId, Nonce, Order, OrderId, Ticket};
+use kedge_service::{Recorded, Refusal};
+use serde::Serialize;
+
+use crate::{output::Unpaid, record::RecordView};
+
+/// One order. Its times are milliseconds since it was submitted.
+#[derive(Serialize)]
+pub(super) struct Followed {
+    /// The line of stdin that it came from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) line: Option<u64>,
+    payer: AccountId,
+    nonce: Nonce,
+    /// In hexadecimal, as `--salt` takes it.
+    salt: Option<String>,
+    pub(super) outcome: String,
+    /// Whether the ledger had the same order already. A payment for which this command picked the
+    /// nonce is always its own.
+    replayed: bool,
+    acknowledged_ms: Option<f64>,
+    final_ms: Option<f64>,
+    credited_ms: Option<f64>,
+    #[serde(skip)]
+    pub(super) order: Order,
+    #[serde(skip)]
+    pub(super) since: Instant,
+    /// Whether this command picked the nonce, and so knows of every attempt.
+    #[serde(skip)]
+    is_new: bool,
+    /// Whether nothing that is still to come can change the exit code.
+    #[serde(skip)]
+    is_decided: bool,
+    /// Set once its money has left the payer's shard.
+    #[serde(skip)]
+    pub(super) ticket: Option<Ticket>,
+}
+
+/// The name of an event, what more there is to say, and whether it is a failure.
+type Told = (&'static str, String, Option<Unpaid>);
+
+impl Followed {
+    pub(super) fn new(order: Order, line: Option<u64>, is_new: bool) -> Self {
+        let OrderId { payer, nonce } = order.id();
+        Self {
+            line,
+            payer,
+            nonce,
+            salt: None,
+            outcome: "unknown".into(),
+            replayed: false,
+            acknowledged_ms: None,
+            final_ms: None,
+            credited_ms: None,
+            order,
+            since: Instant::now(),
+            is_new,
+            is_decided: false,
+            ticket: None,
+        }
+    }
+
+    /// Notes what is about to be signed, and tells how to send the same again if this command has
+    /// made it up.
+    pub(super) fn sending(&mut self, order: Order, salt: Option<[u8; 16]>) -> Option<String> {
+        (self.order, self.nonce, self.salt) = (order, order.id().nonce, salt.map(hex::encode));
+        let (id, salt) = (order.id(), self.salt.as_ref().filter(|_| self.is_new)?);
+        let line = self.line.map(|line| format!("line {line}: ")).unwrap_or_default();
+        let nonce = id.nonce;
+        Some(format!("{line}sending {id}; to send it again, add --nonce {nonce} --salt {salt}"))
+    }
+
+    pub(super) fn advance(&mut self, event: &EventKind, waited_ms: f64, until: Stage) -> Told {
+        let (stage, detail, unpaid) = match event {
+            EventKind::Acknowledged { recorded, replayed } => {
+                self.replayed = *replayed && !self.is_new;
+                return self.acknowledged(recorded, waited_ms, until);
+            }
+            EventKind::Final => {
+                self.final_ms = Some(waited_ms);
+                return ("final", "its block is proved and anchored".into(), None);
+            }
+            EventKind::Expired if self.is_decided => return ("not final yet", String::new(), None),
+            EventKind::Expired => return ("timed out", String::new(), Some(Unpaid::Pending)),
+            EventKind::InDoubt => return ("in doubt", "still trying".into(), None),
+            EventKind::Credited(_) => {
+                self.credited_ms = Some(waited_ms);
+                ("credited", "the payee can spend it".into(), None)
+            }
+            EventKind::Returned(_) => ("returned", "no such payee".into(), Some(Unpaid::Declined)),
+            EventKind::Conflict(winner) => self.lost_to(winner),
+            EventKind::Refused(error) => self.refused(error),
+            EventKind::NotKept => ("not kept", String::new(), Some(Unpaid::NotKept)),
+            EventKind::Unknown => ("unknown", String::new(), Some(Unpaid::Unknown)),
+        };
+        self.outcome = if unpaid.is_some() && !detail.is_empty() {
+            format!("{stage}: {detail}")
+        } else {
+            stage.into()
+        };
+        (stage, detail, unpaid)
+    }
+
+    fn acknowledged(&mut self, recorded: &Recorded, waited_ms: f64, until: Stage) -> Told {
+        let outcome = Outcome::after(&recorded.record);
+        let unpaid = matches!(outcome, Outcome::Declined(_)).then_some(Unpaid::Declined);
+        self.acknowledged_ms = Some(waited_ms);
+        self.credited_ms = (outcome == Outcome::Credited).then_some(waited_ms);
+        self.outcome = outcome.to_string();
+        self.ticket = recorded.record.departure().map(|(ticket, _)| ticket);
+        self.is_decided =
+            unpaid.is_some() || (outcome, until) == (Outcome::Credited, Stage::Credited);
+        let replay = match outcome {
+            _ if !self.replayed => "",
+            Outcome::Declined(_) => "; it had already been declined",
+            _ => "; it had already been made",
+        };
+        ("acknowledged", format!("{outcome}; in block {}{replay}", recorded.place.height), unpaid)
+    }
+
+    fn lost_to(&self, winner: &Recorded) -> Told {
+        let is_lookalike = !self.is_new && winner.record.order() == Some(self.order);
+        let caution = if is_lookalike {
+            "; it was not sent with this salt, so it is yours only if you sent it without"
+        } else {
+            ""
+        };
+        let unpaid = match self.order {
+            Order::Pay(_) => Unpaid::Refused,
+            Order::Cancel(_) => Unpaid::TooLate,
+        };
+        let winner = RecordView::from(&winner.record);
+        ("conflict", format!("another order has the nonce: {winner}{caution}"), Some(unpaid))
+    }
+
+    /// A refusal speaks only for this run's attempts, and a nonce that the user names may have had others.
+    fn refused(&self, error: &Error) -> Told {
+        let reason = match error {
+            Error::Refused(Refusal::NotOwner(_)) => format!("{error}; give its key with --key"),
+            Error::Refused(Refusal::NonceGap(OrderId { payer, nonce })) if !self.is_new => {
+                format!("{error}; send that one, or `kedge cancel {payer} {nonce}`")
+            }
+            _ => error.to_string(),
+        };
+        if self.is_new {
+            return ("refused", reason, Some(Unpaid::Refused));
+        }
+        let detail = format!("this attempt was refused, but an earlier one may count: {reason}");
+        ("unknown", detail, Some(Unpaid::Unknown))
+    }
+}

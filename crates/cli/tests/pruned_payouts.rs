@@ -1,0 +1,144 @@
+//! Nobody is paid twice, and nothing that is kept is denied, once a ledger prunes its history.
+
+mod common;
+mod proxy;
+
+use std::{fs, io};
+
+use common::{BALANCE, Dev, eventually, kedge, succeed};
+use kedge_client::{Client, Error};
+use kedge_ledger::testing::account;
+use kedge_service::{Cursor, Refusal};
+use proxy::{Ending, balance, run};
+
+const JUNE: &str = "payer,payee,amount,reference\n1,2,7000,june\n";
+
+fn pruning() -> Dev {
+    let settings = [
+        "disk.retention_blocks=12",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+        "disk.checkpoint_log_bytes=1000",
+    ];
+    let flags = settings.into_iter().flat_map(|it| ["--set", it]);
+    Dev::start(&Vec::from_iter(["--shards", "1"].into_iter().chain(flags)))
+}
+
+/// Has account 3 make blocks on shard 0, until no member has any of those that there are now.
+fn forget_shard_0_so_far(dev: &Dev) {
+    dev.ask("move 3 --to 0");
+    let height = dev.ask("status")["shards"][0]["sealed"].as_u64().unwrap() + 1;
+    let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
+        file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
+    };
+    for member in (0..5).map(|seat| dev.node(&format!("shard-0-{seat}"))) {
+        let oldest = || fs::read_dir(&member.data_dir).unwrap().filter_map(first_height).min();
+        eventually("old blocks are pruned", || {
+            oldest().filter(|&oldest| oldest > height).or_else(|| {
+                dev.ask("pay 3 3 1 --wait final");
+                None
+            })
+        });
+    }
+}
+
+fn say(dev: &Dev, line: &str) -> Ending {
+    run(&mut dev.command_line(line))
+}
+
+/// The command that pays this file, with the flag that it asks for once history is pruned.
+fn pay_after_pruning(dev: &Dev, text: &str) -> String {
+    fs::write(dev.path().join("june.csv"), text).unwrap();
+    let refusal = say(dev, "pay --file june.csv").said;
+    let mut words = refusal.split([' ', '\n']);
+    let flag = words.find(|it| it.starts_with("--after-pruning")).expect(&refusal);
+    format!("pay --file june.csv {flag}")
+}
+
+/// Account 1 has paid once on shard 0, and has moved to a shard that was added. Shard 0 has pruned both.
+fn grown_and_pruned() -> Dev {
+    let dev = pruning();
+    dev.ask("pay 1 2 1");
+    succeed(kedge(["dev-grow", "--shards", "2", "--dir"]).arg(dev.path()));
+    dev.ask("move 1 --to 1");
+    forget_shard_0_so_far(&dev);
+    dev
+}
+
+#[test]
+fn a_payout_that_an_added_shard_keeps_is_not_paid_again_after_a_move() {
+    let dev = grown_and_pruned();
+    let pay = pay_after_pruning(&dev, JUNE);
+    succeed(&mut dev.command_line(&pay));
+    dev.ask("move 1 --to 0");
+
+    let again = say(&dev, &pay);
+    assert_eq!((again.code, balance(&dev, 1)), (0, BALANCE - 7001), "{again}");
+}
+
+#[test]
+fn what_an_added_shard_keeps_is_not_called_pruned() {
+    let dev = grown_and_pruned();
+    dev.ask("pay 1 2 7000");
+    let mut wrong = Vec::new();
+
+    // A program starts, and goes on with the statement from the account's present home.
+    let page = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut from: Cursor = "1:0.0".parse().unwrap();
+        let client = Client::connect(&dev.cluster()).unwrap();
+        loop {
+            match client.statement(account(1), from, 10).await {
+                // The shard may be pruning blocks from before the payment.
+                Err(Error::Refused(Refusal::Pruned(kept))) if kept.epoch == from.epoch => {
+                    assert!(kept.place > from.place, "{kept:?} is no further on");
+                    from = kept;
+                }
+                page => return page,
+            }
+        }
+    });
+    let has_payment = page.as_ref().is_ok_and(|page| page.items.len() == 1);
+    wrong.extend((!has_payment).then(|| format!("Client::statement: {page:?}")));
+
+    dev.ask("move 1 --to 0");
+    for line in ["payment 1 1", "evidence payment 1 1 --out paid", "pay 1 2 7000 --nonce 1"] {
+        let ending = say(&dev, line);
+        wrong.extend((ending.code != 0).then(|| format!("{line}: {ending}")));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn the_same_command_again_pays_nobody_twice_though_more_has_been_pruned() {
+    let dev = pruning();
+    dev.ask("pay 1 2 1");
+    forget_shard_0_so_far(&dev);
+    let pay = pay_after_pruning(&dev, JUNE);
+    succeed(&mut dev.command_line(&pay));
+    forget_shard_0_so_far(&dev);
+
+    let again = say(&dev, &pay);
+    assert_eq!(balance(&dev, 1), BALANCE - 7001, "{again}");
+
+    // Neither the flag's other name nor a nonce from the future waives the check for ever.
+    for flag in ["--after-restore", "--after-restore=1/1", "--after-pruning=1/1000"] {
+        let again = say(&dev, &format!("pay --file june.csv {flag}"));
+        assert_eq!(balance(&dev, 1), BALANCE - 7001, "{flag}: {again}");
+    }
+}
+
+#[test]
+fn a_confirmation_for_some_payers_does_not_fit_a_file_that_has_been_edited() {
+    let dev = pruning();
+    dev.ask("pay 1 2 1");
+    dev.ask("pay 5 2 1");
+    forget_shard_0_so_far(&dev);
+    let pay = pay_after_pruning(&dev, &format!("{JUNE}5,2,7000,june\n"));
+    succeed(&mut dev.command_line(&pay));
+    forget_shard_0_so_far(&dev);
+
+    // Two orders were out of sight in all, and now two of this one payer's are.
+    fs::write(dev.path().join("june.csv"), JUNE).unwrap();
+    let again = say(&dev, &pay);
+    assert_eq!(balance(&dev, 1), BALANCE - 7001, "{again}");
+}
