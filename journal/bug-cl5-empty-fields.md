@@ -1,0 +1,23 @@
+# CL5. `pay --stdin` skipped empty fields, and paid the wrong account or amount
+
+## How it showed
+
+`1,,25,7001`, which has no payee, paid 7,001 to account 25. `1 2 1,000` paid 1. Each exited 0.
+
+## Cause
+
+A line was split at spaces, tabs and commas alike, and what was empty was dropped.
+
+## Fix
+
+A line has one kind of separator: tabs if it has any, else commas, else runs of spaces. An empty field then fails to parse.
+`1,2,1,000` could be a thousand, or 1 with the reference `000`, so it is refused.
+
+## Cost
+
+A line that mixes separators is now bad. So is a line with commas whose amount is under 1,000 and whose reference is three digits.
+With spaces, a field that is left out cannot be seen at all, and `1 2 1 000` is 1 with a reference. `--file` has a header, and can tell.
+
+## Tests
+
+`an_empty_field_or_a_thousands_mark_does_not_shift_the_other_fields`
