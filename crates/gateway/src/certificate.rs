@@ -37,6 +37,11 @@ impl Certificate {
         *self.0.write() = renewed.0.into_inner();
     }
 
+    /// The certificate, as it is shown.
+    pub fn der(&self) -> CertificateDer<'static> {
+        self.0.read().0.cert[0].clone()
+    }
+
     /// When others will stop accepting it.
     pub fn expiry(&self) -> Timestamp {
         self.0.read().1
