@@ -25,6 +25,7 @@ const STEPS: &[Step] = &[
     ("python", python),
     ("tutorial", || run(".venv/bin/python -m pytest -p no:cacheprovider tests/tutorial")),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
+    ("harsh", || run("cargo run --release --package kedge-lab -- sim --harsh --seeds 0..400")),
     ("hostile", || run("cargo run --release --package kedge-lab -- sim --hostile --seeds 0..1000")),
     ("chaos", chaos),
     ("review", review),
