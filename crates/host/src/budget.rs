@@ -34,6 +34,12 @@ pub fn process_budget(settings: &Settings, footprint: Footprint) -> u64 {
     sum([heap, (heap / 100).saturating_mul(ALLOCATOR_PERCENT), PROCESS_BYTES])
 }
 
+/// What is added to that, once catching up has taken so much: log that a leader has kept for a
+/// follower, or a checkpoint that has been fetched.
+pub(crate) fn catch_up_budget(bytes: u64) -> u64 {
+    bytes.saturating_add((bytes / 100).saturating_mul(ALLOCATOR_PERCENT))
+}
+
 fn sum<const N: usize>(terms: [u64; N]) -> u64 {
     terms.into_iter().fold(0, u64::saturating_add)
 }

@@ -2,6 +2,7 @@
 
 use std::{num::NonZeroUsize, str::FromStr};
 
+use kedge_committee::MIN_LINK_QUEUE_BYTES;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
@@ -54,7 +55,13 @@ pub struct BadSetting(String);
 impl Settings {
     /// Reads the settings in `table`, which must hold nothing else.
     pub fn from_table(mut table: Table) -> Result<Self, BadSetting> {
-        let links = take(&mut table, "links")?;
+        let links: LinkSettings = take(&mut table, "links")?;
+        if u64::from(links.send_queue_bytes.get()) < MIN_LINK_QUEUE_BYTES {
+            return Err(BadSetting(format!(
+                "links.send_queue_bytes must be at least {MIN_LINK_QUEUE_BYTES}, or a member that \
+                 is behind may never catch up"
+            )));
+        }
         let runtime = take(&mut table, "runtime")?;
         let gateway = take(&mut table, "gateway")?;
         let host: kedge_host::Settings = read(table.into())?;

@@ -43,6 +43,17 @@ impl MemoryLog {
         self.entries.get(self.offset(index.0)?)
     }
 
+    /// What the entries from `index` on count for in an append. Counting stops at `enough`.
+    pub(super) fn bytes_from(&self, index: u64, enough: u64) -> u64 {
+        let (mut bytes, mut entries) = (0, (index..).map_while(|it| self.get(LogIndex(it))));
+        while bytes < enough
+            && let Some(entry) = entries.next()
+        {
+            bytes += entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        }
+        bytes
+    }
+
     /// Replaces everything from the first of `entries` on.
     pub(super) fn splice(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };

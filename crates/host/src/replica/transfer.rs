@@ -26,7 +26,7 @@ pub(super) enum Reason {
     Operator,
     /// The leader is short of disk, and a follower is not.
     FullDisk,
-    /// A follower reaches more of the ledger than the leader does.
+    /// A follower reaches more of the ledger, or of the committee, than the leader does.
     LostLinks,
 }
 
@@ -40,6 +40,11 @@ impl Replica {
         let Self { committee, lookout, succession, writer, .. } = self;
         let was_transferring = committee.is_handing_over();
         lookout.advance(outlet, committee);
+        let heirs = committee.better_connected(self.now);
+        if !heirs.is_empty() && !committee.is_handing_over() {
+            tracing::warn!(?heirs, "it cannot commit, and followers hear seats that it does not");
+            begin(outlet, committee, Reason::LostLinks, &heirs);
+        }
         if committee.is_handing_over() && !was_transferring {
             succession.back_off(self.now);
         }

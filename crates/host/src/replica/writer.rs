@@ -47,6 +47,11 @@ impl Writer {
         self.discard_through = Some(index);
     }
 
+    /// For how long the sync that is under way has been.
+    pub(super) fn busy_for(&self, now: Moment) -> Duration {
+        now.since(self.busy_since.unwrap_or(now))
+    }
+
     /// Tells how long the sync took.
     pub(super) fn finish(&mut self, now: Moment) -> Duration {
         let took = now.since(self.busy_since.take().unwrap_or(now));
@@ -63,7 +68,7 @@ impl Writer {
     pub(super) fn take_sync_time(&mut self, now: Moment) -> Duration {
         let (times, squares) = std::mem::take(&mut self.sums);
         let mean = Duration::try_from_secs_f64(squares / times).unwrap_or_default();
-        mean.max(self.last_sync.1).max(now.since(self.busy_since.unwrap_or(now)))
+        mean.max(self.last_sync.1).max(self.busy_for(now))
     }
 
     /// Syncs for the sake of timing it, if no sync has been timed lately or the answer is urgent.

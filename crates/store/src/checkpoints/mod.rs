@@ -122,6 +122,15 @@ impl Checkpoints {
         Ok((index <= last_index).then_some(chunk))
     }
 
+    /// The size of a checkpoint's file. It is 0 if the checkpoint has been removed.
+    pub fn size_bytes(&self, position: Position) -> Result<u64> {
+        let name = name_of(position);
+        match self.disk.open(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            file => file.and_then(|file| file.size_bytes()).about(&name),
+        }
+    }
+
     /// Durably removes a checkpoint, if it is there. A read that has begun carries on.
     pub fn remove(&self, position: Position) -> Result<()> {
         let name = name_of(position);

@@ -79,6 +79,22 @@ fn a_priority_does_not_bring_the_lead_straight_back_to_a_member_that_has_lost_li
 }
 
 #[test]
+fn a_preferred_leader_that_misses_two_colleagues_makes_way_only_when_it_cannot_commit() -> Check {
+    for stricken in [committee(0), Committee::Main] {
+        let (mut run, preferred) = Run::with_preferred(Mode::Whole, stricken)?;
+        let (_, [_, stalled, unreached @ ..]) = run.leader_and_followers(stricken)?;
+        run.world.network.separate(&[preferred], &unreached, Time::MAX);
+        assert_eq!(run.elections_within(seconds(30))?, 0, "an idle leader is sound");
+
+        run.world.machine(stalled).log_stalled_until = Time::MAX / 2;
+        run.keep_paying(seconds(240));
+        assert_eq!(run.elections_within(seconds(10))?, 1);
+        assert_eq!(run.elections_within(seconds(230))?, 0, "the lead goes to and fro");
+    }
+    Ok(())
+}
+
+#[test]
 fn neither_a_priority_nor_the_operator_gives_the_lead_to_an_unfit_member() -> Check {
     for trouble in ["slow", "full", "drained"] {
         let mut run = Run::started(Plan::quiet(1))?;
