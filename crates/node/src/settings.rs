@@ -124,3 +124,17 @@ impl FromStr for Assignment {
         Ok(Self::new(key, value.parse().unwrap_or_else(|_| Value::from(value))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_must_have_room_for_a_window_of_appends() {
+        let read = |bytes: u64| {
+            Settings::from_table(format!("links.send_queue_bytes = {bytes}").parse().unwrap())
+        };
+        assert!(read(MIN_LINK_QUEUE_BYTES).is_ok());
+        assert!(read(MIN_LINK_QUEUE_BYTES - 1).is_err());
+    }
+}

@@ -1,0 +1,24 @@
+# LI10. `follower-death` misses its targets of time, and a storm takes memory beyond the budget
+
+## How it showed
+
+This bug is open. The drill `follower-death` misses its strict targets of time, as [the page on failover](../docs/failover.md) shows. Balances were exact.
+A storm of requests has taken a member to 616 MB, where the budget is about 400 ([journal 051](051-memory.md)).
+
+## Cause
+
+The first is a matter of speed, and was not examined. For the second, the budget leaves out what [the gateway's limits](../docs/limits.md#the-gateway) let callers pile up.
+Which of those held the memory was not measured.
+
+## What was tried
+
+An independent review ran `follower-death --quick` once. It missed three targets, but its calm run was slower still, for want of cores.
+The storm was not run again, and no fix was tried for either.
+
+## Cost
+
+Payments are slower than the target for a moment after a follower dies. A machine that has only the budget's memory may lose its node in a storm.
+
+## Tests
+
+There is no test that is expected to fail. Both are measurements that need quiet cores, and CI has two busy ones. The drill reports its own misses.
