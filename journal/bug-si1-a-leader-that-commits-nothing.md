@@ -13,7 +13,7 @@ After a minute the leader also excused the two that it missed, and from then on 
 ## Fix
 
 A leader asks its followers after each active seat that it misses (`committee/missing.rs`). It excuses no seat that a follower hears. If it cannot commit
-for 2.8 s, it hands over to a follower that hears such a seat, and waives its priority. So does a member that hears too few working disks to be elected.
+for 2.8 s, it hands over to a follower that hears such a seat, and waives its priority. So does a member that would need the vote of a hung disk.
 
 A first fix had the follower campaign whenever two colleagues had lost the leader and nothing had committed. A follower cannot tell an idle leader
 from a stuck one, so with priorities the lead went to and fro every second. It also left the excuses, which failed harsh seed 1175: with
