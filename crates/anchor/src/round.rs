@@ -163,6 +163,45 @@ pub fn cut_from_archive(
     (listing.root() == round.main.block.headers).then(|| listing.cut(&round.main))
 }
 
+/// Every shard's newest header, and the main block that anchored it, as of one archived record. With
+/// those, the next record can be checked against its main block.
+#[derive(Default)]
+pub struct Lineage(Vec<Tip>);
+
+impl Lineage {
+    /// As of `height`. It is `None` if `read` lacks a record.
+    pub fn after(
+        height: MainHeight,
+        read: impl Fn(MainHeight) -> Option<ArchivedRound>,
+    ) -> Option<Self> {
+        let (pointers, cut) = (read(height)?.anchored_at, cut_from_archive(height, read)?);
+        let tip = |(anchor, anchored_at): (Anchor, _)| Tip { header: anchor.header, anchored_at };
+        Some(Self(cut.into_iter().zip(pointers).map(tip).collect()))
+    }
+
+    /// Takes the next record, if it has the headers that its main block anchored. No signature
+    /// covers its pointers, so they are replaced with those that follow from the records before.
+    pub fn admit(&mut self, round: ArchivedRound) -> Option<ArchivedRound> {
+        let mut tips = self.0.clone();
+        for &header in &round.anchored {
+            let tip = Tip { header, anchored_at: round.main.block.height };
+            match tips.get_mut(header.shard().index()) {
+                Some(known) => *known = tip,
+                None => tips.push(tip),
+            }
+        }
+        let listing = Listing::new(&round.anchored, tips.iter().map(|tip| tip.header));
+        if listing.root() != round.main.block.headers {
+            return None;
+        }
+        self.0 = tips;
+        Some(ArchivedRound {
+            anchored_at: self.0.iter().map(|tip| tip.anchored_at).collect(),
+            ..round
+        })
+    }
+}
+
 fn hash_of(position: Position, seating: Seating) -> Hash {
     let mut bytes = borsh::to_vec(&position).expect("writing to memory cannot fail");
     bytes.extend(seating.commitment());

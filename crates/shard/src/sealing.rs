@@ -29,7 +29,7 @@ impl SealJob {
     /// Does the work.
     pub fn run(self, threads: &dyn Threads) -> Box<Hashed> {
         let Self { genesis, mut trees, closed, checkpoint } = self;
-        let commitment = trees.commit(threads, &genesis, &closed, checkpoint);
+        let commitment = trees.commit(threads, &genesis, &closed, checkpoint).with_past(&closed);
         Box::new(Hashed { trees, closed, commitment })
     }
 }

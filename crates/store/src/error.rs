@@ -38,7 +38,7 @@ pub enum StoreError {
     #[error("an earlier write to the {store} failed; check the disk and restart the node")]
     Poisoned { store: &'static str },
 
-    /// A checkpoint or the index failed a check. The caller removes or clears it.
+    /// A checkpoint, the index or the log failed a check. The caller removes, clears or reopens it.
     #[error("{file} is damaged ({detail}); it must be fetched or built again")]
     Damaged { file: String, detail: String },
 

@@ -30,7 +30,7 @@ mod settings;
 #[cfg(test)]
 mod testing;
 
-pub use archive::{Archive, MAX_PART_BYTES, Part, Scrubbed, Spot};
+pub use archive::{Archive, Heights, MAX_PART_BYTES, Part, Scrubbed, Spot};
 pub use checkpoints::{Checkpoints, Chunk};
 #[cfg(any(test, feature = "simulation"))]
 pub use disk::MemoryDisk;

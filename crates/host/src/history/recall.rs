@@ -56,10 +56,12 @@ impl History {
                 Recall::Order(id) if is_pruned => (Some(Key::Order(id)), Refusal::NotKept),
                 Recall::Order(id) => (Some(Key::Order(id)), Refusal::Earlier),
                 Recall::Delivery(it) if is_pruned => (Some(Key::Arrival(it)), Refusal::NotKept),
+                Recall::Delivery(it) => (Some(Key::Arrival(it)), Refusal::HistoryIncomplete),
                 _ => (None, Refusal::HistoryIncomplete),
             };
             match key.map(|key| self.find(key, archived)) {
                 Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
+                Some(Err(Refusal::NotKept)) => Err(Refusal::NotKept),
                 _ => reply(recall, |key| self.find(key, Height(0)).ok()?),
             }
         });
@@ -98,20 +100,30 @@ impl History {
     }
 
     fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
-        self.kept
-            .find(key, self.pruned())
-            .map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
+        if let Some(found) = self.kept.find(key, self.pruned()) {
+            return Ok(Some(found));
+        }
+        let name = |it| if matches!(it, Refusal::Pruned(_)) { Refusal::NotKept } else { it };
+        self.read(key, through).map_err(name)
     }
 
+    /// A record that is not found may be in a block that was skipped, so nothing is then denied.
     fn read(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
-        let height = self.look_up(through, |index| match key {
-            Key::Order(id) => index.block_of_order(id),
-            Key::Arrival(ticket) => index.block_of_arrival(ticket),
-        });
-        let Some(height) = height? else { return Ok(None) };
-        let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
-        self.kept.add(block.clone());
-        Ok(block.find(key))
+        let (height, skipped) = self.look_up(through, |index| {
+            let height = match key {
+                Key::Order(id) => index.block_of_order(id)?,
+                Key::Arrival(ticket) => index.block_of_arrival(ticket)?,
+            };
+            Ok((height, index.last_skipped_before(height.unwrap_or(Height(u64::MAX)))))
+        })?;
+        if let Some(height) = height {
+            let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
+            self.kept.add(block.clone());
+            if let Some(found) = block.find(key) {
+                return Ok(Some(found));
+            }
+        }
+        if skipped > Height(0) { Err(self.refusal_for(skipped)) } else { Ok(None) }
     }
 }
 

@@ -5,13 +5,12 @@
 
 use std::cell::Cell;
 
-use kedge_anchor::{ArchivedRound, cut_from_archive};
-use kedge_ledger::{Format, Height, MainHeight};
+use kedge_anchor::cut_from_archive;
+use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Refusal, Reply};
 use kedge_shard::{Recall, View};
 
 use super::{History, query::Reading};
-use crate::replica::slot_of;
 
 /// The work of one step, in records read from the archive. Its last block may go beyond that.
 const STEP_RECORDS: usize = 16_384;
@@ -44,7 +43,7 @@ impl Search {
             Self::Query(reading) => view.map_or(Ok(None), |view| reading.step(history, view)),
             Self::Recall(recall, archived) => history.recall(recall, *archived),
             Self::Cut(height) => {
-                let read = |at| ArchivedRound::decode(&history.record(slot_of(at))?).ok();
+                let read = |at| history.round(at);
                 let cut = cut_from_archive(*height, read).ok_or(Refusal::HistoryIncomplete)?;
                 Ok(Some(Reply::Cut(cut)))
             }

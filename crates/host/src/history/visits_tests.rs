@@ -139,6 +139,11 @@ fn a_visit_in_a_pruned_block_is_not_taken_for_the_last_while_it_waits_to_be_swep
     let (mut story, account) = (Story::default(), AccountId::TREASURY);
     story.add_block([account]);
     let (pruned, indexed) = (Height(3), Height(3));
-    let lookups = crate::history::rows::Lookups { index: &story.index, pruned, indexed };
+    let lookups = crate::history::rows::Lookups {
+        index: &story.index,
+        pruned,
+        indexed,
+        skipped: &Default::default(),
+    };
     assert_eq!(lookups.last_of(account, pruned).unwrap(), None);
 }

@@ -21,7 +21,9 @@ pub(crate) struct CheckedNote {
 impl CheckedNote {
     /// A note counts only if `log`, as it was read from the same disk, holds the entry that it ends at.
     pub(super) fn open(disk: Arc<dyn Disk>, log: &[Entry]) -> Self {
-        let note = read_note(&*disk, FILE).and_then(|bytes| borsh::from_slice(&bytes).ok());
+        // Without the note the log is only checked again, so a read that fails is no error.
+        let note =
+            read_note(&*disk, FILE).ok().flatten().and_then(|bytes| borsh::from_slice(&bytes).ok());
         let is_of_log = |run: &Flawless| log.iter().any(|entry| entry.position == run.through);
         Self { kept: note.filter(is_of_log).unwrap_or_default(), disk }
     }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment, Write};
+use kedge_ledger::{SEATS, Seat};
 use kedge_store::Log;
 use parking_lot::Mutex;
 
@@ -24,11 +25,18 @@ pub(super) struct Writer {
     /// The sum of the sync times that have not been taken yet, in seconds, and of their squares.
     sums: (f64, f64),
     wants_probe: bool,
+    /// When the log is next read back, and how often. A quiet committee keeps one log for long. If
+    /// it is damaged the node stops, since a start repairs the log and has colleagues refill it.
+    scrub_at: Moment,
+    scrub_interval: Duration,
 }
 
 impl Writer {
-    pub(super) fn new(log: Log) -> Self {
+    pub(super) fn new(log: Log, scrub_interval: Duration, seat: Seat, now: Moment) -> Self {
         Self {
+            // Seats take turns, so that those who stop do not stop together.
+            scrub_at: now + scrub_interval * (seat.index() as u32 + 1) / SEATS as u32,
+            scrub_interval,
             log: Arc::new(Mutex::new(log)),
             writes: Vec::new(),
             discard_through: None,
@@ -80,11 +88,16 @@ impl Writer {
 
     pub(super) fn start(&mut self, outlet: &mut Outlet) {
         let wants_probe = std::mem::take(&mut self.wants_probe);
-        let has_work = wants_probe || !self.writes.is_empty() || self.discard_through.is_some();
+        let wants_scrub = outlet.now.moment >= self.scrub_at;
+        let has_work =
+            wants_probe || wants_scrub || !self.writes.is_empty() || self.discard_through.is_some();
         if self.busy_since.is_some() || !has_work {
             return;
         }
         self.busy_since = Some(outlet.now.moment);
+        if wants_scrub {
+            self.scrub_at = outlet.now.moment + self.scrub_interval;
+        }
         let (writes, discard) = (std::mem::take(&mut self.writes), self.discard_through.take());
         let log = self.log.clone();
         let write = move || {
@@ -95,6 +108,9 @@ impl Writer {
                 log.probe()?;
             }
             discard.map_or(Ok(()), |index| log.discard_through(index))?;
+            if wants_scrub {
+                log.scrub()?;
+            }
             Ok(writes.last().map(|write| write.id))
         };
         outlet.run(Lane::Log, move |_| DiskOutcome::Written(write()).into());

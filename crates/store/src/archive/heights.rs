@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 /// Runs of heights that neither overlap nor touch: the first of each, and the one after its last.
-#[derive(Default)]
-pub(super) struct Heights(BTreeMap<u64, u64>);
+#[derive(Clone, Default)]
+pub struct Heights(BTreeMap<u64, u64>);
 
 impl Heights {
-    pub(super) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
+    /// Adds a run, which must not be empty.
+    pub fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
         while let Some((&first, &after)) = self.0.range(..=end).next_back()
             && after >= start
         {
@@ -18,7 +19,8 @@ impl Heights {
         self.0.insert(start, end);
     }
 
-    pub(super) fn remove(&mut self, Range { start, end }: Range<u64>) {
+    /// Takes a run out.
+    pub fn remove(&mut self, Range { start, end }: Range<u64>) {
         while let Some((&first, &after)) = self.0.range(..end).next_back()
             && after > start
         {
@@ -28,7 +30,8 @@ impl Heights {
         }
     }
 
-    pub(super) fn contains(&self, height: u64) -> bool {
+    /// Whether `height` is a member.
+    pub fn contains(&self, height: u64) -> bool {
         self.first_absent_from(height) > height
     }
 
@@ -36,12 +39,19 @@ impl Heights {
         self.first_absent_from(range.start) >= range.end
     }
 
-    pub(super) fn first_from(&self, height: u64) -> Option<u64> {
+    /// The lowest member that is not below `height`.
+    pub fn first_from(&self, height: u64) -> Option<u64> {
         let later = || self.0.range(height..).next().map(|(first, _)| *first);
         if self.contains(height) { Some(height) } else { later() }
     }
 
-    pub(super) fn last(&self) -> Option<u64> {
+    /// The members from `height` on, lowest first.
+    pub fn from(&self, height: u64) -> impl Iterator<Item = u64> {
+        std::iter::successors(self.first_from(height), |&it| self.first_from(it + 1))
+    }
+
+    /// The highest member.
+    pub fn last(&self) -> Option<u64> {
         self.0.last_key_value().map(|(_, after)| after - 1)
     }
 
@@ -51,7 +61,8 @@ impl Heights {
         (first <= last).then_some(first..=last)
     }
 
-    fn first_absent_from(&self, height: u64) -> u64 {
+    /// The lowest height that is not below `height`, and is no member.
+    pub fn first_absent_from(&self, height: u64) -> u64 {
         self.0.range(..=height).next_back().map_or(height, |(_, after)| height.max(*after))
     }
 }

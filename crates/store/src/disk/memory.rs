@@ -32,6 +32,8 @@ struct Folder {
     written_bytes: u64,
     fail_from_operation: Option<u64>,
     fail_next_sync: bool,
+    /// How many more reads succeed, and how many fail after those.
+    failing_reads: (u64, u64),
 }
 
 /// The bytes are shared with forks until one side writes.
@@ -147,6 +149,12 @@ impl MemoryDisk {
     /// but no later sync will make it durable.
     pub fn fail_next_sync(&self) {
         self.0.lock().fail_next_sync = true;
+    }
+
+    /// Lets `after` more reads succeed, and fails the next `count` with `EIO`. No byte is harmed.
+    /// The fault is the device's, so it outlasts a crash.
+    pub fn fail_reads(&self, after: u64, count: u64) {
+        self.0.lock().failing_reads = (after, count);
     }
 
     /// Lets `operations` more succeed, and fails all the rest, until a crash or a loss of power.
@@ -310,7 +318,15 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _folder = self.disk.operate()?;
+        let mut folder = self.disk.operate()?;
+        match &mut folder.failing_reads {
+            (_, 0) => {}
+            (after @ 1.., _) => *after -= 1,
+            (0, count) => {
+                *count -= 1;
+                return Err(rustix::io::Errno::IO.into());
+            }
+        }
         let contents = self.inode.lock();
         let found =
             contents.visible.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

@@ -42,6 +42,7 @@ const MAX_APPEND_BYTES: u64 = 1 << 30;
 /// After a failed write or sync, nobody knows what the disk holds. Every later call then fails, and
 /// the node must stop.
 pub struct Log {
+    disk: Arc<dyn Disk>,
     spares: Arc<Spares>,
     segment_bytes: u64,
     /// Oldest first, and never empty.
@@ -91,7 +92,8 @@ impl Log {
         let file = rewrite(&*disk, &segments[segments.len() - 1].name, &bytes, settings)?;
 
         let segment_bytes = settings.log_segment_bytes;
-        let mut log = Self { spares, segment_bytes, segments, file, offset, tip, poisoned: false };
+        let mut log =
+            Self { disk, spares, segment_bytes, segments, file, offset, tip, poisoned: false };
         let recovery = Recovery { damage, reset: entries.is_none() };
         if recovery.reset {
             let id = WriteId::default();
@@ -145,6 +147,24 @@ impl Log {
         synced.about(&self.newest().name)?;
         self.poisoned = false;
         Ok(())
+    }
+
+    /// Reads the log back from the device, and fails unless a start would find all of it.
+    pub fn scrub(&self) -> Result<()> {
+        self.check()?;
+        let names = Vec::from_iter(self.segments.iter().map(|segment| segment.name.clone()));
+        for name in &names {
+            let file = self.disk.open(name).about(name)?;
+            file.release_cache(0..file.size_bytes().about(name)?);
+        }
+        let replay = Replay::run(&*self.disk, &names, self.tip.last)?;
+        let is_whole = replay.segments.len() == names.len() && replay.tip == self.tip;
+        let detail = match replay.damage.first() {
+            None if is_whole => return Ok(()),
+            None => "a part of it is missing".to_owned(),
+            Some(damage) => damage.to_string(),
+        };
+        Err(StoreError::Damaged { file: "the log".to_owned(), detail })
     }
 
     /// Discards the segments that no checkpoint at `index` or later needs. The ballot is kept.

@@ -159,7 +159,7 @@ impl Replay {
     }
 }
 
-/// Reads a file up to the first stretch that the device cannot deliver.
+/// Reads a file to its end. If the device fails, so does the start, before it has changed anything.
 fn read_legible(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     const STEP_BYTES: u64 = 256 << 10;
     let file = disk.open(name)?;

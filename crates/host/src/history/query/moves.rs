@@ -10,11 +10,14 @@ use super::{Past, Result};
 
 /// The time that a bucket spent on this shard in one epoch.
 pub(super) struct Stay {
-    /// The block that adopted it, or 0 if none did or that one is pruned.
+    /// The block that adopted it, or 0 if none did or that one is pruned. If it is lost, this is
+    /// the last block that it can have been.
     pub(super) start: Height,
     /// The block that handed it over, and to whom.
     pub(super) end: Option<(Height, ShardId)>,
 }
+
+type Shifts = (Vec<(Height, Shift)>, Option<Height>);
 
 impl Past<'_> {
     pub(super) fn map(&self, height: Option<Height>) -> Result<Reply> {
@@ -28,14 +31,28 @@ impl Past<'_> {
 
     pub(super) fn stay(&self, bucket: BucketId, epoch: Epoch) -> Result<Stay> {
         let (here, now) = (Home { shard: self.shard(), epoch }, self.view.open_map.home(bucket));
-        let shifts = self.shifts(Some(bucket), Height(0))?;
-        let start = shifts.iter().find(|it| it.1.after == here).map_or(Height(0), |it| it.0);
-        match shifts.iter().find(|it| it.1.before == here) {
+        let (shifts, skipped) = self.known_shifts(Some(bucket), Height(0))?;
+        let end = shifts.iter().find(|it| it.1.before == here);
+        let start = match shifts.iter().find(|it| it.1.after == here) {
+            Some(&(height, _)) => height,
+            None if epoch == Epoch(0) => Height(0),
+            None if skipped.is_none() => Height(0),
+            None => {
+                let before = end.map_or(Height(u64::MAX), |it| it.0);
+                self.history.look_up(Height(0), |index| Ok(index.last_skipped_before(before)))?
+            }
+        };
+        match end {
             Some(&(height, shift)) => Ok(Stay { start, end: Some((height, shift.after.shard)) }),
             None if now == here => Ok(Stay { start, end: None }),
             None if now.epoch < epoch => Err(Refusal::Moving),
             None if now.epoch == epoch => Err(Refusal::Elsewhere(now)),
-            None if self.history.pruned() == Height(0) => Err(Refusal::Earlier),
+            None if skipped.is_some_and(|it| !self.history.is_lost(it)) => {
+                Err(Refusal::HistoryIncomplete)
+            }
+            None if self.history.pruned() == Height(0) && skipped.is_none() => {
+                Err(Refusal::Earlier)
+            }
             None => Err(Refusal::Pruned(Cursor::at(epoch.next(), Height(0)))),
         }
     }
@@ -79,6 +96,14 @@ impl Past<'_> {
         bucket: Option<BucketId>,
         height: Height,
     ) -> Result<Vec<(Height, Shift)>> {
+        match self.known_shifts(bucket, height)? {
+            (_, Some(skipped)) => Err(self.history.refusal_for(skipped)),
+            (shifts, None) => Ok(shifts),
+        }
+    }
+
+    /// The same as far as it is known, and the last block that was skipped and may have done more.
+    fn known_shifts(&self, bucket: Option<BucketId>, height: Height) -> Result<Shifts> {
         let (view, archived) = (self.view, self.view.archived);
         let lines = match bucket {
             Some(bucket) => bucket.index()..bucket.index() + 1,
@@ -87,11 +112,15 @@ impl Past<'_> {
         let is_moved = |index: &usize| view.open_map.0[*index].epoch > Epoch(0);
         let moved: Vec<_> =
             lines.filter(is_moved).flat_map(|it| BucketId::new(it as u64)).collect();
-        let Some((&first, &last)) = moved.first().zip(moved.last()) else { return Ok(Vec::new()) };
+        let Some((&first, &last)) = moved.first().zip(moved.last()) else {
+            return Ok(Shifts::default());
+        };
 
-        let mut shifts = Vec::new();
+        let (mut shifts, mut skipped) = Shifts::default();
         if height < archived {
-            shifts = self.history.look_up(archived, |index| index.shifts((first, last)))?;
+            (shifts, skipped) = self.history.look_up(archived, |index| {
+                Ok((index.shifts((first, last))?, index.skipped_after(height)))
+            })?;
             shifts.retain(|&(at, _)| at <= archived);
         }
         for block in view.blocks.iter().map(|it| &it.block) {
@@ -104,6 +133,6 @@ impl Past<'_> {
         let in_open = moved.into_iter().map(in_open).filter(|shift| shift.before != shift.after);
         shifts.extend(in_open.map(|shift| (self.top().next(), shift)));
         shifts.retain(|&(at, _)| at > height);
-        Ok(shifts)
+        Ok((shifts, skipped))
     }
 }

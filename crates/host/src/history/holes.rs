@@ -1,0 +1,94 @@
+//! Blocks that no colleague could supply, and how the rest of the past is answered without them.
+//!
+//! The index skips such a block, and notes that it did. Any account may have been in it, so a question
+//! whose answer depends on it is refused. If the block turns up after all, the index is built again.
+
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::atomic::Ordering,
+};
+
+use kedge_ledger::Height;
+use kedge_service::{Cursor, Refusal};
+use kedge_store::Heights;
+
+use super::History;
+
+#[derive(Default)]
+pub(super) struct Holes {
+    /// The index may skip these.
+    pub(super) passed_over: Heights,
+    /// The index has skipped these.
+    pub(super) skipped: Heights,
+    /// All four colleagues lacked these when they were last asked.
+    lost: Heights,
+    /// The next record to try again, of those that the device failed to read.
+    retry_from: u64,
+}
+
+impl Holes {
+    pub(super) fn new(skipped: Heights) -> Self {
+        Self { skipped, ..Self::default() }
+    }
+
+    pub(super) fn fill(&mut self, slots: Range<u64>) {
+        self.passed_over.remove(slots.clone());
+        self.lost.remove(slots);
+    }
+}
+
+impl History {
+    /// How far this member's records are gone, from `first` on and up to `last`, if the first is.
+    pub(crate) fn lacks_through(&self, first: u64, last: u64) -> Option<u64> {
+        let gap = self.archive.gap_from(first, last).filter(|gap| *gap.start() == first)?;
+        let unreadable = self.archive.first_unreadable_from(first).unwrap_or(u64::MAX);
+        (unreadable > first).then(|| unreadable.saturating_sub(1).min(*gap.end()))
+    }
+
+    /// No colleague has supplied these records. They `are_lost` if all four have said so.
+    pub(crate) fn pass_over(&self, slots: RangeInclusive<u64>, are_lost: bool) {
+        let own = self.lacks_through(*slots.start(), *slots.end());
+        let mut holes = self.holes.lock();
+        holes.passed_over.insert(*slots.start()..slots.end().saturating_add(1));
+        if let Some(last) = own.filter(|_| are_lost) {
+            holes.lost.insert(*slots.start()..last.saturating_add(1));
+        }
+    }
+
+    /// Reads again what the device failed to read, and looks for skipped blocks that have turned up.
+    pub(crate) fn retry_holes(&self) {
+        let from = self.holes.lock().retry_from;
+        let retry_from = self.archive.retry_unreadable(from);
+        let mut holes = self.holes.lock();
+        holes.retry_from = retry_from;
+        holes.fill(0..self.pruned().next().0);
+        holes.skipped.remove(0..self.pruned().next().0);
+        if holes.skipped.from(1).any(|slot| self.archive.contains(slot)) {
+            self.index_is_damaged.store(true, Ordering::Release);
+        }
+    }
+
+    /// What the operator must be told, if records are lost.
+    pub(crate) fn alarm(&self) -> Option<String> {
+        let lost = &self.holes.lock().lost;
+        let first = lost.first_from(self.pruned().next().0)?;
+        let last = lost.first_absent_from(first).saturating_sub(1);
+        let advice = "see \"Lost history\" in the runbook";
+        Some(format!("no member has records {first} to {last} of the archive; {advice}"))
+    }
+
+    /// Why the block at `height` cannot be read. If it is lost, asking again or elsewhere is no use,
+    /// so the reader is told where the history goes on.
+    pub(super) fn refusal_for(&self, height: Height) -> Refusal {
+        match self.holes.lock().lost.first_absent_from(height.0) {
+            next if next > height.0 => {
+                Refusal::Pruned(Cursor::at(Default::default(), Height(next)))
+            }
+            _ => Refusal::HistoryIncomplete,
+        }
+    }
+
+    pub(super) fn is_lost(&self, height: Height) -> bool {
+        self.holes.lock().lost.contains(height.0)
+    }
+}

@@ -1,0 +1,64 @@
+//! Checking the records that a colleague sends from its archive. Only what is checked here is
+//! stored, and not the bytes that came.
+
+use bytes::Bytes;
+use kedge_anchor::{ArchivedRound, Lineage};
+use kedge_ledger::{Format, MainHeight, ShardId};
+use kedge_shard::AnchoredBlock;
+
+use super::{Kind, Record};
+use crate::history::History;
+
+/// Checks consecutive records.
+pub(super) struct Checker<'a> {
+    kind: &'a Kind,
+    history: &'a History,
+    /// Where the main shard stood before the next record.
+    before: Option<Lineage>,
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn new(kind: &'a Kind, history: &'a History) -> Self {
+        Self { kind, history, before: None }
+    }
+
+    /// The anchored record for `slot`, if that is what `parts` are.
+    pub(super) fn check(&mut self, slot: u64, parts: Vec<Bytes>) -> Option<Record> {
+        let record = match self.kind.shard {
+            Some(shard) => Record::Shard(self.block(shard, parts)?),
+            None => Record::Main(self.round(parts.first()?)?.into()),
+        };
+        (record.slot() == slot).then_some(record)
+    }
+
+    fn block(&self, shard: ShardId, parts: Vec<Bytes>) -> Option<AnchoredBlock> {
+        let anchored = AnchoredBlock::from_parts(parts.into_iter())?;
+        let AnchoredBlock { anchor, block } = &anchored;
+        // A later main block may list the same header, and would give it a false anchored height.
+        let is_sound = block.header.shard() == shard
+            && anchor.header == block.header
+            && anchor.has_dispatch()
+            && anchor.check(&self.kind.genesis).is_ok()
+            && block.matches_header()
+            && block.matches_past();
+        is_sound.then_some(anchored)
+    }
+
+    /// A record's headers can be checked only together with the records before it. If some of those
+    /// are lost, it is kept unchecked: a cut is checked against its main block in any case.
+    fn round(&mut self, bytes: &[u8]) -> Option<ArchivedRound> {
+        let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
+        round.main.check(genesis).ok()?;
+        round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
+        if self.before.is_none() {
+            self.before = match round.main.block.height.0.checked_sub(1) {
+                Some(last) => Lineage::after(MainHeight(last), |at| self.history.round(at)),
+                None => Some(Lineage::default()),
+            };
+        }
+        match &mut self.before {
+            Some(before) => before.admit(round),
+            None => Some(round),
+        }
+    }
+}

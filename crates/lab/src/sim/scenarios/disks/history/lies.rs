@@ -1,0 +1,94 @@
+//! A colleague's archive can hold anything, with good checksums.
+
+use kedge_anchor::ArchivedRound;
+use kedge_ledger::MainHeight;
+
+use super::*;
+use crate::sim::world::Committee;
+
+/// Has a member rewrite its first file, and gives the leader and a colleague that has refilled
+/// since, and that asked the liar first.
+fn refill_beside_a_liar(
+    run: &mut Run,
+    stricken: Committee,
+    forge: impl Fn(&[u8]) -> Vec<u8>,
+) -> Check<(NodeId, NodeId)> {
+    run.calm()?;
+    let (leader, followers) = run.leader_and_followers(stricken)?;
+    let next = |node: NodeId| stricken.members()[node.seat().expect("it has one").next().index()];
+    let victim = followers.into_iter().find(|&it| next(it) != leader).expect("there are four");
+    let liar = next(victim);
+
+    run.world.stop(liar, Stop::Crash)?;
+    let (disk, settings) = (run.world.machine(liar).disk.clone(), &run.world.settings.store);
+    let honest = Archive::open(disk.fork().shared(), settings).unwrap();
+    disk.remove(&archive_files(&disk)[0]).unwrap();
+    let archive = Archive::open(disk.shared(), settings).unwrap();
+    for height in 1..=settings.archive_segment_heights {
+        let part = honest.get(Spot::start_of(height)).unwrap().expect("it is synced");
+        archive.put(height, [forge(&part.bytes)]).unwrap();
+    }
+    archive.sync().unwrap();
+    run.world.start(liar)?;
+    await_health(run, liar)?;
+    run.restart_empty(victim)?;
+    await_health(run, victim)?;
+    Ok((leader, victim))
+}
+
+fn main_member_refills_the_truth(forge: fn(&mut ArchivedRound)) -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    for _ in 0..20 {
+        run.pay(0, 2)?;
+        run.run_for(millis(500))?;
+    }
+    let (_, victim) = refill_beside_a_liar(&mut run, Committee::Main, |bytes| {
+        let mut round = ArchivedRound::decode(bytes).unwrap();
+        forge(&mut round);
+        round.encode()
+    })?;
+    for height in (0..10).map(MainHeight) {
+        let cut = run.call(victim, Request::Cut(Some(height)))?;
+        assert!(matches!(cut, Some(Ok(Reply::Cut(_)))), "at {height} it says {cut:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_colleague_cannot_give_a_main_member_false_headers() -> Check {
+    main_member_refills_the_truth(|round| round.anchored[0].records = Default::default())
+}
+
+#[test]
+fn one_colleague_cannot_give_a_main_member_false_pointers_to_headers() -> Check {
+    main_member_refills_the_truth(|round| round.anchored_at.fill(MainHeight(1000)))
+}
+
+/// Every later main block lists an idle shard's newest header, with a path that is just as good.
+#[test]
+fn one_colleague_cannot_give_a_block_a_later_anchored_height() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let mut payments = Vec::new();
+    for payer in [0, 1, 1].into_iter().chain([0; 20]) {
+        payments.push(run.pay(payer, payer + 2)?);
+        run.run_for(seconds(1))?;
+    }
+    let main = run.leader(Committee::Main)?;
+    let Reply::Cut(cut) = run.insist(main, Request::Cut(Some(MainHeight(3))))? else { panic!() };
+    assert_eq!(cut[0].header.height(), Height(1));
+    let (_, victim) = refill_beside_a_liar(&mut run, committee(0), |bytes| {
+        let mut record = AnchoredBlock::decode(bytes).unwrap();
+        if record.block.header == cut[0].header {
+            record.anchor = cut[0].clone().into();
+        }
+        record.encode()
+    })?;
+    let feed = Query::Feed { from: payments[0].place, limit: 1 };
+    let Reply::Feed(page) = run.insist(victim, Request::Query(feed))? else { panic!("no feed") };
+    assert_eq!(page.items[0].anchored, Some(MainHeight(1)));
+    Ok(())
+}
