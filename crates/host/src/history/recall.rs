@@ -61,7 +61,7 @@ impl History {
             };
             match key.map(|key| self.find(key, archived)) {
                 Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
-                Some(Err(Refusal::NotKept)) => Err(Refusal::NotKept),
+                Some(Err(Refusal::Pruned(_))) => Err(Refusal::NotKept),
                 _ => reply(recall, |key| self.find(key, Height(0)).ok()?),
             }
         });
@@ -100,11 +100,9 @@ impl History {
     }
 
     fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
-        if let Some(found) = self.kept.find(key, self.pruned()) {
-            return Ok(Some(found));
-        }
-        let name = |it| if matches!(it, Refusal::Pruned(_)) { Refusal::NotKept } else { it };
-        self.read(key, through).map_err(name)
+        self.kept
+            .find(key, self.pruned())
+            .map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
     }
 
     /// A record that is not found may be in a block that was skipped, so nothing is then denied.

@@ -357,6 +357,20 @@ fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history(mod
     run.finish()
 }
 
+#[test]
+#[should_panic(expected = "work has stopped and started")]
+fn work_does_not_stop_and_start_while_the_free_space_hovers_at_the_reserve() {
+    let mut run = Run::started(Plan::quiet(1)).unwrap();
+    let (members, mut states) = (committee(0).members(), Vec::new());
+    for free_bytes in [RESERVE_BYTES - 1, RESERVE_BYTES + 1000].repeat(3) {
+        leave_room(&mut run, &members, free_bytes);
+        run.run_for(seconds(2)).unwrap();
+        states.push(run.is_short(members[0]));
+    }
+    states.dedup();
+    assert!(states.len() <= 2, "work has stopped and started: {states:?}");
+}
+
 in_both_modes!(
     a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown,
     disks_that_fill_one_after_another_never_take_a_majority_down,

@@ -154,3 +154,12 @@ fn a_block_stays_until_its_receipts_and_buckets_have_arrived() -> Check {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the main shard has pruned nothing")]
+fn a_retention_prunes_the_main_shards_archive_too() {
+    let mut run = Run::pruning(1, 0).unwrap();
+    run.age(0, 20).unwrap();
+    let main = run.leader(super::Committee::Main).unwrap();
+    assert!(run.pruned(main) > 0, "the main shard has pruned nothing");
+}

@@ -1,16 +1,16 @@
 //! A block that no member has costs its own records, and no others.
 
-use kedge_ledger::{AccountId, Epoch};
+use kedge_ledger::{AccountId, Epoch, Nonce, OrderId};
 use kedge_service::Cursor;
 
 use super::*;
 
-/// Removes the second file of every archive, with blocks 5 to 8, and every index.
-fn lose_a_file(run: &mut Run, members: &[NodeId]) -> Check {
+/// Removes one file of each archive, and each index. The second file has blocks 5 to 8.
+fn lose_a_file(run: &mut Run, members: &[NodeId], nth: usize) -> Check {
     members.iter().try_for_each(|&node| run.world.stop(node, Stop::Crash))?;
     for &node in members {
         let machine = run.world.machine(node);
-        machine.disk.remove(&archive_files(&machine.disk)[1]).unwrap();
+        machine.disk.remove(&archive_files(&machine.disk)[nth]).unwrap();
         machine.index = Default::default();
     }
     members.iter().try_for_each(|&node| run.world.start(node))
@@ -43,7 +43,8 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
     let at =
         |it| Request::Query(Query::AccountsAt { height: Height(it), accounts: vec![account(1)] });
     let truths: Check<Vec<_>> = (0..=20).map(|it| run.insist(members[0], at(it))).collect();
-    lose_a_file(&mut run, &members)?;
+    let old_disk = run.world.machine(members[0]).disk.fork();
+    lose_a_file(&mut run, &members, 1)?;
     run.run_for(seconds(15))?;
 
     let rest = Cursor::at(Epoch(0), Height(9));
@@ -75,6 +76,73 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
         let alarms = run.world.status(node).expect("it is up").alarms;
         assert!(alarms.iter().any(|it| it.contains("no member has records 5 to 8")), "{alarms:?}");
     }
+
+    // The operator finds an old disk, and does what the runbook says.
+    run.world.stop(members[2], Stop::Crash)?;
+    let (name, size_bytes) = old_disk.sizes().swap_remove(1);
+    let mut bytes = vec![0; size_bytes as usize];
+    old_disk.open(&name).unwrap().read_at(0, &mut bytes).unwrap();
+    run.world.machine(members[2]).disk.create(&name).unwrap().write_at(0, &bytes).unwrap();
+    run.world.start(members[2])?;
+    run.world.keepers = members.len();
+    run.finish()
+}
+
+/// The account leaves shard 0 and comes back, twice. An answer must be the one that was given before
+/// the loss, or else a refusal that says so. A statement may end sooner, if it says that there is more.
+#[test]
+fn whichever_file_is_lost_no_answer_about_an_account_that_moves_is_wrong() -> Check {
+    for nth in 0..10 {
+        let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        plan.settings.store.archive_segment_heights = 2;
+        let (mut run, id) = (Run::started(plan)?, account(0));
+        let mut questions = Vec::new();
+        for home in [1, 0, 1, 0, 0, 0, 0] {
+            for _ in 0..3 {
+                let nonce = Nonce(questions.len() as u64);
+                questions.push(Request::Query(Query::Taken(OrderId { payer: id, nonce })));
+                let payment = run.clients.wallets.pay(id, account(2), 1);
+                run.clients.submit(run.world.now, payment);
+                run.run_for(millis(500))?;
+            }
+            if run.clients.home_of(id.bucket()).shard != shard(home) {
+                run.clients.move_buckets(&run.world, &[id.bucket()], shard(home));
+            }
+            run.run_for(seconds(5))?;
+        }
+        (0..12).try_for_each(|_| run.pay(2, 4).and_then(|_| run.run_for(millis(500))))?;
+        for height in (0..=run.world.oracle.final_height(shard(0)).0).map(Height) {
+            questions.push(Request::Query(Query::AccountsAt { height, accounts: vec![id] }));
+            questions.push(Request::Query(Query::Map(Some(height))));
+            questions.extend([0, 2, 4].map(|it| statement(id, Cursor::at(Epoch(it), height))));
+        }
+        questions.extend((0..5).map(|it| Request::Query(Query::Departure(id.bucket(), Epoch(it)))));
+        let node = committee(0).members()[0];
+        let truths: Check<Vec<_>> = questions.iter().map(|it| run.call(node, it.clone())).collect();
+
+        lose_a_file(&mut run, &committee(0).members(), nth)?;
+        run.run_for(seconds(10))?;
+        for (question, truth) in questions.into_iter().zip(truths?) {
+            let told = run.call(node, question.clone())?;
+            let is_right = match (&told, &truth) {
+                (Some(Ok(told @ Reply::Statement(page))), Some(Ok(truth))) if page.more => {
+                    let is_before = |it: &u64| {
+                        page.next.place == Place::default() || *it < page.next.place.height.0
+                    };
+                    heights(told) == Vec::from_iter(heights(truth).into_iter().filter(is_before))
+                }
+                _ => format!("{told:?}") == format!("{truth:?}"),
+            };
+            let says_so = matches!(refusal(&told), Some(Refusal::Pruned(_)));
+            assert!(
+                is_right || says_so,
+                "without file {nth}, {question:?} gets {told:?}, not {truth:?}"
+            );
+        }
+        let recent = Cursor::at(Epoch(4), Height(2 * nth as u64 + 3));
+        assert_eq!(refusal(&run.call(node, statement(id, recent))?), None, "without file {nth}");
+    }
     Ok(())
 }
 
@@ -86,7 +154,7 @@ fn blocks_that_only_a_dead_member_has_hold_up_no_others_and_return_with_it() -> 
     let (leader, [dead, others @ ..]) = run.leader_and_followers(committee(0))?;
     run.world.stop(dead, Stop::Crash)?;
     run.run_for(seconds(10))?;
-    lose_a_file(&mut run, &[leader, others[0], others[1], others[2]])?;
+    lose_a_file(&mut run, &[leader, others[0], others[1], others[2]], 1)?;
     run.run_for(seconds(20))?;
     assert!(matches!(run.call(leader, outcome(payments[10]))?, Some(Ok(Reply::Record(Some(_))))));
     assert_eq!(refusal(&run.call(leader, outcome(payments[5]))?), Some(Refusal::HistoryIncomplete));

@@ -1,4 +1,4 @@
-//! A colleague's archive can hold anything, with good checksums.
+//! A colleague's archive can hold anything, with good checksums. So can a leader's entries.
 
 use kedge_anchor::ArchivedRound;
 use kedge_ledger::MainHeight;
@@ -91,4 +91,45 @@ fn one_colleague_cannot_give_a_block_a_later_anchored_height() -> Check {
     let Reply::Feed(page) = run.insist(victim, Request::Query(feed))? else { panic!("no feed") };
     assert_eq!(page.items[0].anchored, Some(MainHeight(1)));
     Ok(())
+}
+
+/// Overwrites eight bytes of a payment's entry on their way to one follower, counting from the
+/// piece's time. Gives what the leader says then, and what the follower says if it answers.
+fn answers_after_a_false_entry(
+    offset: isize,
+    question: fn(Recorded) -> Request,
+) -> Check<(String, Option<String>)> {
+    let mut plan = Plan::quiet(1);
+    plan.settings.block.interval_ms = 500;
+    let mut run = Run::started(plan)?;
+    let high_half = ((run.pay(2, 3)?.time.0 >> 32) as u32).to_le_bytes();
+    let (leader, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.run_for(millis(50))?;
+    (run.world.liars.mislead, run.world.liars.mislead_at) =
+        (Some(node), Some((high_half, offset - 4)));
+    let request = question(run.pay(0, 1)?);
+    assert_eq!(run.world.liars.mislead, None, "no entry was falsified");
+    let truth = format!("{:?}", run.insist(leader, request.clone())?);
+
+    let (asked, until) = (run.world.ask(node, request), run.world.now + millis(100));
+    let is_it = |it: &_| matches!(it, Notice::Response(id, _) if *id == asked);
+    match run.run_until(until, is_it)? {
+        Some(Notice::Response(_, Some(Ok(told)))) => Ok((truth, Some(format!("{told:?}")))),
+        _ => Ok((truth, None)),
+    }
+}
+
+#[test]
+fn a_member_gives_no_balance_after_an_illegible_entry_in_its_log() -> Check {
+    let (truth, told) = answers_after_a_false_entry(8, |_| Request::Account(account(1)))?;
+    assert!(told.as_ref().is_none_or(|it| *it == truth), "it says {told:?}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it answers from the false entry")]
+fn a_member_gives_no_outcome_from_a_false_entry_that_is_well_formed() {
+    let outcome = |it: Recorded| Request::Order(it.record.order().expect("it is a payment").id());
+    let (truth, told) = answers_after_a_false_entry(0, outcome).unwrap();
+    assert!(told.is_none_or(|it| it == truth), "it answers from the false entry");
 }

@@ -1,0 +1,31 @@
+# ST6. A false log entry was answered from
+
+## How it showed
+
+A payment was corrupted on its way into one follower's log. That follower gave the payee's balance as 1000, after the leader had
+acknowledged 1001. It takes a lying leader or faulty memory, and neither is an assumed fault.
+
+## Cause
+
+A follower executed an input with a bad signature as void, skipped an illegible entry, and went on answering, though no honest
+leader proposes either.
+
+## Fix, and what was tried
+
+That part is fixed. After such an entry a member refuses reads until the block is anchored, and a leader makes a block if none is
+on its way.
+
+**The bug is open for a false entry that is well formed,** such as a piece with another time, or with a payment left out. The
+follower cannot tell it from a true one. Comparing hashes with the leader does not help, because the leader is the liar. It would
+have to compare with a quorum that shares an honest member with every acknowledging three, which takes four members.
+Reads would then stop whenever two are down, and a lying leader could still acknowledge what it gave to nobody.
+
+## Cost
+
+Nothing, with an honest leader.
+
+## Tests
+
+- `a_member_gives_no_balance_from_a_false_entry_in_its_log`
+- `a_member_gives_no_balance_after_an_illegible_entry_in_its_log`
+- `a_member_gives_no_outcome_from_a_false_entry_that_is_well_formed`, which is expected to fail
