@@ -27,7 +27,8 @@ fn a_hash_that_is_never_used_is_refused() {
 #[test]
 fn a_missing_hash_is_not_taken_for_an_empty_one() {
     let mut proof = tree(5).multiproof([4]);
-    assert_eq!(proof.siblings.remove(0), Hash::EMPTY);
+    assert_eq!(proof.siblings.iter().next(), Some(Hash::EMPTY));
+    proof.siblings = proof.siblings.iter().skip(1).collect();
     assert_eq!(proof.root(&[(4, leaf(4))]), Err(ProofError::MissingHash));
 }
 
@@ -88,7 +89,10 @@ fn a_node_cannot_be_passed_off_as_a_leaf() {
     let children = [tree.path(1), tree.path(0)].map(|path| path.siblings[0].0);
     let node = TAG.leaf(children.as_flattened());
     assert_ne!(Tree::from_iter([node]).root(), tree.root());
-    assert_ne!(TAG.hash(children.as_flattened()), tree.multiproof([]).siblings[0]);
+    assert_ne!(
+        TAG.hash(children.as_flattened()),
+        tree.multiproof([]).siblings.iter().next().unwrap()
+    );
 }
 
 #[test]
@@ -108,6 +112,7 @@ fn no_tree_is_deeper_than_a_position_is_wide() {
         let siblings = vec![Hash::EMPTY; depth.into()];
         let path = Path { position: 0, siblings: siblings.clone() };
         assert_eq!(path.root(leaf(0)), Err(ProofError::TooDeep));
+        let siblings = siblings.into_iter().collect();
         assert_eq!(Multiproof { depth, siblings }.root(&[(0, leaf(0))]), Err(ProofError::TooDeep));
     }
 }

@@ -220,9 +220,10 @@ proptest! {
                 prop_assert_eq!(proof.root(&forged) == Ok(tree.root()), forged == leaves);
             }
         }
-        for index in 0..proof.siblings.len() {
-            let mut forged = proof.clone();
-            forged.siblings[index].0[0] ^= 1;
+        for index in 0..proof.siblings.iter().len() {
+            let (mut forged, mut siblings) = (proof.clone(), Vec::from_iter(proof.siblings.iter()));
+            siblings[index].0[0] ^= 1;
+            forged.siblings = siblings.into_iter().collect();
             prop_assert_ne!(forged.root(&leaves), Ok(tree.root()));
         }
     }

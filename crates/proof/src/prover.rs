@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Checked, Enrolment, Format, Genesis, Header, Piece, Quorum, ThisThread, Threads, at_most,
-    check_pieces, formats,
+    check_pieces, encoded_length, formats,
 };
 
 use crate::{MAX_SEGMENTS, Segment};
@@ -60,7 +60,12 @@ impl Proof {
 
 /// Burns `cost` on `cpu`, and only then gives the encoding of `segment`, unless `cpu` gives up.
 pub fn prove(segment: &Segment, cost: Duration, cpu: &mut dyn Cpu) -> Option<Vec<u8>> {
-    cpu.burn(cost).then(|| borsh::to_vec(segment).expect("writing to memory cannot fail"))
+    cpu.burn(cost).then(|| {
+        // A vector that doubled could take twice the room, and it is kept until the verdicts come.
+        let mut bytes = Vec::with_capacity(encoded_length(segment) as usize);
+        segment.serialize(&mut bytes).expect("writing to memory cannot fail");
+        bytes
+    })
 }
 
-formats!(Proof = "proof" version 2);
+formats!(Proof = "proof" version 3);

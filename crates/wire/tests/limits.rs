@@ -20,9 +20,12 @@ fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
     let entry = witness.accounts.remove(0);
     witness.books.channels =
         ShardId::first(MAX_SHARDS).map(|it| witness.books.channel(it)).collect();
-    witness.proof.siblings = vec![Hash::EMPTY; BUCKETS];
+    witness.proof.siblings = [Hash([1; 32]); BUCKETS].into_iter().collect();
     witness.buckets = vec![BucketWitness::clone(&witness.buckets[0]); BUCKETS];
-    witness.buckets.iter_mut().for_each(|it| it.proof.siblings = vec![Hash::EMPTY]);
+    witness
+        .buckets
+        .iter_mut()
+        .for_each(|it| it.proof.siblings = [Hash([1; 32])].into_iter().collect());
     let segment = Segment { intermediate_root: Some(Hash::EMPTY), pieces: Vec::new(), witness };
     let frame = Proof {
         header: block.header,
@@ -31,8 +34,8 @@ fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
         segments: vec![segment; MAX_SEGMENTS],
     };
 
-    // An operation looks at two accounts at most, and is in only one segment.
-    let path = u64::from(BucketId::SLOTS.ilog2()) * encoded_length(&Hash::EMPTY);
+    // An operation looks at two accounts at most, and is in only one segment. A hash has a mark too.
+    let path = u64::from(BucketId::SLOTS.ilog2()) * (encoded_length(&Hash::EMPTY) + 1);
     let accounts = 2 * MAX_OPERATIONS as u64 * (encoded_length(&entry) + path);
     let longest = encoded_length(&frame) + accounts + Limits::MAX.block_bytes;
     let envelope = 1 << 20;

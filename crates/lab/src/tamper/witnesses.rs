@@ -212,13 +212,17 @@ fn with_multiproof(forger: Forger, change: fn(&mut Multiproof) -> Option<()>) ->
 
 fn extra_hash(forger: Forger) -> Option<Forgery> {
     with_multiproof(forger, |proof| {
-        proof.siblings.push(proof.siblings.last().copied().unwrap_or(Hash::EMPTY));
+        proof.siblings.push(proof.siblings.iter().last().unwrap_or(Hash::EMPTY));
         Some(())
     })
 }
 
 fn missing_hash(forger: Forger) -> Option<Forgery> {
-    with_multiproof(forger, |proof| proof.siblings.pop().map(drop))
+    with_multiproof(forger, |proof| {
+        let kept = proof.siblings.iter().len().checked_sub(1)?;
+        proof.siblings = proof.siblings.iter().take(kept).collect();
+        Some(())
+    })
 }
 
 /// The true leaf is there to be hashed, and a false one beside it to be read.
@@ -270,7 +274,7 @@ fn node_as_leaf(mut forger: Forger) -> Option<Forgery> {
     let hash_at = |slot: u32| {
         let witness = prior.witness([child.bucket().account(slot ^ 1).ok()?]);
         let proof = &witness.buckets[0].proof;
-        proof.siblings.first().copied().filter(|_| proof.depth > 0)
+        proof.siblings.iter().next().filter(|_| proof.depth > 0)
     };
     let (left, right) = (hash_at(child.slot() & !1)?, hash_at(child.slot() | 1)?);
     let [balance, nonce] = [0, 1].map(|word| u64::from_le_bytes(right.0.as_chunks().0[word]));
@@ -279,8 +283,9 @@ fn node_as_leaf(mut forger: Forger) -> Option<Forgery> {
     let mut witness = prior.witness([child]);
     let id = child.bucket().account(child.slot() / 2).ok()?;
     witness.accounts[0] = (id, Some(node));
-    witness.buckets[0].proof.depth -= 1;
-    witness.buckets[0].proof.siblings.remove(0);
+    let proof = &mut witness.buckets[0].proof;
+    proof.depth -= 1;
+    proof.siblings = proof.siblings.iter().skip(1).collect();
     forger.rest.clear();
     Some(enrich(forger, id)?.with(witness))
 }

@@ -65,7 +65,7 @@ fn accounts_ascend_strictly() {
 
 #[test]
 fn no_hash_is_missing() {
-    let short = spoiled(|witness| witness.buckets[0].proof.siblings.clear());
+    let short = spoiled(|witness| witness.buckets[0].proof.siblings = Default::default());
     assert_eq!(short, Err(ProofError::MissingHash.into()));
 }
 

@@ -1,0 +1,126 @@
+//! A list of hashes in which an empty one takes a single bit.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, at_most};
+
+/// More than any block can need.
+const MAX_SIBLINGS: usize = 1 << 25;
+
+/// The hashes of a [`Multiproof`](crate::Multiproof). In a sparse tree nearly all are [`Hash::EMPTY`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Siblings {
+    count: u32,
+    /// A bit for each, from the lowest on, which is set unless the hash is empty.
+    marks: Vec<u8>,
+    /// Those that are not empty.
+    hashes: Vec<Hash>,
+}
+
+impl Siblings {
+    /// Adds one at the end.
+    pub fn push(&mut self, hash: Hash) {
+        if self.count.is_multiple_of(u8::BITS) {
+            self.marks.push(0);
+        }
+        if hash != Hash::EMPTY {
+            self.marks[(self.count / u8::BITS) as usize] |= 1 << (self.count % u8::BITS);
+            self.hashes.push(hash);
+        }
+        self.count += 1;
+    }
+
+    /// All of them, the empty ones too.
+    pub fn iter(&self) -> SiblingsIter<'_> {
+        SiblingsIter { marks: &self.marks, places: 0..self.count, hashes: self.hashes.iter() }
+    }
+
+    /// None yet, with room for `capacity` that are not empty.
+    pub(crate) fn with_capacity(capacity: usize) -> Self {
+        Self { hashes: Vec::with_capacity(capacity), ..Self::default() }
+    }
+}
+
+impl FromIterator<Hash> for Siblings {
+    fn from_iter<I: IntoIterator<Item = Hash>>(hashes: I) -> Self {
+        let mut siblings = Self::default();
+        hashes.into_iter().for_each(|hash| siblings.push(hash));
+        siblings
+    }
+}
+
+/// It takes only what [`Siblings::push`] could have made, so a list has one encoding.
+impl BorshDeserialize for Siblings {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)?;
+        let marks = at_most::<{ MAX_SIBLINGS / 8 }, u8>(reader)?;
+        let hashes = at_most::<MAX_SIBLINGS, Hash>(reader)?;
+        let in_last = count % u8::BITS;
+        let is_sound = marks.len() == count.div_ceil(u8::BITS) as usize
+            && (in_last == 0 || marks.last().is_some_and(|last| last >> in_last == 0))
+            && marks.iter().map(|it| it.count_ones() as usize).sum::<usize>() == hashes.len()
+            && !hashes.contains(&Hash::EMPTY);
+        let error = || io::Error::new(io::ErrorKind::InvalidData, "hashes and their marks differ");
+        is_sound.then_some(Self { count, marks, hashes }).ok_or_else(error)
+    }
+}
+
+/// What [`Siblings::iter`] gives.
+#[derive(Clone, Debug)]
+pub struct SiblingsIter<'a> {
+    marks: &'a [u8],
+    places: std::ops::Range<u32>,
+    hashes: std::slice::Iter<'a, Hash>,
+}
+
+impl Iterator for SiblingsIter<'_> {
+    type Item = Hash;
+
+    fn next(&mut self) -> Option<Hash> {
+        let place = self.places.next()?;
+        let is_marked = self.marks[(place / u8::BITS) as usize] >> (place % u8::BITS) & 1 == 1;
+        if is_marked { self.hashes.next().copied() } else { Some(Hash::EMPTY) }
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.places.size_hint()
+    }
+}
+
+impl ExactSizeIterator for SiblingsIter<'_> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FULL: Hash = Hash([1; 32]);
+
+    #[test]
+    fn any_pattern_of_empty_hashes_comes_back_as_it_went_in() {
+        for (length, pattern) in (0..11).flat_map(|it| (0..1u32 << it).map(move |bits| (it, bits)))
+        {
+            let hash =
+                |at: u8| if pattern >> at & 1 == 1 { Hash([at + 1; 32]) } else { Hash::EMPTY };
+            let bytes = borsh::to_vec(&Siblings::from_iter((0..length).map(hash))).unwrap();
+            assert!(
+                borsh::from_slice::<Siblings>(&bytes).unwrap().iter().eq((0..length).map(hash))
+            );
+        }
+    }
+
+    #[test]
+    fn a_list_has_only_one_encoding() {
+        let is_read = |count: u32, marks: &[u8], hashes: &[Hash]| {
+            borsh::from_slice::<Siblings>(&borsh::to_vec(&(count, marks, hashes)).unwrap()).is_ok()
+        };
+        assert!(is_read(2, &[0b10], &[FULL]));
+        assert!(!is_read(2, &[0b11], &[Hash::EMPTY, FULL]), "an empty hash is written out");
+        assert!(!is_read(2, &[0b110], &[FULL, FULL]), "a mark is past the end");
+        assert!(!is_read(2, &[0b10, 0], &[FULL]), "a byte is left over");
+        assert!(!is_read(9, &[0b10], &[FULL]), "a byte is missing");
+        assert!(!is_read(2, &[0b10], &[FULL, FULL]), "a hash is left over");
+        assert!(!is_read(2, &[0b11], &[FULL]), "a hash is missing");
+    }
+}
