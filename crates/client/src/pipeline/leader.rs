@@ -23,7 +23,11 @@ use kedge_service::{Refusal, Status};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use crate::{access::Access, member::Answers, network::Committee};
+use crate::{
+    access::{Access, OUT_OF_REACH},
+    member::Answers,
+    network::Committee,
+};
 
 /// After this long with no heartbeat, or no answer to any submission, the search begins.
 const SUSPICIOUS: Duration = HEARTBEAT.saturating_mul(3);
@@ -32,9 +36,6 @@ const SUSPICIOUS: Duration = HEARTBEAT.saturating_mul(3);
 const STAGNANT: Duration = Duration::from_secs(2);
 /// After this long with no heartbeat, the stream is left even with nowhere else to go.
 const DEAD: Duration = Duration::from_secs(4);
-/// A leader that has been silent for this long, and that a follower still stands by, is out of
-/// this client's reach. Had it stopped, it would have been replaced by then.
-const OUT_OF_REACH: Duration = Duration::from_millis(1500);
 /// How long a member may take to say whether it leads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time between probes of one member for as long as an election may take, and after that.
