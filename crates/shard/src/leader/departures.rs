@@ -11,12 +11,9 @@ use kedge_ledger::{BucketId, Checked, Epoch, Move, MoveOrder, ShardId};
 use kedge_service::{Failure, Overload, Refusal, Reply, RequestId};
 use kedge_wire::Moving;
 
-use super::{Log, copies::Copies, room::Room};
-use crate::{Chain, context::Context, settings::millis};
+use super::{Log, channels::Channels, copies::Copies, room::Room};
+use crate::{Chain, chain::MAX_MOVED, context::Context, settings::millis};
 
-/// The most accounts that one block hands over. Any one bucket fits, and a colleague who lacks that
-/// block's record can fetch so many.
-const MAX_ACCOUNTS: u64 = BucketId::SLOTS as u64;
 /// The most moves that wait for a block to begin. More are refused.
 const MAX_WAITING: usize = 8;
 /// How often a hand-over is offered until it is anchored.
@@ -35,13 +32,16 @@ impl Departures {
     pub(crate) fn submit(
         &mut self,
         context: &mut Context,
-        chain: &Chain,
+        (chain, channels): (&Chain, &Channels),
         id: RequestId,
         order: Arc<MoveOrder>,
         input: Checked,
     ) {
+        let has_work = due(chain, &order.signed.body).is_ok_and(|it| !it.is_empty());
         if !input.as_ref().size().fits(super::room::share(context)) {
             context.fail(id, Refusal::TooLarge);
+        } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {
+            context.fail(id, overloaded(context, Overload::Disk));
         } else if self.is_copying(context, chain, &order.signed.body) {
             context.fail(id, Refusal::Moving);
         } else if self.waiting.len() >= MAX_WAITING {
@@ -151,7 +151,8 @@ fn due(chain: &Chain, order: &Move) -> Result<Vec<(BucketId, Epoch)>, Refusal> {
             due.push((bucket, epoch));
         }
     }
-    if accounts(chain, &due) > MAX_ACCOUNTS { Err(Refusal::TooLarge) } else { Ok(due) }
+    let capacity: u64 = due.iter().map(|&(bucket, _)| chain.capacity(bucket)).sum();
+    if capacity > MAX_MOVED { Err(Refusal::TooLarge) } else { Ok(due) }
 }
 
 fn accounts(chain: &Chain, buckets: &[(BucketId, Epoch)]) -> u64 {
