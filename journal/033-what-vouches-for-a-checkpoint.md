@@ -88,6 +88,8 @@ in 30 s, with their accounts frozen. Now each source begins later than the one b
 
 ## Not mended
 
+These were mended or bounded later, as VA14, VA15, VA10, VA16 and VA12, each of which has a file in this journal.
+
 None of these gives a wrong answer. The first was shown in the simulator, and the rest by reading.
 
 - A source's follower that names itself leader, and answers every pull with nothing, holds up that channel.

@@ -1,19 +1,22 @@
-# LI7. Openings and moves fail for a client that cannot reach the leader
-
-**This bug is open.**
+# LI7. Openings and moves failed for a client that could not reach the leader
 
 ## How it showed
 
-A client that reaches four members, but not the leader, can pay. `open_accounts` fails after 10 s.
+A client that reached four members, but not the leader, could pay. `open_accounts` failed after 10 s.
 
 ## Cause
 
-The client only follows redirections for openings and moves. A follower relays nothing but its stream of payments.
+The client only followed redirections for openings and moves. A follower relayed nothing but its stream of payments.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A `Submission` can ask to be relayed. The member then submits it to its leader once, with the caller's own token, which needs the scope
+`operate`. The Rust client asks for that when a member names another leader, and 1.5 s have passed since the write began.
+
+## Cost
+
+One more field in the protocol. Such a write takes 1.5 s. Amendments, which go to the main shard, are still not relayed.
 
 ## Tests
 
-`a_client_that_cannot_reach_the_leader_opens_an_account_through_a_follower` is expected to fail.
+`a_client_that_cannot_reach_the_leader_opens_an_account_through_a_follower`. Moves share its code.

@@ -1,20 +1,31 @@
-# VA12. Staging goes past its limit
-
-**This bug is open.**
+# VA12. Staging went past its limit
 
 ## How it showed
 
-A follower staged 41,943,040 accounts for a lying leader, where `limits.staged_accounts` is 8,388,608. A liar in another shard kept one
-parcel staged past the limit.
+A follower staged room for 41,943,040 accounts for a lying leader, and would have gone on. A liar in another shard kept room for 524,288
+staged, where `limits.staged_accounts` was 1,000.
 
 ## Cause
 
-Followers apply every parcel, and the leader looks at the limit only before the next one.
+Followers applied every parcel. The leader looked at the limit only before the next parcel, so the last one was free.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The leader now drops what is past the limit as soon as it is applied. Only an anchored hand-over may pass it with its last parcel, since
+that is adopted next.
+
+Every member ignores parcels that could take what is staged past 33,554,432 accounts, counted in pages of 128. That is a rule and no
+setting, because members must agree on what is staged. Alone, it would bring [VA1](bug-va1-frozen-move.md) back for a larger bucket. So
+every member of a source also leaves out a move that would have one block hand over more than 33,030,144, and its leader refuses such an
+order as too large.
+
+## Cost
+
+A bucket past that size can no longer move: 33 million accounts in sequence, or 258,048 that each lie alone on a page. The largest that we
+have moved had six million. The bound is four times the default setting, and a lying leader can reach it: see
+[VA25](bug-va25-a-leaders-bounds-are-large.md).
 
 ## Tests
 
-`a_leader_cannot_stage_any_number_of_accounts` and `what_is_staged_does_not_stay_past_its_limit` are expected to fail.
+`a_leader_cannot_stage_any_number_of_accounts`, `what_is_staged_does_not_stay_past_its_limit` and
+`a_leader_cannot_have_one_block_hand_over_more_than_can_be_staged`.
