@@ -26,4 +26,5 @@ new leader begins again from the setting.
 ## Tests
 
 `a_bucket_that_grows_in_the_block_before_its_move_is_not_frozen`, `a_bucket_that_grows_while_it_is_copied_is_not_frozen` and
-`a_false_word_that_a_copy_has_arrived_freezes_no_bucket`.
+`a_false_word_that_a_copy_has_arrived_freezes_no_bucket`. The second one's copy is now dropped as too large, so
+`a_bucket_that_outgrows_the_limit_after_its_copy_was_taken_arrives` has one that fits.
