@@ -125,6 +125,8 @@ class Attacks:
         for scope, method, request in calls:
             for reason, token in [*false.items(), *(("forbidden", it) for it in too_small[scope])]:
                 self.refused(f"a call that needs `{scope}`", reason, method, request, token)
+        for it in instructions.items():
+            self.refused("an instruction with a token alone", "unsigned", "Node/Ask", dict([it]))
         # The bytes of a move and of an amendment are not documented, so the commands make them.
         file = self.ledger.cluster_file.with_name("payer.toml")
         file.write_text(

@@ -45,7 +45,7 @@ def tell_members(faults, committees, dead):
         for members in committees:
             word = {"switched_off": {"seats": [int(it[-1]) for it in members if it in dead]}}
             for it in set(members) - set(dead):
-                faults.rpc.call(None, "Node/Ask", word, node=it)
+                faults.rpc.instruct(it, word)
         time.sleep(0.3)
 
 

@@ -5,6 +5,7 @@ The schema comes from the ledger itself, by reflection.
 
 import os
 import re
+import struct
 import time
 from contextlib import suppress
 
@@ -21,7 +22,7 @@ from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
 )
 from grpc_status import rpc_status
 
-from .api import Api, sign, until
+from .api import Api, key_of, public, sign, until
 from .books import place
 
 OPTIONS = {
@@ -176,6 +177,38 @@ class Rpc(Api):
         if not reply:
             self.silent[node] = time.monotonic()
         return self.write(call, node, began, outcome, reply, **about)
+
+    def authorize(self, node, question):
+        """An instruction, signed for this run of this member. A member that is silent gets it bare."""
+        # The member gives its challenge in the refusal of any instruction that is not signed.
+        refusal = self.call(None, "Node/Ask", {"drain": False}, node=node)["reply"] or {}
+        if refusal.get("reason") != "unsigned":
+            return question
+
+        def signature(key, name, body):
+            kind = f"kedge/{name}".encode()
+            return key.sign(
+                bytes([len(kind)]) + kind + bytes.fromhex(self.ledger_id) + b"\1" + body
+            )
+
+        kind, *numbers = node.split("-")
+        name = struct.pack(
+            "<BHB" if kind == "shard" else "<BB", kind == "shard", *map(int, numbers)
+        )
+        message = GetMessageClass(self.schema.FindMessageTypeByName("kedge.v1.Question"))
+        text, key = message(**question).SerializeToString(), key_of("instructions")
+        signer, addressee = bytes.fromhex(public(key)), name + struct.pack("<Q", refusal["subject"])
+        # The operator's own token is number 0.
+        delegation = signature(self.operator_key(), "delegation", bytes(8) + signer)
+        signed = signature(key, "instruction", addressee + struct.pack("<I", len(text)) + text)
+        return question | {"signature": (b"\1" + signer + delegation + signed).hex()}
+
+    def instruct(self, node, question, timeout=4):
+        """Gives a member an instruction past the command's own checks, and fails if it cannot."""
+        question = question if "signature" in question else self.authorize(node, question)
+        entry = self.call(None, "Node/Ask", question, node=node, timeout=timeout)
+        if "signature" in question and (entry["reply"] or {}).get("reason") == "unsigned":
+            raise RuntimeError(f"{node} did not take the signature on {question}")
 
     def write(self, call, node, began, outcome, reply, **about):
         return self.record.write(

@@ -5,7 +5,7 @@ import re
 import shutil
 import time
 
-from .api import until
+from .api import PATIENCE_S, until
 from .ledger import NetworkedLedger, statuses
 from .seats import line_up
 
@@ -45,7 +45,9 @@ def wait_for_advice(faults, advice, nodes):
 def last_resort(faults, *words):
     """It must do nothing without the operator's consent, and succeed with it."""
     refused(faults, CONSENT, "last-resort", *words)
-    faults.ledger.insist("last-resort", *words, CONSENT)
+    # Once it has had its effect it is refused, so it must not time out and be run again.
+    patience = [] if words[0] == "stand-in" else ["--timeout", PATIENCE_S]
+    faults.ledger.insist("last-resort", *words, CONSENT, *patience)
 
 
 def lose(faults, committee, stopped, lost):

@@ -42,7 +42,7 @@ class Apart(Stage):
         self.start_roll_calls(*left)
         self.ledger.cli("last-resort", "start", left[1], CONSENT, "--timeout", 6)
         for it in [*left[1:], left[0]]:
-            self.rpc.call(None, "Node/Ask", {"force_start": {"seats": [int(dead[-1])]}}, node=it)
+            self.rpc.instruct(it, {"force_start": {"seats": [int(dead[-1])]}})
             time.sleep(1.5)
         self.command("", "switched-off", dead, "--timeout", self.limit(60))
         self.start(dead)

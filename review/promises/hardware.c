@@ -21,7 +21,10 @@
 #include <unistd.h>
 
 struct knobs {
-    int64_t clock_offset_s, failed_reads_in_1000, sync_delay_us, reads_failed;
+    int64_t clock_offset_s, failed_reads_in_1000, sync_delay_us;
+    // Unless it is 0, reads fail only in the files whose names begin with this letter.
+    int64_t failing_initial;
+    int64_t reads_failed;
 };
 
 // It is followed by `length` old bytes. With the offset SYNCED, it says instead that the first
@@ -54,18 +57,22 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// Whether `file` is a plain file in the data folder.
-static int is_data(int file, struct stat *about) {
+// The first letter of the path of `file` within the data folder, or 0 if it is no plain file there.
+// `identity` is left alone, since a node that cannot read that exits before it reads anything else.
+static int data_initial(int file, struct stat *about) {
     char link[64], path[PATH_MAX] = {0};
     if (!knobs || fstat(file, about) || !S_ISREG(about->st_mode) || !about->st_nlink) return 0;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     size_t length = strlen(data);
-    return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, data, length) && path[length] == '/';
+    if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, data, length)) return 0;
+    return path[length] == '/' && strcmp(path + length, "/identity") ? path[length + 1] : 0;
 }
 
 static int read_fails(int file) {
     struct stat about;
-    if (!knobs || random() % 1000 >= knobs->failed_reads_in_1000 || !is_data(file, &about)) return 0;
+    if (!knobs || random() % 1000 >= knobs->failed_reads_in_1000) return 0;
+    int initial = data_initial(file, &about);
+    if (!initial || (knobs->failing_initial && knobs->failing_initial != initial)) return 0;
     knobs->reads_failed++;
     errno = EIO;
     return 1;
@@ -94,7 +101,7 @@ static int open_undo(int file, const struct stat *about) {
 // Notes what a change is about to overwrite. If it gives 1, the caller must put the pen down.
 static int note(int file, int64_t offset, int64_t count) {
     struct stat about;
-    if (!is_data(file, &about)) return 0;
+    if (!data_initial(file, &about)) return 0;
     pthread_mutex_lock(&pen);
     fstat(file, &about);
     if (offset == AT_THE_FILES_POSITION)
@@ -137,7 +144,7 @@ int ftruncate64(int file, off64_t size) {
 // Only what was written before a sync began is safe, and only once that sync has ended.
 static int sync_with(long call, int file) {
     struct stat about;
-    if (!is_data(file, &about)) return syscall(call, file);
+    if (!data_initial(file, &about)) return syscall(call, file);
     pthread_mutex_lock(&pen);
     int undo = open_undo(file, &about);
     struct undo mark = {SYNCED, lseek(undo, 0, SEEK_END), 0};

@@ -11,7 +11,13 @@ from pathlib import Path
 
 from ..ledger import shell
 
-KNOBS = ["clock_offset_s", "failed_reads_in_1000", "sync_delay_us", "reads_failed"]
+KNOBS = [
+    "clock_offset_s",
+    "failed_reads_in_1000",
+    "sync_delay_us",
+    "failing_initial",
+    "reads_failed",
+]
 UNDO, SYNCED = struct.Struct("=qqq"), -1
 
 
@@ -59,7 +65,7 @@ class Hardware:
                 os.pwrite(file.fileno(), struct.pack("=q", value), 8 * KNOBS.index(knob))
 
     def reads_failed(self, node):
-        return struct.unpack("=4q", (self.folder(node) / "knobs").read_bytes())[-1]
+        return struct.unpack(f"={len(KNOBS)}q", (self.folder(node) / "knobs").read_bytes())[-1]
 
     def forget(self, node):
         """Each file of a stopped node loses all its unsynced writes, or the later ones. It counts them."""

@@ -61,7 +61,7 @@ def tamper(stories):
     words = [lab, "tamper", "--cases", "2000", "--seed", seed, "--json"]
     done = subprocess.run(words, capture_output=True, text=True)
     is_sound = not done.returncode and json.loads(done.stdout)["accepted"] == 0
-    stories.expect("B13", is_sound, "tampering passed", words[1:])
+    stories.expect("B13", is_sound, "`kedge-lab tamper` failed", [words[1:], done.stderr[-500:]])
 
 
 def new_ledger(flags, folder):

@@ -74,12 +74,12 @@ class Stories(Faults):
         sources = self.ledger.members(0) + self.ledger.members(1)
         with self.flood(0, 1):
             leader, *followers = self.line_up(2)
-            self.rpc.call(None, "Node/Ask", {"status": {}}, node=leader)
+            hand_over = self.rpc.authorize(leader, {"hand_over": {}})
             nap(1, 2)
             with self.paused(*followers[:2]):
                 with self.paused(*followers[2:]):
                     time.sleep(0.1)
-                    self.rpc.call(None, "Node/Ask", {"hand_over": {}}, node=leader, timeout=0.1)
+                    self.rpc.instruct(leader, hand_over, timeout=0.1)
                     time.sleep(0.1)
                 self.ledger.cut(sources, [leader, *followers])
                 time.sleep(1)
@@ -357,7 +357,7 @@ class Stories(Faults):
 
     @story("B3 D23")
     def unsynced_writes_are_lost(self):
-        """Syncs are slow, and then one committee loses power, or three of each, or all nodes."""
+        """Syncs are slow or stall, and then one committee loses power, or three of each, or all nodes."""
         lost, nodes = 0, list(self.ledger.argv)
         with self.faulty_hardware() as hardware, self.flood(0):
             for turn in range(6):
@@ -365,6 +365,9 @@ class Stories(Faults):
                 victims = [lines[0], [it for each in lines for it in each[:3]], nodes][turn % 3]
                 hardware.turn(nodes, "sync_delay_us", random.choice([5_000, 40_000, 150_000]))
                 nap(1, 2)
+                if turn >= 3:  # Whatever their committees acknowledge from now on would be lost.
+                    hardware.turn(victims, "sync_delay_us", 60_000_000)
+                    nap(0.5, 1)
                 with self.stopped(*victims):
                     lost += sum(map(hardware.forget, victims))
                     hardware.turn(nodes, "sync_delay_us", 0)
@@ -373,13 +376,19 @@ class Stories(Faults):
 
     @story("B19 D32")
     def reads_fail(self):
-        """For a while, some reads fail on two disks of each committee, and then on all five.
+        """For a while, reads fail on two disks of each committee, and then on all five: a few of
+        all, and then all of the index, the archive, the checkpoints and the log in turn.
 
         No byte is damaged. A node may exit meanwhile, and is then started again.
         """
         with self.faulty_hardware() as hardware:
-            for count, share in (2, 1000), (2, 30), (5, 30), (5, 1000):
+            for count, share, initial in (
+                (2, 1000, 0),
+                (5, 30, 0),
+                *((5, 1000, it) for it in b"iacl"),
+            ):
                 nodes = [it for each in COMMITTEES for it in self.line_up(each)[:count]]
+                hardware.turn(nodes, "failing_initial", initial)
                 hardware.turn(nodes, "failed_reads_in_1000", share)
                 self.watch(nodes)
                 at_once(self.ask_for_the_past, nodes)

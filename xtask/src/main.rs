@@ -29,6 +29,7 @@ const STEPS: &[Step] = &[
     ("hostile", || run("cargo run --release --package kedge-lab -- sim --hostile --seeds 0..1000")),
     ("chaos", chaos),
     ("review", review),
+    ("promises", promises),
 ];
 
 #[derive(Parser)]
@@ -112,6 +113,14 @@ fn chaos() -> Result<()> {
 fn review() -> Result<()> {
     run("cargo build --workspace")?;
     run(".venv/bin/python -m review --quick --kedge target/debug/kedge")
+}
+
+/// A minute of users who do what the clients advise, while leaders fail. The judge's own test is
+/// left out, since its lies need more of a record than a slow machine may make.
+fn promises() -> Result<()> {
+    run("cargo build --workspace --example obedient_wallet")?;
+    run("cargo build --workspace")?;
+    run(".venv/bin/python -m review.promises --quick --no-falsify --kedge target/debug/kedge")
 }
 
 /// Runs a command that the README must give, word for word, on a line of its own.
