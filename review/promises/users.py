@@ -166,9 +166,10 @@ class Users:
         out, error = run.stdout.read(), run.stderr.read()
         run.wait()
         reports = json.loads(out)["payments"] if out else []
-        reports += [{"outcome": "not sent", "nonce": None}] * (len(lines) - len(reports))
+        reports = {it.get("line", number): it for number, it in enumerate(reports, 1)}
         codes = {"credited": 0, "in flight": 5, "unknown": 6, "not kept": 7}
-        for (payer, payee, _, reference), report in zip(lines, reports):
+        for number, (payer, payee, _, reference) in enumerate(lines, 1):
+            report = reports.get(number, {"outcome": "not sent", "nonce": None})
             outcome, log = report["outcome"].split(":")[0], [f"{error}{report}\n"]
             steps, words = [outcome], ["pay", payer, payee, 1, "--reference", reference]
             paid = self.obey(codes.get(outcome, 4), words, report["nonce"], steps, log)
