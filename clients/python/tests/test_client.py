@@ -120,3 +120,14 @@ def test_a_batch_that_is_half_paid_is_neither_unknown_nor_refused(bank):
         bank.client.submit(signed)
     assert [payment.state for payment in signed.payments] == ["credited", "refused"]
     assert bank.balances(payee) == [5]
+
+
+def test_a_node_is_believed_only_under_its_own_name(bank):
+    cluster = kedge.Cluster.load(bank.cluster)
+    posing = {"shard-0-0": cluster.nodes["main-1"]}
+    client = kedge.Client(kedge.Cluster(posing, cluster.authority, cluster.token), timeout=2)
+    with client, pytest.raises(kedge.KedgeError, match="certificate"):
+        client.account(0)
+    balancer = {"balancer": cluster.nodes["main-1"]}
+    with kedge.Client(kedge.Cluster(balancer, cluster.authority, cluster.token)) as client:
+        client.account(0)

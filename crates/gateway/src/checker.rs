@@ -13,6 +13,7 @@
 //! - **A token that has fallen far behind has all that it has waiting refused.** Refusing only its
 //!   newest would leave gaps in its nonces, and its turns would go to orders that cannot be taken.
 //! - **While the shard is refusing all orders, they are refused unchecked.**
+//! - **What a token has waiting when it is revoked goes no further.**
 
 use std::{
     cmp::Reverse,
@@ -68,6 +69,8 @@ pub(crate) type Submission = (Input, Responder);
 /// The queue needs no limit of its own, because each submission holds room among the orders.
 pub(crate) struct Checker(Sender<Parcel>);
 
+/// Tells from a token's id.
+type IsRevoked = Box<dyn Fn(u64) -> bool + Send>;
 type Parcel = (Grant, Arc<Conduct>, Vec<Submission>);
 
 impl Checker {
@@ -76,11 +79,12 @@ impl Checker {
         genesis: Arc<Genesis>,
         backend: Arc<dyn Backend>,
         strain: Arc<Strain>,
+        is_revoked: IsRevoked,
         max_wait: Duration,
     ) -> io::Result<Self> {
         let (sender, parcels) = channel();
         let (queues, clock, echo) = Default::default();
-        let desk = Desk { genesis, backend, strain, queues, clock, echo };
+        let desk = Desk { genesis, backend, strain, is_revoked, queues, clock, echo };
         thread::Builder::new()
             .name("signatures".into())
             .spawn(move || desk.run(&parcels, max_wait))?;
@@ -119,6 +123,7 @@ struct Desk {
     genesis: Arc<Genesis>,
     backend: Arc<dyn Backend>,
     strain: Arc<Strain>,
+    is_revoked: IsRevoked,
     queues: HashMap<Grant, Queue>,
     /// Where a newcomer starts: [`CREDIT`] behind the most that any token was `served` before its turn.
     clock: u64,
@@ -169,7 +174,12 @@ impl Desk {
     /// Checks one batch, and a small one for each token under suspicion that gets a turn.
     fn round(&mut self, now: Instant) {
         let room = self.backend.room().min(BATCH as u64) as usize;
-        self.queues.values_mut().for_each(|queue| queue.shed(now, room));
+        for (token, queue) in &mut self.queues {
+            if !queue.waiting.is_empty() && (self.is_revoked)(token.id) {
+                queue.refuse_all();
+            }
+            queue.shed(now, room);
+        }
         self.take_turns(now, room).into_iter().for_each(|batch| self.check(batch));
         let (clock, count) = (self.clock, self.queues.len());
         self.queues.retain(|_, queue| {
@@ -237,9 +247,13 @@ impl Queue {
         let is_stale = self.waiting.front().is_some_and(|&(since, _)| since + STALE < now);
         if is_stale && (self.waiting.len() > BATCH || room == 0) {
             self.conduct.note_refusal(now);
-            self.conduct.leave_queue(self.waiting.len());
-            self.waiting.drain(..).for_each(|(_, (_, it))| it.answer(Err(CROWDED.into())));
+            self.refuse_all();
         }
+    }
+
+    fn refuse_all(&mut self) {
+        self.conduct.leave_queue(self.waiting.len());
+        self.waiting.drain(..).for_each(|(_, (_, it))| it.answer(Err(CROWDED.into())));
     }
 
     fn rest(&self, now: Instant) -> Duration {

@@ -1,6 +1,7 @@
 """Calls that go from node to node until one answers, or the deadline comes."""
 
 import random
+import re
 import ssl
 import time
 import tomllib
@@ -24,6 +25,9 @@ CONNECT_PATIENCE = 2.0
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
 # No retry begins with less time left. Being cut short would turn a refusal into an unknown.
 LEAST_FOR_RETRY = 0.25
+
+# An address that is listed under any other name, such as a load balancer's, may lead to any node.
+NODE_NAME = re.compile(r"(main|verifier|shard-\d+)-\d+")
 
 M = TypeVar("M", bound=Model)
 
@@ -124,7 +128,7 @@ class Nodes:
             params=call.query,
             json=body,
             timeout=httpx.Timeout(PATIENCE, connect=min(CONNECT_PATIENCE, time_left / 2)),
-            extensions={"sni_hostname": "kedge.internal"},
+            extensions={"sni_hostname": node if NODE_NAME.fullmatch(node) else "kedge.internal"},
         )
 
 

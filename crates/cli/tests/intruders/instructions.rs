@@ -50,7 +50,7 @@ fn no_node_can_instruct_another_with_anything_that_it_is_shown() {
     let thief = Impostor::demanding(challenge_of(&dev, VICTIM));
     let _running = ["verifier-5", "shard-0-4"].map(|node| thief.take_over(&dev, node));
     for line in ["status", "proof-cost 5", "revoke 99"] {
-        dev.command_line(&format!("{line} --timeout 1")).output().unwrap();
+        dev.kedge(&Vec::from_iter(line.split(' ').chain(["--timeout", "1"]))).output().unwrap();
     }
     let drain = async {
         Client::connect(&dev.cluster())

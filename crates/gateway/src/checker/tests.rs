@@ -45,7 +45,8 @@ impl Rig {
         let (ledger, shard) = (Setup::new(1, [1, 1]).build(), Arc::<Shard>::default());
         let (genesis, backend) = (Arc::new(ledger.genesis.clone()), shard.clone());
         let (strain, queues, clock, echo, conducts) = Default::default();
-        let desk = Desk { genesis, backend, strain, queues, clock, echo };
+        let is_revoked = Box::new(|_| false);
+        let desk = Desk { genesis, backend, strain, is_revoked, queues, clock, echo };
         let (way_back, answers) = mpsc::unbounded_channel();
         Self { ledger, shard, desk, conducts, time: Instant::now(), way_back, answers }
     }
@@ -187,4 +188,14 @@ fn while_the_shard_refuses_nothing_is_checked_and_afterwards_it_is_asked_again()
     rig.queue(2, 1, false);
     rig.round();
     assert_eq!(rig.shard.0.lock().len(), 1);
+}
+
+#[test]
+fn what_a_token_has_waiting_when_it_is_revoked_never_reaches_the_shard() {
+    let mut rig = Rig::new();
+    rig.queue(1, 3, false);
+    rig.queue(2, 1, false);
+    rig.desk.is_revoked = Box::new(|id| id == 1);
+    rig.round();
+    assert_eq!((rig.shard.0.lock().len(), rig.waiting(1)), (1, 0));
 }

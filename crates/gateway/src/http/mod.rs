@@ -27,10 +27,10 @@ use axum::{
     routing::get,
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use kedge_api::{Error, Malformed};
+use kedge_api::{Error, Malformed, TokenError};
 use kedge_service::Refusal;
 use tokio::time::timeout;
-use tonic::{metadata::MetadataMap, service::Interceptor};
+use tonic::{Status, metadata::MetadataMap, service::Interceptor};
 use utoipa::{
     OpenApi,
     openapi::security::{Http, HttpAuthScheme, SecurityScheme},
@@ -40,6 +40,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub(crate) use self::problem::Problem;
 use crate::{
     Gateway, ledger,
+    meter::OpenCall,
     tokens::{Caller, Tokens},
 };
 
@@ -93,6 +94,7 @@ static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
 struct Guest {
     gateway: Arc<Gateway>,
     caller: Arc<Caller>,
+    call: Arc<OpenCall>,
 }
 
 /// Reads no body before the token is known to be good, and makes the token pay for large ones.
@@ -105,7 +107,8 @@ async fn guard(
     let metadata = MetadataMap::from_headers(head.headers.clone());
     let (caller, ()) =
         Caller::of(tokens.call(tonic::Request::from_parts(metadata, Default::default(), ()))?)?;
-    let guest = Guest { gateway, caller };
+    let call = head.extensions.remove().ok_or(Error::from(TokenError::Missing))?;
+    let guest = Guest { gateway, caller, call };
     let body = guest.read(body).await?;
     head.extensions.insert(guest.clone());
     let response = next.run(Request::from_parts(head, body.into())).await;
@@ -122,6 +125,7 @@ impl Guest {
     fn sends<M>(&self, message: impl Into<M>) -> tonic::Request<M> {
         let mut request = tonic::Request::new(message.into());
         request.extensions_mut().insert(self.caller.clone());
+        request.extensions_mut().insert(self.call.clone());
         request
     }
 
@@ -131,22 +135,27 @@ impl Guest {
         }
         let (_, (), _lease) = self.ledger().admit(self.sends(())).await?;
         let patience = Duration::from_millis(self.caller.limits.settings.unsent_ms.into());
-        let (error, status) =
-            match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-                Ok(Ok(body)) => {
-                    let body = body.to_bytes();
-                    self.pay_for(body.len()).await;
-                    return Ok(body);
-                }
-                Ok(Err(error)) if error.is::<LengthLimitError>() => {
-                    (Error::from(Refusal::TooLarge), StatusCode::PAYLOAD_TOO_LARGE)
-                }
-                Ok(Err(error)) => (Malformed(error.to_string()).into(), StatusCode::BAD_REQUEST),
-                Err(_) => {
-                    let late = Malformed(format!("the body did not arrive within {patience:?}"));
-                    (late.into(), StatusCode::REQUEST_TIMEOUT)
-                }
-            };
+        let (error, status) = match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect())
+            .await
+        {
+            Ok(Ok(body)) => {
+                let body = body.to_bytes();
+                self.pay_for(body.len()).await;
+                return Ok(body);
+            }
+            Ok(Err(error)) if error.is::<LengthLimitError>() => {
+                (Error::from(Refusal::TooLarge), StatusCode::PAYLOAD_TOO_LARGE)
+            }
+            // The meter may have had no room for it, which is no fault of the request's.
+            Ok(Err(error)) => match Error::in_status(&Status::from_error(error)) {
+                Some(full) => return Err(full.into()),
+                None => (Malformed("the body broke off".into()).into(), StatusCode::BAD_REQUEST),
+            },
+            Err(_) => {
+                let late = Malformed(format!("the body did not arrive within {patience:?}"));
+                (late.into(), StatusCode::REQUEST_TIMEOUT)
+            }
+        };
         Err(Problem::from(error).with_status(status))
     }
 

@@ -1,0 +1,179 @@
+//! Following payments for the callers of the `Ledger` service.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use kedge_api::{
+    Error, Scope, Stage,
+    proto::{self, payment::State},
+    required,
+};
+use kedge_client::{Client, Fate, Progress};
+use kedge_ledger::{Flaw, Order, Orders, ShardId, Signed};
+use kedge_service::Refusal;
+use tonic::Streaming;
+
+use crate::{
+    limits::{Breakoff, Outlet},
+    shares::{Awaited, Stake, Stakes, Tally},
+    tokens::Caller,
+};
+
+/// The longest that a caller can have a payment followed.
+const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Submits the orders at once, and gives the wait for what becomes of them. `stakes` are what the
+/// call holds already.
+pub(crate) fn start_payment(
+    caller: &Arc<Caller>,
+    request: proto::PayRequest,
+    mut stakes: Vec<Stake>,
+) -> Result<impl Future<Output = Result<Vec<proto::Payment>, Error>> + use<>, Error> {
+    caller.may(Scope::Pay)?;
+    let stage = Stage::try_from(&request)?;
+    let timeout = match request.timeout_ms {
+        0 => Client::TIMEOUT,
+        milliseconds => Duration::from_millis(milliseconds.into()).min(MAX_TIMEOUT),
+    };
+    let orders: Signed<Orders> = required(request.orders, "orders")?;
+    if orders.body.0.is_empty() {
+        return Err(Refusal::Flawed(Flaw::BatchSize).into());
+    }
+    let lease = caller.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
+    stakes.push(lease.stake());
+    let client = caller.client.with_timeout(timeout);
+    let fates = submit_within_shares(&client, orders, stage, Stakes::new(stakes))?;
+
+    // A task of its own keeps the lease for as long as the work lasts, even if the caller goes.
+    let caller = caller.clone();
+    let fates = tokio::spawn(async move {
+        let _lease = lease;
+        tokio::select! {
+            biased;
+            fates = fates => Some(fates),
+            _ = caller.until_revoked() => None,
+        }
+    });
+    Ok(async move {
+        let fates = fates.await.ok().flatten().ok_or(Error::Unknown)?;
+        if fates.iter().all(|fate| *fate == Fate::Unknown) {
+            return Err(Error::Unknown);
+        }
+        // An error says that the whole call had no effect.
+        match &fates[..] {
+            [Fate::Refused(error), ..] if fates.iter().all(|it| matches!(it, Fate::Refused(_))) => {
+                Err(error.clone())
+            }
+            _ => Ok(fates.into_iter().map(payment).collect()),
+        }
+    })
+}
+
+/// It refuses orders whose own shard has its share already. If it is a later stage that has no
+/// room, the payment is made all the same, and is answered as soon as it is acknowledged.
+fn submit_within_shares(
+    client: &Client,
+    orders: Signed<Orders>,
+    stage: Stage,
+    mut stakes: Stakes,
+) -> Result<impl Future<Output = Vec<Fate>> + use<>, Error> {
+    let homes = Vec::from_iter(orders.body.0.iter().map(|it| client.shard_of(it.id().payer)));
+    let later = |order: &Order| match (stage, order) {
+        (Stage::Final, _) => Some(None),
+        (Stage::Credited, Order::Pay(transfer)) => Some(Some(client.shard_of(transfer.payee))),
+        _ => None,
+    };
+    let later = BTreeSet::from_iter(orders.body.0.iter().filter_map(later));
+    let has_room = later.into_iter().all(|shard| stakes.has_room(shard));
+    let stage = if has_room { stage } else { Stage::Acknowledged };
+    stakes.wait_for(&homes.iter().copied().map(Some).collect(), false)?;
+
+    let goes_on = move |fates: &[Fate]| {
+        let shards =
+            fates.iter().zip(&homes).filter_map(|(fate, &home)| awaited(fate, home, stage));
+        let is_served = fates.iter().any(|fate| matches!(fate, Fate::Acknowledged(_)));
+        let has_room = stakes.wait_for(&shards.collect(), is_served).is_ok();
+        // Leaving before the acknowledgement would make the outcome unknown.
+        fates.contains(&Fate::Unknown) || (has_room && !stakes.is_in_the_way())
+    };
+    Ok(client.submit_while(orders, stage, goes_on))
+}
+
+/// Whom an order of a payer on `home` waits for, unless it has reached `stage` or never will.
+fn awaited(fate: &Fate, home: ShardId, stage: Stage) -> Option<Awaited> {
+    match fate {
+        Fate::Unknown => Some(Some(home)),
+        Fate::Acknowledged(progress) if !progress.reached(stage) => {
+            let ticket = progress.recorded.record.departure().filter(|_| stage == Stage::Credited);
+            Some(ticket.map(|(ticket, _)| ticket.destination))
+        }
+        _ => None,
+    }
+}
+
+fn payment(fate: Fate) -> proto::Payment {
+    match fate {
+        Fate::Acknowledged(progress) => progress.into(),
+        Fate::Conflict(other) => {
+            proto::Payment { state: State::Conflict.into(), ..Progress::new(other).into() }
+        }
+        Fate::Refused(_) => bare(State::Refused),
+        Fate::NotKept => bare(State::NotKept),
+        Fate::Unknown => bare(State::Unknown),
+    }
+}
+
+pub(crate) fn bare(state: State) -> proto::Payment {
+    proto::Payment { state: state.into(), ..Default::default() }
+}
+
+/// A stream that has its fill of orders is not read until some are answered.
+pub(crate) async fn pay_stream(
+    caller: &Arc<Caller>,
+    mut requests: Streaming<proto::PayRequest>,
+    outlet: &Outlet<proto::PayResponse>,
+) -> Result<(), Breakoff> {
+    let limit = caller.limits.settings.orders_per_stream as usize;
+    let (orders, tally) = (Arc::<AtomicUsize>::default(), Arc::<Tally>::default());
+    let stake = |count| {
+        let orders = orders.clone();
+        Stake::own(tally.clone(), count, move || limit.saturating_sub(orders.load(Relaxed)))
+    };
+    let (mut waits, mut is_reading) = (FuturesUnordered::new(), true);
+    loop {
+        let (tag, result) = tokio::select! {
+            request = requests.message(), if is_reading && orders.load(Relaxed) < limit => {
+                let Some(request) = request? else {
+                    is_reading = false;
+                    continue;
+                };
+                let (tag, count) = (request.tag, request.orders.as_ref().map_or(0, |it| it.orders.len()));
+                match start_payment(caller, request, vec![stake(count)]) {
+                    Ok(wait) => {
+                        orders.fetch_add(count, Relaxed);
+                        waits.push(async move { (tag, count, wait.await) });
+                        continue;
+                    }
+                    Err(error) => (tag, Err(error)),
+                }
+            }
+            Some((tag, count, result)) = waits.next() => {
+                orders.fetch_sub(count, Relaxed);
+                (tag, result)
+            }
+            else => return Ok(()),
+        };
+        let (payments, failure) = match result {
+            Ok(payments) => (payments, None),
+            Err(error) => (Vec::new(), Some(error.into())),
+        };
+        outlet.send(proto::PayResponse { tag, payments, failure }).await?;
+    }
+}

@@ -1,0 +1,51 @@
+//! A revocation ends what its token had begun, and calls nothing refused that may have taken effect.
+
+use kedge_api::proto::{self, ledger_client::LedgerClient};
+use kedge_client::*;
+use kedge_ledger::testing::*;
+use kedge_service::Request;
+use tokio::time::timeout;
+
+use crate::{fake::Mood, rig::*};
+
+#[tokio::test]
+async fn an_instruction_that_a_node_had_taken_before_the_revocation_is_not_called_refused() {
+    let rig = Rig::new();
+    rig.set_mood(member(0, 0), Mood::Hoards);
+    let node = rig.client.node(member(0, 0));
+    let drain = tokio::spawn(async move { node.drain(true).await });
+    rig.until(|world| world.hoard.len() == 1).await;
+    rig.revoke(member(0, 0));
+    rig.world().relent();
+    let drained = drain.await.unwrap();
+    assert!(!matches!(drained, Err(Error::Token(_))), "{drained:?}");
+}
+
+#[tokio::test]
+async fn a_read_that_is_waiting_ends_with_the_revocation() {
+    let rig = Rig::new();
+    rig.set_mood(member(0, 0), Mood::Hoards);
+    let node = rig.client.node(member(0, 0));
+    let read = tokio::spawn(async move { node.ask(Request::Account(account(0))).await.map(drop) });
+    rig.until(|world| world.hoard.len() == 1).await;
+    rig.revoke(member(0, 0));
+    let read = timeout(LONG / 2, read).await.expect("it still waits").unwrap();
+    assert!(read.is_err());
+}
+
+#[tokio::test]
+async fn a_payment_that_is_being_followed_ends_with_the_revocation_and_is_unknown() {
+    let rig = Rig::new();
+    let request = rig.authorized(proto::PayRequest {
+        orders: Some((&rig.signed(transfer(0, 0, 1, 1))).into()),
+        wait_for: proto::Stage::Credited.into(),
+        timeout_ms: LONG.as_millis() as u32,
+        ..Default::default()
+    });
+    let mut door = LedgerClient::new(rig.channel(member(1, 4)));
+    let pay = tokio::spawn(async move { door.pay(request).await });
+    rig.until(|world| !world.attempts.is_empty()).await;
+    rig.revoke(member(1, 4));
+    let status = timeout(LONG / 2, pay).await.expect("it still waits").unwrap().unwrap_err();
+    assert_eq!(Error::in_status(&status), Some(Error::Unknown));
+}
