@@ -26,6 +26,13 @@ fn no_tampered_block_is_accepted_and_no_honest_one_rejected() {
 }
 
 #[test]
+fn a_borrowed_segment_that_joins_up_is_no_false_alarm() {
+    let options = Options { cases: 2000, seed: 1_799_139_971, threads: NonZeroUsize::new(2) };
+    let report = run(&options, &ProgressBar::hidden());
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
 fn the_findings_do_not_depend_on_the_threads() {
     assert_eq!(report(BATCH_CASES + 100, 1), report(BATCH_CASES + 100, 3));
 }
