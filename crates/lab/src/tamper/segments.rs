@@ -25,7 +25,7 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::invalid("segments/repeated", repeat, REARRANGED),
     Kind::invalid("segments/repeated, and paid twice", pay_twice, BROKEN),
     Kind::invalid("segments/reordered", reorder, REARRANGED),
-    Kind::invalid("segments/of another block", borrow, rejected!(BrokenChain | PriorRoot)),
+    Kind::invalid("segments/of another block", borrow, REARRANGED),
     Kind::invalid("segments/of a rival block", splice, rejected!(BrokenChain | Mismatch(Inputs))),
     Kind::invalid("segments/empty", insert_empty, rejected!(Empty)),
     Kind::invalid("segments/none at all", remove_all, rejected!(Empty)),
