@@ -1,0 +1,137 @@
+//! With three damaged seats, a committee can go on from a log that lacks committed entries. It must
+//! then not overwrite the true copies that are left (rule 12).
+
+use kedge_committee::Position;
+use kedge_ledger::Seat;
+
+use crate::harness::{ALL, Cluster, among, any, ms};
+
+const OLD: &[usize; 3] = &[0, 1, 2];
+
+/// Seats 3 and 4 are readmitted, and `then` happens. The old disks then start alone, and elect a
+/// leader. Also gives the end of seat 4's log.
+fn with_three_old_disks(then: fn(&mut Cluster)) -> (Cluster, Position) {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.wait(OLD, ms(62_000), among(OLD));
+    assert!(cluster.member(1).seating().excuses(Seat::ALL[4]));
+    let (old, committed) = (OLD.map(|at| cluster.copy_disk(at)), cluster.record.committed.len());
+    cluster.wire.clear();
+    cluster.settle();
+    then(&mut cluster);
+    let last = cluster.status(4).last;
+
+    // The harness would stop at the loss itself, which no rule prevents.
+    ALL.iter().for_each(|&at| cluster.crash(at));
+    cluster.wire.clear();
+    cluster.record.committed.truncate(committed);
+    cluster.machines.iter_mut().zip(old).for_each(|(machine, disk)| machine.disk = disk);
+    OLD.iter().for_each(|&at| cluster.restart(at));
+    cluster.settle();
+    (cluster, last)
+}
+
+#[test]
+fn three_old_disks_do_not_overwrite_the_other_two() {
+    let (mut cluster, last) = with_three_old_disks(|_| {});
+    [3, 4].into_iter().for_each(|at| cluster.restart(at));
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.status(4).last, last);
+    assert!(cluster.status(4).is_contradicted);
+}
+
+#[test]
+fn a_member_that_has_refused_a_leaders_entries_does_not_take_its_checkpoint() {
+    let (mut cluster, last) = with_three_old_disks(|_| {});
+    cluster.restart(4);
+    cluster.wait(ALL, ms(3000), any);
+    let leader = cluster.leader().expect("the old disks have elected one");
+    for _ in 0..last.index.0 {
+        cluster.propose(leader);
+    }
+    cluster.deliver(any);
+    cluster.checkpoint(leader);
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.process(4).needs_checkpoint, None);
+    assert!(cluster.status(4).is_contradicted);
+}
+
+/// Seat 0 commits an entry on seats 0 to 2. The disks of 0 and 1 then go back, and seat 2, which has
+/// the only copy, is named as switched off.
+fn with_the_only_copy_left_out() -> (Cluster, Position) {
+    let mut cluster = Cluster::led_by_0(0);
+    let (old, committed) = ([0, 1].map(|at| cluster.copy_disk(at)), cluster.record.committed.len());
+    let entry = cluster.propose(0).expect("seat 0 leads");
+    cluster.deliver(among(OLD));
+    assert!(cluster.is_committed(entry));
+
+    ALL.iter().for_each(|&at| cluster.crash(at));
+    cluster.wire.clear();
+    cluster.record.committed.truncate(committed);
+    cluster.machines.iter_mut().zip(old).for_each(|(machine, disk)| machine.disk = disk);
+    [0, 1, 3, 4].into_iter().for_each(|at| cluster.restart(at));
+    cluster.deliver(any);
+    for &at in ALL {
+        cluster.call(at, |member, now| member.take_as_switched_off(now, &[Seat::ALL[2]]));
+    }
+    cluster.settle();
+    (cluster, entry)
+}
+
+#[test]
+fn a_halted_committee_leaves_the_last_true_copy_alone() {
+    for is_compacted in [false, true] {
+        let (mut cluster, entry) = with_the_only_copy_left_out();
+        for at in cluster.running() {
+            cluster.call(at, |member, _| member.set_halted(true));
+            if is_compacted {
+                cluster.checkpoint(at);
+            }
+        }
+        cluster.restart(2);
+        cluster.wait(ALL, ms(3000), any);
+        assert_eq!(cluster.status(2).last, entry);
+        assert_eq!(cluster.process(2).needs_checkpoint, None);
+        assert!(cluster.status(2).is_contradicted);
+
+        // No other halted member takes the lead, and with it a fresh start at replicating.
+        let leader = cluster.leader().expect("it still leads, so that its colleagues can read");
+        cluster.crash(leader);
+        cluster.wait(ALL, ms(5000), any);
+        assert_eq!((cluster.leader(), cluster.status(2).last), (None, entry));
+    }
+}
+
+/// A colleague needs the whole log to find out that it must halt too.
+#[test]
+fn a_halted_leader_still_extends_a_log_that_only_lags() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.crash(4);
+    cluster.propose(0);
+    cluster.call(0, |member, _| member.set_halted(true));
+    cluster.restart(4);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_that_alone_is_halted_can_hand_over() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.propose(0);
+    cluster.call(0, |member, now| {
+        member.set_halted(true);
+        member.hand_over(now);
+    });
+    cluster.deliver(any);
+    assert!(cluster.leader().is_some_and(|at| at != 0));
+    cluster.settle();
+}
+
+/// No rule can mend all of this. A member's disk is the same whether or not its newest entry went on
+/// to commit, and if it did not, the member must give it up.
+#[test]
+#[should_panic(expected = "the last true copy was overwritten")]
+fn a_restarted_member_keeps_its_newest_committed_entry_from_a_leader_that_lacks_it() {
+    let (mut cluster, entry) = with_the_only_copy_left_out();
+    cluster.restart(2);
+    cluster.wait(ALL, ms(3000), any);
+    assert!(cluster.copy_disk(2).holds(entry), "the last true copy was overwritten");
+}
