@@ -1,0 +1,23 @@
+# CO21. A cloned machine can lose a payment
+
+## How it showed
+
+Two machines were started from copies of one member's folder. One committed an entry with A and B. The other elected a leader with D and E, which overwrote it.
+A stand-in from the last resort is such a clone, if the old machine runs again.
+
+## Cause
+
+Both have the seat's key and generation, so each counts as that seat.
+
+## What was tried
+
+**This is open, and no protocol can mend it.** Each three see just what they would if there were no clone and the other two were dead, so each must go on.
+No ordinary command makes a clone any more ([CO4](bug-co4-replaced-without-a-leader.md)), and a member that hears both raises an alarm.
+
+## Cost
+
+None, since nothing was changed.
+
+## Tests
+
+Expected to fail: `a_cloned_machine_loses_no_entry`, `twins_can_lose_an_entry` and `twins_can_vote_twice`
