@@ -8,13 +8,15 @@ shard, and `kedge admit` waited for the main shard, so nothing became final (TO5
 The first mend let five empty disks answer that they had no anchor. With five old disks in the main shard, and a shard whose volumes were
 not mounted, the main shard then signed a height twice (CO28).
 
+Likewise a main shard that had halted, and so knew its disks to be old, still told a shard with old disks that those were current.
+
 ## Cause
 
 Five empty disks cannot know whether their shard is new, and old main disks cannot tell them. Only the operator knows.
 
 ## Fix
 
-The first mend is gone, so empty disks never answer. `kedge admit` first starts any shard that is admitted and empty, which needs no main
+The first mend is gone, so empty disks never answer, and nor does a halted member. `kedge admit` first starts any shard that is admitted and empty, which needs no main
 shard, and `kedge dev` does the same. The empty members' alarm names that command.
 
 ## Cost
@@ -25,3 +27,4 @@ After such a power cut, nothing becomes final until `kedge admit` is run again.
 
 - `admit_starts_a_shard_for_which_the_main_shard_waits_after_a_power_cut`
 - `five_old_disks_of_the_main_shard_take_no_answer_from_five_empty_ones`
+- `five_old_disks_of_a_shard_take_no_answer_from_a_main_shard_that_has_halted`

@@ -111,6 +111,24 @@ fn five_old_disks_of_the_main_shard_take_no_answer_from_five_empty_ones() -> Che
 }
 
 #[test]
+fn five_old_disks_of_a_shard_take_no_answer_from_a_main_shard_that_has_halted() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (old_main, old_shard) = (run.copy_disks(Committee::Main), run.copy_disks(committee(0)));
+    run.pay(0, 1)?;
+    run.calm()?;
+    let real_main = run.swap_disks(Committee::Main, old_main)?;
+    run.run_for(seconds(5))?;
+    run.assert_stopped(Committee::Main, "this committee's log lacks it")?;
+    let real_shard = run.swap_disks(committee(0), old_shard)?;
+    run.run_for(seconds(10))?;
+    run.assert_waits(committee(0), "the main shard")?;
+
+    run.swap_disks(committee(0), real_shard)?;
+    run.swap_disks(Committee::Main, real_main)?;
+    run.finish()
+}
+
+#[test]
 fn a_member_that_has_not_rejoined_does_not_keep_the_word_to_stop_waiting() -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
     let members = committee(0).members();
