@@ -29,3 +29,4 @@ its word.
 - `a_backup_of_the_operators_folder_does_not_start_a_used_ledger_again`
 - `a_copy_from_before_an_admission_does_not_start_that_shard_again`
 - `a_bootstrap_that_failed_after_its_word_was_taken_does_not_give_it_again`
+- `the_original_folder_does_not_start_a_ledger_that_a_copy_has_started` shows what is left, and is expected to fail.
