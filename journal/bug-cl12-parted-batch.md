@@ -24,5 +24,6 @@ A new state in the protobuf and OpenAPI schemas. It carries no reason: sending t
 ## Tests
 
 - `a_batch_is_settled_even_if_its_second_shard_will_never_take_its_part`
+- `the_rest_of_a_batch_is_refused_only_if_no_attempt_was_lost`
 - `test_a_batch_that_is_half_paid_is_neither_unknown_nor_refused`
 - `test_one_order_of_a_batch_is_refused_only_if_every_attempt_says_so`

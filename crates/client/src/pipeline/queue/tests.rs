@@ -1,8 +1,9 @@
 use kedge_api::Stage;
 use kedge_ledger::{
-    Input, Order, Orders, PublicKey, Signature, Signed,
+    Epoch, Home, Input, Order, Orders, PublicKey, ShardId, Signature, Signed,
     testing::{Setup, transfer},
 };
+use kedge_service::Answer;
 
 use super::*;
 use crate::{Submission, pipeline::route::TICK};
@@ -59,6 +60,41 @@ fn batches_behind_one_that_found_no_room_keep_their_places() {
 #[test]
 fn batches_with_a_gap_of_their_own_hold_up_no_other() {
     assert_eq!(sent_after(Refusal::NonceGap(transfer(0, 0, 1, 1).id())), [3]);
+}
+
+/// Whether the second order of a batch ends refused, if one shard answers the first, `meanwhile`
+/// befalls an attempt at the next shard, and that then refuses the batch for good.
+fn is_rest_refused(was_uncertain: bool, meanwhile: fn(&mut Queue, u64, Instant)) -> bool {
+    let (mut queue, reports, now) = (Queue::default(), &mut Reports::default(), Instant::now());
+    let orders = [transfer(0, 0, 2, 1), transfer(1, 0, 2, 1)];
+    let body = Orders(orders.map(Order::Pay).into());
+    let signed = Signed { body, signer: PublicKey([0; 32]), signature: Signature([0; 64]) };
+    let (until, deadline) = (Stage::Final, now + 100 * AFTERMATH);
+    let submission = Submission { tag: 0, orders: signed, until, give_up: Some(now), deadline };
+    let job = Job::new(submission, tokio::sync::mpsc::unbounded_channel().0, was_uncertain);
+    let elsewhere =
+        Answer::Elsewhere(Home { shard: ShardId::first(2).last().unwrap(), epoch: Epoch(0) });
+    queue.push(job.rest(&[Answer::Used, elsewhere]).unwrap(), now, reports);
+    assert_eq!(queue.send(now).len(), 1);
+    meanwhile(&mut queue, job.id, now);
+
+    let later = now + AFTERMATH;
+    queue.tick(later, None, reports);
+    assert_eq!(queue.send(later).len(), 1);
+    queue.failed(job.id, Refusal::NotOwner(orders[1].payer).into(), later, reports);
+    queue.is_empty()
+}
+
+#[test]
+fn the_rest_of_a_batch_is_refused_only_if_no_attempt_was_lost() {
+    let overload =
+        |queue: &mut Queue, id, now| queue.failed(id, FULL, now, &mut Reports::default());
+    assert!(is_rest_refused(false, overload));
+    assert!(!is_rest_refused(true, overload));
+    assert!(!is_rest_refused(false, |queue, _, _| queue.stream_lost()));
+    assert!(!is_rest_refused(false, |queue, id, now| {
+        queue.failed(id, Error::Unknown, now, &mut Reports::default());
+    }));
 }
 
 /// A queue, and a shard that answers a fixed number of submissions at each tick, oldest first.
