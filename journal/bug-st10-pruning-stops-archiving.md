@@ -23,4 +23,5 @@ One key is kept in memory for each level and source.
 
 - `a_sweep_costs_no_more_for_all_that_earlier_sweeps_removed`
 - `a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval`
-- `blocks_are_still_archived_once_a_retention_makes_upkeep_outlast_its_interval`, on real processes
+- `payments_and_archiving_go_on_while_pruning_makes_upkeep_outlast_its_interval`, on a whole simulated ledger. No ledger of real processes was made
+  old enough for its sweeps to be slow.

@@ -112,13 +112,3 @@ fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
     refuse(&mut dev.command_line("statement 5"), "no longer kept");
     assert_eq!(dev.ask("statement 4101 --limit 1")["lines"].as_array().unwrap().len(), 1);
 }
-
-/// Each round of upkeep sweeps the real index, and that takes longer than the millisecond between rounds.
-#[test]
-fn blocks_are_still_archived_once_a_retention_makes_upkeep_outlast_its_interval() {
-    let settings =
-        ["disk.retention_blocks=2", "store.archive_segment_heights=1", "disk.upkeep_ms=1"];
-    let flags = settings.into_iter().flat_map(|it| ["--set", it]);
-    let dev = Dev::start(&Vec::from_iter(flags.chain(["--shards", "1"])));
-    age_past(&dev, 2, 12);
-}

@@ -33,9 +33,10 @@ pub(super) struct Writer {
 
 impl Writer {
     pub(super) fn new(log: Log, scrub_interval: Duration, seat: Seat, now: Moment) -> Self {
+        let turn = (seat.index() as u32).saturating_add(1);
         Self {
             // Seats take turns, so that those who stop do not stop together.
-            scrub_at: now + scrub_interval * (seat.index() as u32 + 1) / SEATS as u32,
+            scrub_at: now + (scrub_interval / SEATS as u32).saturating_mul(turn),
             scrub_interval,
             log: Arc::new(Mutex::new(log)),
             writes: Vec::new(),

@@ -12,6 +12,7 @@ use super::{Check, Cue, Plan, Run, committee, refusal, ticket};
 use crate::sim::{
     agenda::{millis, seconds},
     coverage::Path,
+    world::Stop,
 };
 
 const RETENTION_BLOCKS: u64 = 3;
@@ -152,6 +153,28 @@ fn a_block_stays_until_its_receipts_and_buckets_have_arrived() -> Check {
         run.run_for(seconds(10))?;
         assert!(run.pruned(leader) > before.0);
     }
+    Ok(())
+}
+
+/// The operator sets a retention on an old ledger, and then each round of upkeep takes longer than
+/// the time between rounds. Memory has room for only a few blocks that are not archived.
+#[test]
+fn payments_and_archiving_go_on_while_pruning_makes_upkeep_outlast_its_interval() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.limits.unanchored_bytes = 2000;
+    let mut run = Run::started(plan)?;
+    run.age(0, 20)?;
+    run.world.settings.disk.retention_blocks = RETENTION_BLOCKS;
+    run.world.settings.disk.upkeep_ms = 10;
+    for node in committee(0).members() {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.machine(node).archive_delay = millis(20);
+        run.world.start(node)?;
+    }
+    run.run_for(seconds(5))?;
+    run.age(0, 40)?;
+    assert!(committee(0).members().into_iter().all(|node| run.pruned(node) > 50));
     Ok(())
 }
 
