@@ -16,10 +16,11 @@ If its certificate really has expired, sound peers still turn it away. The alarm
 ## Cost
 
 Such a node accepts a certificate that has expired since its own was issued. So two expired nodes accept each other.
-This is for links between nodes. Calls that such a node's front door forwards still go by its clock, so its clients must use another door.
+This is for links between nodes. Calls that such a node's front door forwards still go by its clock, so its clients may need another door (read, not run).
 It does not help a clock that is past its peers' expiry and not its own.
 
 ## Tests
 
 `a_clock_at_1970_turns_no_peer_away_and_is_named_in_an_alarm`, and
 `a_clock_that_is_past_its_own_certificate_turns_away_only_those_that_had_expired_before`.
+`a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away` is expected to fail: that part is open, since a node cannot tell it from a true expiry.

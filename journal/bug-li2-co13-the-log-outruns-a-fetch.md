@@ -17,6 +17,8 @@ catch-up grows with the checkpoint, and so does that limit, so size alone no lon
 
 A first fix put checkpoints off for up to eight intervals. That still looped on a larger shard, and it lengthened every replay.
 
+With real processes, a million accounts and a checkpoint every 128 KiB, each of two returning members fetched one checkpoint, where it had fetched nine.
+
 ## Cost
 
 A leader may hold that much more log, which its reported budget then counts. A follower with a hung disk makes it do so again and again.

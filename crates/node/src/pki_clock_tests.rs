@@ -53,3 +53,14 @@ fn a_clock_at_1970_turns_no_peer_away_and_is_named_in_an_alarm() {
     }
     assert_eq!(alarm(expiry, UnixTime::now()), None);
 }
+
+/// A known issue. To such a node, its peer's certificate has simply expired.
+#[test]
+#[should_panic(expected = "Expired")]
+fn a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away() {
+    let authority = authority();
+    let (judge, peer) = (issue(&authority, CERTIFICATE_DAYS), issue(&authority, 30));
+    let ahead = SystemTime::UNIX_EPOCH.elapsed().unwrap() + 365 * DAY;
+    let time = Clock(judge.certificate.clone()).read(ahead);
+    judge.peers.verify_client_cert(&peer.certificate.der(), &[], time).unwrap();
+}
