@@ -21,7 +21,7 @@ from a stuck one, so with priorities the lead went to and fro every second. It a
 
 ## Cost
 
-Two new messages, `Seek` and `Found`. While an active seat is missed, each heartbeat brings up to four more small messages for each follower.
+Two new messages, `Seek` and `Found`. While a missed seat is on its way to being excused, or the leader cannot commit, each heartbeat brings up to four more small messages for each follower.
 A seat that only the leader misses now stays active, so that leader's next roll call waits for it, as a follower's does for a link that it has lost.
 Seats that nobody heard are still excused: see [CO7](bug-co7-the-price-of-excuses.md).
 

@@ -5,6 +5,8 @@
 //! The leader therefore asks its followers after each active seat that it misses. It does not
 //! excuse one that they find, and when it cannot work it makes way for the follower that found it.
 
+use std::time::Duration;
+
 use kedge_ledger::{MAJORITY, Seat};
 
 use super::Committee;
@@ -34,8 +36,10 @@ impl Committee {
     /// A leader's part, at each heartbeat.
     pub(super) fn seek_missing(&mut self) {
         let missing = Vec::from_iter(self.missing());
+        let sought =
+            Vec::from_iter(missing.iter().copied().filter(|it| self.is_worth_seeking(*it)));
         for to in self.seat.others().filter(|it| !missing.contains(it)) {
-            missing.iter().for_each(|&seat| self.send(to, Body::Seek(seat)));
+            sought.iter().for_each(|&seat| self.send(to, Body::Seek(seat)));
         }
         let has_room = usize::from(!self.is_short_of_disk);
         let could_commit = self.followers_with_room(self.now()).count() + has_room >= MAJORITY;
@@ -59,6 +63,19 @@ impl Committee {
     pub(super) fn receive_found(&mut self, from: Seat, seat: Seat) {
         let now = self.clock.uptime();
         self.leadership.iter_mut().for_each(|leadership| leadership.find(now, from, seat));
+    }
+
+    /// The answer matters only to a leader that is hindered, or is on its way to excusing the seat.
+    fn is_worth_seeking(&self, seat: Seat) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let now = self.clock.uptime();
+        now >= leadership.unhindered_at + self.timing.election_max()
+            || self.peers.is_link_down(seat)
+            || !leadership.has_heard(
+                now,
+                seat,
+                Duration::from_millis(self.timing.excuse_silent_ms / 2),
+            )
     }
 
     /// On a leader, the active followers that have not answered it in the last few heartbeats.

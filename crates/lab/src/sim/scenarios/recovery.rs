@@ -244,7 +244,11 @@ fn with_a_zone_lost_credits_do_not_wait_for_a_leader_that_is_slow_to_prove() -> 
     for zone in [0, 2] {
         let [calm, whole] = waits_without_zone(1, zone, 150)?;
         let [_, cut] = waits_without_zone(4, zone, 150)?;
-        assert!(whole.p99 <= calm.p99 * 110 / 100 && cut.p99 <= millis(1350));
+        assert!(
+            whole.p99 <= calm.p99 * 110 / 100 && cut.p99 <= millis(1350),
+            "{:?}",
+            [calm.p99, whole.p99, cut.p99]
+        );
     }
     Ok(())
 }
