@@ -26,3 +26,4 @@ writes once in each pass. A damaged log costs a restart.
 - `a_busy_member_comes_back_to_check_its_old_blocks_again`
 - `damage_to_any_block_is_mended_within_the_time_that_is_set`
 - `damage_to_a_quiet_members_log_or_checkpoint_is_mended_within_the_time_that_is_set`
+- `a_scrub_finds_no_damage_in_a_log_that_has_none_since_its_start`

@@ -191,4 +191,25 @@ proptest! {
             }
         }
     }
+
+    /// A false alarm would stop a sound node.
+    #[test]
+    fn a_scrub_finds_no_damage_in_a_log_that_has_none_since_its_start(
+        steps in prop::collection::vec(step(), 0..60),
+    ) {
+        let (disk, base) = (MemoryDisk::with_sector_bytes(16), Position::default());
+        let log = Log::open(disk.shared(), &settings(), base).unwrap().0;
+        let history = vec![State::default()];
+        let mut member =
+            Member { disk, log, base, term: 1, history, acknowledged: 0, lost_a_header: false };
+
+        for step in steps {
+            if member.take(&step).is_err() {
+                member.disk.crash();
+                member.restart().unwrap();
+            }
+            let scrubbed = member.log.scrub();
+            assert!(!matches!(scrubbed, Err(crate::StoreError::Damaged { .. })), "{scrubbed:?}");
+        }
+    }
 }
