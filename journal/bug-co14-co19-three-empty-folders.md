@@ -22,6 +22,7 @@ The write that brings the log to its floor takes the mark off, so this needs no 
 ## Cost
 
 One byte in each answer to a roll call. A new machine that has never been ready counts as wiped, so three seats that are new or wiped at once need a true disk, or the last resort.
+The random schedules allow that only in this case, and only once every member has waited and said why.
 
 ## Tests
 
