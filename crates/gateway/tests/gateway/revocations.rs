@@ -30,7 +30,7 @@ async fn a_read_that_is_waiting_ends_with_the_revocation() {
     rig.until(|world| world.hoard.len() == 1).await;
     rig.revoke(member(0, 0));
     let read = timeout(LONG / 2, read).await.expect("it still waits").unwrap();
-    assert!(read.is_err());
+    assert_eq!(read, Err(TokenError::Revoked.into()));
 }
 
 #[tokio::test]
