@@ -22,6 +22,7 @@ mod access;
 mod anchored;
 mod client;
 mod cluster;
+mod hearsay;
 mod homes;
 mod member;
 mod network;

@@ -1,0 +1,67 @@
+//! What a member says and cannot prove. A checked read believes that only once a second member agrees.
+//!
+//! No evidence shows that there is no such record, or that a read is refused. So without this, one
+//! liar could deny a payment to the very caller who asks for evidence because he trusts no member.
+
+use std::{
+    collections::BTreeMap,
+    mem::{Discriminant, discriminant},
+};
+
+use kedge_api::Error;
+use kedge_ledger::{Height, NodeId, Place, Record, ShardId};
+use kedge_service::{Refusal, Reply};
+use parking_lot::Mutex;
+
+/// The last unproved answer of each member to one question.
+#[derive(Default)]
+pub(crate) struct Hearsay(Mutex<BTreeMap<NodeId, Word>>);
+
+/// An answer, less what may differ between honest members.
+#[derive(PartialEq)]
+enum Word {
+    Record(Option<(ShardId, Place, Record)>),
+    Departure(Option<(Height, ShardId)>),
+    NoBalance,
+    Refusal(Discriminant<Refusal>),
+    Error(Discriminant<Error>),
+}
+
+impl Hearsay {
+    /// Fails, so that another member is asked, if `reply` is so far only the word of `member`.
+    pub(crate) fn weigh(&self, member: NodeId, reply: &Reply) -> Result<(), Error> {
+        let word = match reply {
+            Reply::Record(it) => Word::Record(it.map(|it| (it.shard, it.place, it.record))),
+            Reply::Departure(it) => Word::Departure(*it),
+            Reply::BalanceInclusion(None) => Word::NoBalance,
+            _ => return Ok(()),
+        };
+        if self.is_seconded(member, word) {
+            return Ok(());
+        }
+        Err(Error::Unreachable(format!("no second member has confirmed the answer of {member}")))
+    }
+
+    /// Turns an error that would end the read into one that does not, unless another member gave it too.
+    pub(crate) fn doubt(&self, member: NodeId, error: Error) -> Error {
+        let word = match &error {
+            Error::Refused(it @ (Refusal::Elsewhere(_) | Refusal::Earlier)) => {
+                Word::Refusal(discriminant(it))
+            }
+            _ if error.retry_after().is_some() => return error,
+            Error::Refused(it) => Word::Refusal(discriminant(it)),
+            it => Word::Error(discriminant(it)),
+        };
+        if self.is_seconded(member, word) {
+            return error;
+        }
+        Error::Unreachable(format!("no second member has confirmed what {member} says: {error}"))
+    }
+
+    fn is_seconded(&self, member: NodeId, word: Word) -> bool {
+        let mut heard = self.0.lock();
+        let is_seconded = heard.iter().any(|(&other, said)| other != member && *said == word);
+        heard.insert(member, word);
+        is_seconded
+    }
+}
