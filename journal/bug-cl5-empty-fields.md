@@ -15,8 +15,8 @@ A line has one kind of separator: tabs if it has any, else commas, else runs of 
 
 ## Cost
 
-A line that mixes separators is now bad. So is a line with commas whose amount is under 1,000 and whose reference is three digits.
-With spaces, a field that is left out cannot be seen at all, and `1 2 1 000` is 1 with a reference. `--file` has a header, and can tell.
+A line that mixes separators is now bad. So is a line with commas or spaces whose amount is under 1,000 and whose reference is three digits: it needs tabs.
+With spaces, a field that is left out makes another line that is just as good. `--file` has a header, and can tell.
 
 ## Tests
 

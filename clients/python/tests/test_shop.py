@@ -117,3 +117,13 @@ def test_an_order_whose_nonce_was_cancelled_is_never_charged(shop, bank):
 
     assert [shop.sell("tea", 5), shop.sell("tea", 5)] == [1, 1]
     assert (shop.shipped(), bank.balances(shop.customer)) == ([], [1000])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each copy has books of its own")
+def test_a_copy_of_the_key_in_another_folder_does_not_charge_again(shop, bank, tmp_path_factory):
+    if shop.sell("tea", 5) != 0:
+        pytest.fail("the first sale did not go through")
+    shop.folder = tmp_path_factory.mktemp("copy")
+    bank.key.save(shop.folder / "key")
+    shop.sell("tea", 5)
+    assert bank.balances(shop.till) == [5]

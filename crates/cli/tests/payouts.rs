@@ -102,7 +102,7 @@ fn every_bad_line_is_named_before_any_money_moves() {
         (&format!("1,3,{},f", BALANCE - 9), "account 1 has 999995, and runs out here"),
     ];
     for end in ["\n", "\r\n"] {
-        let text = format!("{HEADER}{end}{}", lines.map(|(line, _)| line).join(end));
+        let text = format!("{HEADER}{end}{}{end}", lines.map(|(line, _)| line).join(end));
         let said = pay(&dev, "bad.csv", &text).output().unwrap();
         assert_eq!((said.status.code(), &said.stdout[..]), (Some(1), &b""[..]));
         let said = String::from_utf8(said.stderr).unwrap();

@@ -1,12 +1,12 @@
 //! `kedge pay --stdin`: each line is a new payment, and each that is not paid is named.
 
-use std::{io, str::FromStr, thread};
+use std::{io, iter, str::FromStr, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use super::{MAX_UNDER_WAY, Request, parse_account, parse_amount, session::Session};
+use super::{CUT_SHORT, MAX_UNDER_WAY, Request, parse_account, parse_amount, session::Session};
 use crate::{
     output::{self, Explained, Unpaid},
     record::parse_reference,
@@ -45,7 +45,7 @@ pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
 /// unknown, since the nonces after that one may wait for it, and once nobody hears the outcomes.
 async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
-    thread::spawn(move || io::stdin().lines().try_for_each(|line| sender.blocking_send(line)));
+    thread::spawn(move || iter::from_fn(read_line).try_for_each(|it| sender.blocking_send(it)));
     let mut number = 1;
     let cause = loop {
         if session.worst() >= Some(Unpaid::Refused) {
@@ -68,11 +68,19 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     Err(Unsent { from_line: number, cause })
 }
 
+/// The next line of stdin, with its line break if it has one.
+fn read_line() -> Option<io::Result<String>> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line).map(|bytes| (bytes > 0).then_some(line)).transpose()
+}
+
 async fn send_line(session: &mut Session<'_>, line: io::Result<String>, number: u64) -> Result<()> {
     let line = line.context("it cannot be read")?;
     if line.trim().is_empty() {
         return Ok(());
     }
+    // A writer that dies can leave `1 2 70` of `1 2 7000`.
+    let line = line.strip_suffix('\n').context(CUT_SHORT)?;
     session.pay(&line.parse()?, Some(number)).await
 }
 
@@ -98,9 +106,9 @@ impl FromStr for Request {
             && reference.len() == 3
             && reference.bytes().all(|it| it.is_ascii_digit());
         ensure!(
-            !(separator == Some(',') && is_thousands),
-            "`{amount},{reference}` could be one amount, or an amount and a reference; leave the \
-             comma out, or separate the fields with spaces or tabs"
+            separator == Some('\t') || !is_thousands,
+            "`{amount}` and `{reference}` could be one amount, or an amount and a reference; leave \
+             the thousands mark out, or separate the fields with tabs"
         );
         let (payer, payee) = (parse_account(payer)?, parse_account(payee)?);
         let (amount, reference) = (parse_amount(amount)?, parse_reference(reference)?);
