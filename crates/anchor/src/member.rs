@@ -128,7 +128,8 @@ impl Member {
         match (from, message) {
             (NodeId::Shard(shard, _), ToMain::Candidate(it)) if it.header.shard() == shard => {
                 // A shard sends a candidate again only when it has waited in vain for the anchor.
-                if self.leader.is_none() && self.pool.vouches_for(&it) {
+                // The copy in the pool may be another member's, with other signatures.
+                if self.leader.is_none() && self.pool.has(&it.header) {
                     self.actions.push_back(Action::Doubt(from));
                 }
                 match self.pool.offer(&self.genesis, self.chain.newest(), *it) {

@@ -40,6 +40,11 @@ impl Pool {
         self.0.is_empty()
     }
 
+    /// Whether a candidate with this header is waiting, whoever has signed it.
+    pub(crate) fn has(&self, header: &Header) -> bool {
+        self.0.get(&key(header)).is_some_and(|candidate| candidate.header == *header)
+    }
+
     /// Whether exactly this candidate has been checked before.
     pub(crate) fn vouches_for(&self, candidate: &Candidate) -> bool {
         self.0.get(&key(&candidate.header)) == Some(candidate)
@@ -83,15 +88,37 @@ fn key(header: &Header) -> (ShardId, Height) {
 #[cfg(test)]
 mod tests {
     use kedge_ledger::{
-        Input, VerifierId,
+        Input, NodeId, Seat, VerifierId,
         testing::{Fixture, Setup, shard, transfer},
     };
+    use kedge_wire::ToMain;
 
     use super::*;
+    use crate::{Action, Chain, Member};
 
     fn candidate(ledger: &Fixture, header: Header) -> Candidate {
         let verdicts = VerifierId::first(2).map(|it| ledger.verdict(&header, it, true)).collect();
         Candidate { header, endorsements: ledger.endorse(&header), verdicts }
+    }
+
+    #[test]
+    fn a_follower_doubts_its_leader_when_a_waiting_header_comes_again_with_other_signatures() {
+        let ledger = Setup::new(1, [100; 2]).build();
+        let sealed = ledger.block(&mut ledger.origin(shard(0)), [ledger.pay(transfer(0, 0, 1, 1))]);
+        let first = candidate(&ledger, sealed.block.header);
+        let verdicts =
+            VerifierId::first(3).skip(1).map(|it| ledger.verdict(&first.header, it, true));
+        let second = Candidate { verdicts: verdicts.collect(), ..first.clone() };
+
+        let (seat, chain) = (Seat::ALL[1], Chain::origin(&ledger.genesis));
+        let mut member =
+            Member::new(ledger.genesis.clone().into(), seat, ledger.keys.main(seat), chain);
+        let mut is_doubted = |candidate: Candidate| {
+            member
+                .handle_message(NodeId::Shard(shard(0), seat), ToMain::Candidate(candidate.into()));
+            matches!(member.poll(), Some(Action::Doubt(_)))
+        };
+        assert_eq!([first, second].map(&mut is_doubted), [false, true]);
     }
 
     #[test]
