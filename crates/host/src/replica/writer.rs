@@ -1,10 +1,10 @@
 //! Getting the committee's writes onto the disk.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment, Write};
 use kedge_ledger::{SEATS, Seat};
-use kedge_store::Log;
+use kedge_store::{Log, Result, StoreError};
 use parking_lot::Mutex;
 
 use super::DiskOutcome;
@@ -13,6 +13,8 @@ use crate::{Lane, effect::Outlet};
 /// A disk that has had nothing to do for this long is probed. To keep out of the log's way, a slow
 /// one is left for so many times as long as its last sync took.
 const PROBE_AFTER: (Duration, u32) = (Duration::from_millis(200), 4);
+/// A log that the device has failed to read back is tried again after this long.
+const SCRUB_RETRY: Duration = Duration::from_secs(30);
 
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
 pub(super) struct Writer {
@@ -29,6 +31,8 @@ pub(super) struct Writer {
     /// it is damaged the node stops, since a start repairs the log and has colleagues refill it.
     scrub_at: Moment,
     scrub_interval: Duration,
+    /// Whether the device failed when the log was last read back.
+    pub(super) is_unreadable: bool,
 }
 
 impl Writer {
@@ -38,6 +42,7 @@ impl Writer {
             // Seats take turns, so that those who stop do not stop together.
             scrub_at: now + (scrub_interval / SEATS as u32).saturating_mul(turn),
             scrub_interval,
+            is_unreadable: false,
             log: Arc::new(Mutex::new(log)),
             writes: Vec::new(),
             discard_through: None,
@@ -70,6 +75,13 @@ impl Writer {
             self.sums.1 + took.as_secs_f64() * took.as_secs_f64(),
         );
         took
+    }
+
+    pub(super) fn handle_scrubbed(&mut self, now: Moment, was_read: bool) {
+        self.is_unreadable = !was_read;
+        if !was_read {
+            self.scrub_at = self.scrub_at.min(now + SCRUB_RETRY);
+        }
     }
 
     /// How long syncs have taken since the last call, each weighted by its length, as a payment
@@ -109,11 +121,21 @@ impl Writer {
                 log.probe()?;
             }
             discard.map_or(Ok(()), |index| log.discard_through(index))?;
-            if wants_scrub {
-                log.scrub()?;
-            }
-            Ok(writes.last().map(|write| write.id))
+            let was_read = wants_scrub.then(|| scrub(&log)).transpose()?;
+            Ok((writes.last().map(|write| write.id), was_read))
         };
         outlet.run(Lane::Log, move |_| DiskOutcome::Written(write()).into());
+    }
+}
+
+/// Tells whether the log could be read. If not, the node must go on: it has the log in memory, and
+/// could not start again while the device fails.
+fn scrub(log: &Log) -> Result<bool> {
+    match log.scrub() {
+        Err(StoreError::Io { file, source }) if source.kind() != io::ErrorKind::NotFound => {
+            tracing::error!(file, %source, "cannot read the log back");
+            Ok(false)
+        }
+        result => result.map(|()| true),
     }
 }

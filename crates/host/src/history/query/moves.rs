@@ -13,6 +13,9 @@ pub(super) struct Stay {
     /// The block that adopted it, or 0 if none did or that one is pruned. If it is lost, this is
     /// the last block that it can have been.
     pub(super) start: Height,
+    /// Whether `start` is such a guess. The stay may have begun earlier, so a statement must not begin
+    /// there, even if that block has turned up.
+    pub(super) is_start_lost: bool,
     /// The block that handed it over, and to whom.
     pub(super) end: Option<(Height, ShardId)>,
 }
@@ -33,7 +36,8 @@ impl Past<'_> {
         let (here, now) = (Home { shard: self.shard(), epoch }, self.view.open_map.home(bucket));
         let (shifts, skipped) = self.known_shifts(Some(bucket), Height(0))?;
         let end = shifts.iter().find(|it| it.1.before == here);
-        let start = match shifts.iter().find(|it| it.1.after == here) {
+        let adoption = shifts.iter().find(|it| it.1.after == here);
+        let start = match adoption {
             Some(&(height, _)) => height,
             None if epoch == Epoch(0) => Height(0),
             None if skipped.is_none() => Height(0),
@@ -42,9 +46,11 @@ impl Past<'_> {
                 self.history.look_up(Height(0), |index| Ok(index.last_skipped_before(before)))?
             }
         };
+        let is_start_lost = adoption.is_none() && start > Height(0);
+        let until = |end| Stay { start, is_start_lost, end };
         match end {
-            Some(&(height, shift)) => Ok(Stay { start, end: Some((height, shift.after.shard)) }),
-            None if now == here => Ok(Stay { start, end: None }),
+            Some(&(height, shift)) => Ok(until(Some((height, shift.after.shard)))),
+            None if now == here => Ok(until(None)),
             None if now.epoch < epoch => Err(Refusal::Moving),
             None if now.epoch == epoch => Err(Refusal::Elsewhere(now)),
             None if skipped.is_some_and(|it| !self.history.is_lost(it)) => {

@@ -155,3 +155,35 @@ fn no_checkpoint_is_written_before_three_archives_have_its_blocks_in_a_dozen_sto
         assert_eq!(run.play().failure, None, "seed {seed}");
     }
 }
+
+/// It has every entry, so its log grows until it writes checkpoints.
+#[test]
+fn a_follower_that_reaches_only_its_leader_goes_on_cutting_its_log() -> Check {
+    let mut run = Run::started(forgetful(3000))?;
+    let (leader, [lonely, others @ ..]) = run.leader_and_followers(committee(0))?;
+    run.world.network.separate(&[lonely], &others, Time::MAX);
+    run.run_loaded(seconds(30))?;
+    assert_eq!(run.leader(committee(0))?, leader);
+    let written = |node| run.world.status(node).unwrap().counters.get(Counter::CheckpointsWritten);
+    assert!(written(lonely) >= 5, "it has written {} of {}", written(lonely), written(leader));
+    run.finish()
+}
+
+#[test]
+fn a_member_that_fails_to_read_its_log_back_says_so_and_goes_on() -> Check {
+    let mut plan = forgetful(1000);
+    plan.settings.disk.scrub_seconds = 10;
+    let mut run = Run::started(plan)?;
+    make_blocks(&mut run, 4)?;
+    run.calm()?;
+    let members = committee(0).members();
+    members.iter().for_each(|&it| run.world.machine(it).disk.fail_reads(0, u64::MAX));
+    make_blocks(&mut run, 20)?;
+    for node in members {
+        let alarms = run.world.status(node).expect("it is up").alarms;
+        assert!(alarms.iter().any(|it| it.contains("cannot read its log")), "{alarms:?}");
+        assert!(!run.world.is_healthy(node));
+    }
+    members.iter().for_each(|&it| run.world.machine(it).disk.fail_reads(0, 0));
+    run.finish()
+}

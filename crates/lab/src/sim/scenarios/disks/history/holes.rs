@@ -7,10 +7,15 @@ use super::*;
 
 /// Removes one file of each archive, and each index. The second file has blocks 5 to 8.
 fn lose_a_file(run: &mut Run, members: &[NodeId], nth: usize) -> Check {
+    lose_files(run, members, &[nth])
+}
+
+fn lose_files(run: &mut Run, members: &[NodeId], nths: &[usize]) -> Check {
     members.iter().try_for_each(|&node| run.world.stop(node, Stop::Crash))?;
     for &node in members {
         let machine = run.world.machine(node);
-        machine.disk.remove(&archive_files(&machine.disk)[nth]).unwrap();
+        let names = archive_files(&machine.disk);
+        nths.iter().for_each(|&nth| machine.disk.remove(&names[nth]).unwrap());
         machine.index = Default::default();
     }
     members.iter().try_for_each(|&node| run.world.start(node))
@@ -88,61 +93,70 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
     run.finish()
 }
 
-/// The account leaves shard 0 and comes back, twice. An answer must be the one that was given before
-/// the loss, or else a refusal that says so. A statement may end sooner, if it says that there is more.
 #[test]
 fn whichever_file_is_lost_no_answer_about_an_account_that_moves_is_wrong() -> Check {
-    for nth in 0..10 {
-        let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
-        plan.settings.disk.checkpoint_log_bytes = 1000;
-        plan.settings.store.archive_segment_heights = 2;
-        let (mut run, id) = (Run::started(plan)?, account(0));
-        let mut questions = Vec::new();
-        for home in [1, 0, 1, 0, 0, 0, 0] {
-            for _ in 0..3 {
-                let nonce = Nonce(questions.len() as u64);
-                questions.push(Request::Query(Query::Taken(OrderId { payer: id, nonce })));
-                let payment = run.clients.wallets.pay(id, account(2), 1);
-                run.clients.submit(run.world.now, payment);
-                run.run_for(millis(500))?;
-            }
-            if run.clients.home_of(id.bucket()).shard != shard(home) {
-                run.clients.move_buckets(&run.world, &[id.bucket()], shard(home));
-            }
-            run.run_for(seconds(5))?;
-        }
-        (0..12).try_for_each(|_| run.pay(2, 4).and_then(|_| run.run_for(millis(500))))?;
-        for height in (0..=run.world.oracle.final_height(shard(0)).0).map(Height) {
-            questions.push(Request::Query(Query::AccountsAt { height, accounts: vec![id] }));
-            questions.push(Request::Query(Query::Map(Some(height))));
-            questions.extend([0, 2, 4].map(|it| statement(id, Cursor::at(Epoch(it), height))));
-        }
-        questions.extend((0..5).map(|it| Request::Query(Query::Departure(id.bucket(), Epoch(it)))));
-        let node = committee(0).members()[0];
-        let truths: Check<Vec<_>> = questions.iter().map(|it| run.call(node, it.clone())).collect();
+    (0..10).try_for_each(|nth| ask_about_a_mover_without(&[nth]))
+}
 
-        lose_a_file(&mut run, &committee(0).members(), nth)?;
-        run.run_for(seconds(10))?;
-        for (question, truth) in questions.into_iter().zip(truths?) {
-            let told = run.call(node, question.clone())?;
-            let is_right = match (&told, &truth) {
-                (Some(Ok(told @ Reply::Statement(page))), Some(Ok(truth))) if page.more => {
-                    let is_before = |it: &u64| {
-                        page.next.place == Place::default() || *it < page.next.place.height.0
-                    };
-                    heights(told) == Vec::from_iter(heights(truth).into_iter().filter(is_before))
-                }
-                _ => format!("{told:?}") == format!("{truth:?}"),
-            };
-            let says_so = matches!(refusal(&told), Some(Refusal::Pruned(_)));
-            assert!(
-                is_right || says_so,
-                "without file {nth}, {question:?} gets {told:?}, not {truth:?}"
-            );
+#[test]
+fn no_answer_about_an_account_that_moves_is_wrong_when_several_files_are_lost() -> Check {
+    let pairs = (0..8).flat_map(|first| (first + 2..10).map(move |second| vec![first, second]));
+    let mut losses = pairs.chain([vec![0, 2, 4, 6, 8], vec![1, 3, 5, 7, 9], vec![1, 4, 7]]);
+    losses.try_for_each(|nths| ask_about_a_mover_without(&nths))
+}
+
+/// The account leaves shard 0 and comes back, twice. An answer must be the one that was given before
+/// the loss, or else a refusal that says so. A statement may end sooner, if it says that there is more.
+fn ask_about_a_mover_without(nths: &[usize]) -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.store.archive_segment_heights = 2;
+    let (mut run, id) = (Run::started(plan)?, account(0));
+    let mut questions = Vec::new();
+    for home in [1, 0, 1, 0, 0, 0, 0] {
+        for _ in 0..3 {
+            let nonce = Nonce(questions.len() as u64);
+            questions.push(Request::Query(Query::Taken(OrderId { payer: id, nonce })));
+            let payment = run.clients.wallets.pay(id, account(2), 1);
+            run.clients.submit(run.world.now, payment);
+            run.run_for(millis(500))?;
         }
-        let recent = Cursor::at(Epoch(4), Height(2 * nth as u64 + 3));
-        assert_eq!(refusal(&run.call(node, statement(id, recent))?), None, "without file {nth}");
+        if run.clients.home_of(id.bucket()).shard != shard(home) {
+            run.clients.move_buckets(&run.world, &[id.bucket()], shard(home));
+        }
+        run.run_for(seconds(5))?;
     }
+    (0..12).try_for_each(|_| run.pay(2, 4).and_then(|_| run.run_for(millis(500))))?;
+    for height in (0..=run.world.oracle.final_height(shard(0)).0).map(Height) {
+        questions.push(Request::Query(Query::AccountsAt { height, accounts: vec![id] }));
+        questions.push(Request::Query(Query::Map(Some(height))));
+        questions.extend([0, 2, 4].map(|it| statement(id, Cursor::at(Epoch(it), height))));
+    }
+    questions.extend((0..5).map(|it| Request::Query(Query::Departure(id.bucket(), Epoch(it)))));
+    let node = committee(0).members()[0];
+    let truths: Check<Vec<_>> = questions.iter().map(|it| run.call(node, it.clone())).collect();
+
+    lose_files(&mut run, &committee(0).members(), nths)?;
+    run.run_for(seconds(10))?;
+    for (question, truth) in questions.into_iter().zip(truths?) {
+        let told = run.call(node, question.clone())?;
+        let is_right = match (&told, &truth) {
+            (Some(Ok(told @ Reply::Statement(page))), Some(Ok(truth))) if page.more => {
+                let is_before = |it: &u64| {
+                    page.next.place == Place::default() || *it < page.next.place.height.0
+                };
+                heights(told) == Vec::from_iter(heights(truth).into_iter().filter(is_before))
+            }
+            _ => format!("{told:?}") == format!("{truth:?}"),
+        };
+        let says_so = matches!(refusal(&told), Some(Refusal::Pruned(_)));
+        assert!(
+            is_right || says_so,
+            "without files {nths:?}, {question:?} gets {told:?}, not {truth:?}"
+        );
+    }
+    let recent = Cursor::at(Epoch(4), Height(2 * nths[nths.len() - 1] as u64 + 3));
+    assert_eq!(refusal(&run.call(node, statement(id, recent))?), None, "without files {nths:?}");
     Ok(())
 }
 
@@ -165,4 +179,34 @@ fn blocks_that_only_a_dead_member_has_hold_up_no_others_and_return_with_it() -> 
     assert_eq!(heights(&whole), Vec::from_iter(1..=20));
     run.world.keepers = 5;
     run.finish()
+}
+
+/// The account arrives in blocks that only a dead member has. That member comes back, and the others
+/// have the blocks for a while before their indexes do.
+#[test]
+fn a_statement_leaves_out_no_line_while_the_blocks_of_its_beginning_return() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.store.archive_segment_heights = 8;
+    let (mut run, id) = (Run::started(plan)?, account(1));
+    run.clients.move_buckets(&run.world, &[id.bucket()], shard(0));
+    run.run_for(seconds(5))?;
+    make_blocks(&mut run, 20)?;
+    run.calm()?;
+    let (leader, [dead, others @ ..]) = run.leader_and_followers(committee(0))?;
+    let question = statement(id, Cursor::at(Epoch(1), Height(0)));
+    let truth = heights(&run.insist(leader, question.clone())?);
+    run.world.stop(dead, Stop::Crash)?;
+    lose_a_file(&mut run, &[leader, others[0], others[1], others[2]], 0)?;
+    run.run_for(seconds(20))?;
+
+    run.world.start(dead)?;
+    for _ in 0..100 {
+        if let Some(Ok(told)) = run.call(leader, question.clone())? {
+            assert_eq!(heights(&told), truth);
+        }
+        run.run_for(millis(50))?;
+    }
+    assert_eq!(heights(&run.insist(leader, question)?), truth);
+    Ok(())
 }
