@@ -25,3 +25,8 @@ a ledger with terabytes of history takes hours for each member. That time was no
 - `a_member_whose_archive_was_cut_short_is_not_healthy_until_it_is_mended`
 - `a_bit_that_flipped_while_a_member_was_down_is_mended_before_it_is_healthy`
 - `history_outlasts_files_that_are_cut_short_deleted_or_swapped`
+
+## Review
+
+An independent review read the first pass, beside pruning and failed reads. It found one way to be healthy with a damaged record,
+which is [ST19](bug-st19-damaged-record-taken-back.md).

@@ -25,3 +25,7 @@ One key is kept in memory for each level and source.
 - `a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval`
 - `payments_and_archiving_go_on_while_pruning_makes_upkeep_outlast_its_interval`, on a whole simulated ledger. No ledger of real processes was made
   old enough for its sweeps to be slow.
+
+## Review
+
+An independent review read the turns of the archive's jobs and the cursors of the sweep, and found no fault.

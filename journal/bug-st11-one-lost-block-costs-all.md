@@ -29,3 +29,12 @@ blocks. The members are not healthy while the hole lasts.
 - `outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing`
 - `blocks_that_only_a_dead_member_has_hold_up_no_others_and_return_with_it`
 - `whichever_file_is_lost_no_answer_about_an_account_that_moves_is_wrong`
+- `no_answer_about_an_account_that_moves_is_wrong_when_several_files_are_lost`
+
+## Review
+
+An independent review ran 39 cases of two to five holes beside moves, and found no wrong answer. It ran blocks that return, and
+found [ST16](bug-st16-statement-begins-too-late.md). It read the rest. A nonce in a hole is never called unused, and
+`kedge pay --file` refuses to go on unless the user answers for the orders in a hole. If only the return of a payout is in a
+hole, that payout stays "in flight" and is not paid again. If the block in which an account arrived is lost or pruned, its statement
+goes on only after the last hole, and the feed has what lies before that.

@@ -21,3 +21,7 @@ One more path of hashes is checked for each refilled block.
 ## Tests
 
 - `one_colleague_cannot_give_a_block_a_later_anchored_height`
+
+## Review
+
+An independent review read the check, and found no fault.

@@ -26,3 +26,8 @@ fewer than three archives advance.
 - `history_outlasts_one_lost_disk_after_members_have_caught_up_by_checkpoint`
 - `history_outlasts_one_lost_disk_though_two_members_seldom_write_checkpoints`
 - `no_checkpoint_is_written_before_three_archives_have_its_blocks_in_a_dozen_storms`
+
+## Review
+
+An independent review read the induction, and found no gap in it. It ran a follower that reaches only its leader, which never
+wrote a checkpoint. That is [ST17](bug-st17-lonely-follower-never-checkpoints.md).

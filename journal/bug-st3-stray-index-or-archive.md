@@ -24,3 +24,7 @@ Each read of a record decodes its anchor once more. Reading the accounts that a 
 - `crates/cli/tests/strays.rs`
 - `an_index_that_does_not_say_whose_it_is_is_not_adopted`
 - `history_outlasts_files_that_are_cut_short_deleted_or_swapped`
+
+## Review
+
+An independent review read the checks of the index and of each record, and found no way round them.

@@ -32,3 +32,9 @@ make two stagings collide, though accounts are still checked against their hand-
 - `one_colleague_cannot_give_an_empty_disk_a_false_past`
 - `one_colleague_cannot_give_a_main_member_false_headers`
 - `one_colleague_cannot_give_a_main_member_false_pointers_to_headers`
+
+## Review
+
+An independent review read both digests. Against one colleague, each needs a second preimage of 128 bits. A collision in the
+first would let any of its fields be false, the position too. But it needs 2^64 hashes and control of what is staged, and a lying
+leader can mislead a follower for nothing ([ST6](bug-st6-false-log-entry.md)).

@@ -29,3 +29,9 @@ Nothing, with an honest leader.
 - `a_member_gives_no_balance_from_a_false_entry_in_its_log`
 - `a_member_gives_no_balance_after_an_illegible_entry_in_its_log`
 - `a_member_gives_no_outcome_from_a_false_entry_that_is_well_formed`, which is expected to fail
+
+## Review
+
+An independent review read the argument, and agrees. A lying leader can give one entry to two followers and another to the other
+two, so that each has a majority. Only four members can tell, and the ledger promises reads with three. Comparing hashes with the
+leader would catch an entry that faulty memory spoils on its way to one follower, but not one that it spoils later. That was not built.

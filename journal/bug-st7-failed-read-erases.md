@@ -28,3 +28,8 @@ the disk. The runbook says how.
 - `a_note_that_cannot_be_read_is_not_taken_for_missing`
 - `a_committee_loses_nothing_whichever_read_fails_as_it_starts`
 - `blocks_that_no_disk_could_read_for_a_while_come_back_without_a_restart`
+
+## Review
+
+An independent review read each place that handles a failed read, and found none that erases anything. It ran two more cases, which
+are [ST18](bug-st18-scrub-exits-on-a-failed-read.md) and [ST19](bug-st19-damaged-record-taken-back.md).

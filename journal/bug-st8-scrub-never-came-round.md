@@ -27,3 +27,8 @@ writes once in each pass. A damaged log costs a restart.
 - `damage_to_any_block_is_mended_within_the_time_that_is_set`
 - `damage_to_a_quiet_members_log_or_checkpoint_is_mended_within_the_time_that_is_set`
 - `a_scrub_finds_no_damage_in_a_log_that_has_none_since_its_start`
+
+## Review
+
+An independent review read the scrub beside the cutting of the log, which cannot run at the same time, and beside pruning. It ran
+the check of the log on a disk that fails reads, which stopped the node. That is [ST18](bug-st18-scrub-exits-on-a-failed-read.md).

@@ -25,3 +25,7 @@ Each pruning writes and syncs one small file.
 
 - `a_member_that_loses_its_index_still_knows_how_far_it_has_pruned`
 - `pruning_makes_room`, for TO1
+
+## Review
+
+An independent review read the order of the note, the index and the removals, and found no fault.
