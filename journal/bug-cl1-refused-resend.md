@@ -21,3 +21,7 @@ A first attempt with `--nonce` cannot be told from a resend, so its refusal is e
 ## Tests
 
 `a_resend_that_is_refused_does_not_say_that_the_payment_will_never_be_made`
+
+## Review
+
+An independent review read the fix, and found nothing.

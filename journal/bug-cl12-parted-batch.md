@@ -27,3 +27,7 @@ A new state in the protobuf and OpenAPI schemas. It carries no reason: sending t
 - `the_rest_of_a_batch_is_refused_only_if_no_attempt_was_lost`
 - `test_a_batch_that_is_half_paid_is_neither_unknown_nor_refused`
 - `test_one_order_of_a_batch_is_refused_only_if_every_attempt_says_so`
+
+## Review
+
+An independent review read the Rust client's half, and saw the queue's test fail once a lost stream no longer counted as a lost attempt.

@@ -23,3 +23,7 @@ One more read a second for each payer that is busy. `--stdin` sends nothing whil
 ## Tests
 
 `a_new_payment_is_made_though_the_nonce_that_a_wallet_or_a_stream_had_in_mind_is_pruned`
+
+## Review
+
+An independent review read the fix and ran its tests again. It found nothing.

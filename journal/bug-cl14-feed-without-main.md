@@ -19,3 +19,7 @@ Asking a shard that is prepared and not admitted now waits for the timeout.
 ## Tests
 
 `the_feed_of_an_added_shard_can_be_saved_when_the_main_shard_is_lost`
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `a_node_that_runs_is_not_relocated_to_where_something_else_listens`
+
+## Review
+
+An independent review read the fix, and found nothing.

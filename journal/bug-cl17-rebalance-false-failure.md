@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `a_rebalance_ends_though_another_bucket_moves_after_its_last_survey`
+
+## Review
+
+An independent review read the fix, and found nothing.

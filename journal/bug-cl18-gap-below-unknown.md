@@ -19,3 +19,7 @@ A payment that is made just then may lose its nonce to the cancellation. It ends
 ## Tests
 
 `a_wallet_can_settle_an_unknown_payment_behind_one_that_was_refused`
+
+## Review
+
+An independent review read the fix, and found nothing.

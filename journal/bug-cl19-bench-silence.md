@@ -19,3 +19,7 @@ A shard that is offered nothing at first shows that time as a gap, as it does la
 ## Tests
 
 `a_shard_that_never_answers_has_the_longest_silence`
+
+## Review
+
+An independent review read the fix, and found nothing.

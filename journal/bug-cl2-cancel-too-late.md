@@ -22,3 +22,7 @@ A script that expects 4 from a late cancellation must expect 8.
 
 - `a_cancellation_that_came_too_late_is_told_from_one_that_was_not_heard`
 - `test_a_cancellation_that_is_refused_leaves_the_payment_unknown`
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -24,3 +24,7 @@ A cancelled order must be billed again under a new name.
 - `test_the_same_command_charges_once_from_whichever_folder`
 - `test_an_order_that_could_not_be_shipped_under_its_name_is_not_charged`
 - `test_an_order_whose_nonce_was_cancelled_is_never_charged`
+
+## Review
+
+An independent review ran the shop with a copy of its key, which charges again. That is open, as [CL30](bug-cl30-a-copy-of-the-shops-key.md).

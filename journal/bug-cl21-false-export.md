@@ -22,3 +22,7 @@ If all five members agreed on a gap, the audit would end with "did not pass its 
 
 - `a_member_that_shows_an_earlier_hand_over_does_not_change_an_export`
 - `a_member_that_leaves_out_a_bundle_does_not_fail_the_audit`
+
+## Review
+
+An independent review found that one member's refusal still ended a backup, which is [CL27](bug-cl27-one-member-denies.md). The test of the export now demands that it succeeds.

@@ -20,3 +20,7 @@ The claim of the departure, and that of the arrival, must name the order that wa
 
 - `evidence_is_of_the_payment_that_was_asked_for`
 - `evidence_of_an_arrival_is_of_the_money_that_left`
+
+## Review
+
+An independent review found that one member could still deny the record, which is [CL27](bug-cl27-one-member-denies.md). Both tests now demand the true evidence, where an error used to pass.

@@ -22,3 +22,8 @@ The gateway's test rig has two main members where it had one.
 
 - `an_old_height_is_not_taken_for_the_newest`
 - `an_old_roster_is_not_taken_for_the_newest`
+
+## Review
+
+An independent review found that one main member could still end the read by refusing it, which is [CL27](bug-cl27-one-member-denies.md).
+It read the change to the gateway's rig: no limit or assertion changed with it.

@@ -19,3 +19,7 @@ With `--id` it takes up to two seconds if a node is silent.
 ## Tests
 
 `no_token_is_issued_with_an_id_that_is_revoked`
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -23,3 +23,7 @@ Two reads for each payment between shards that waits for `final`, and three seco
 ## Tests
 
 `a_wait_for_finality_does_not_succeed_with_a_payment_that_is_to_be_returned`
+
+## Review
+
+An independent review ran the case of the silent shard, which is open as [CL28](bug-cl28-final-and-then-returned.md).

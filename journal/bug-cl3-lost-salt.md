@@ -26,3 +26,7 @@ One line on stderr for each payment, and one flag.
 - `a_resend_does_not_take_the_payment_of_another_caller_for_its_own`
 - `a_command_names_its_nonce_before_the_order_can_take_effect`
 - `what_a_wallet_saves_of_an_unknown_payment_tells_it_from_an_identical_one`
+
+## Review
+
+An independent review saw the wallet's test fail with the salt left out of the saved batch. Resends with and without the salt are open, as [CL29](bug-cl29-resends-with-and-without-the-salt.md).

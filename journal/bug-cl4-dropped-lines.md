@@ -23,3 +23,7 @@ None but the changed exit code.
 - `lines_that_were_never_sent_are_named_when_a_credit_is_late`
 - `a_bad_line_is_named_even_if_an_earlier_one_was_declined`
 - `json_ties_each_payment_to_its_line_and_names_the_first_that_was_not_sent`
+
+## Review
+
+An independent review read the fix and ran its tests again. It found nothing.

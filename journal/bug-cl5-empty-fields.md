@@ -21,3 +21,7 @@ With spaces, a field that is left out makes another line that is just as good. `
 ## Tests
 
 `an_empty_field_or_a_thousands_mark_does_not_shift_the_other_fields`
+
+## Review
+
+An independent review found that `1 2 1 000` paid 1, which is now refused too. It also mended a last line that is cut short, as [CL26](bug-cl26-a-last-line-cut-short.md).

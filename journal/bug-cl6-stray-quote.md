@@ -20,3 +20,7 @@ An address of several lines is refused too, even in an ignored column. Two stray
 ## Tests
 
 `a_stray_quote_does_not_hide_the_lines_after_it`
+
+## Review
+
+An independent review found that a file that is cut short was paid, and then paid again. That is [CL26](bug-cl26-a-last-line-cut-short.md).

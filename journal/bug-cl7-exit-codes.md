@@ -23,3 +23,7 @@ None. While the main shard is down, the command still waits out its timeout for 
 - `what_is_known_at_the_acknowledgement_keeps_its_exit_code_while_finality_is_late`
 - `a_payment_that_was_made_does_not_end_like_a_mistake_when_nobody_reads_stdout`
 - `paying_stops_once_nobody_reads_the_outcomes_and_says_where`
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -20,3 +20,7 @@ A main member must be within ten main blocks of its leader. In any committee, th
 
 - `a_main_member_that_is_far_behind_is_not_ready`
 - `a_main_member_whose_committee_has_just_lost_its_majority_is_not_ready`
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -19,3 +19,7 @@ Admitting several committees starts them one after another.
 ## Tests
 
 `an_admission_that_stops_half_way_leaves_no_shard_unstarted`
+
+## Review
+
+An independent review read the fix, and found nothing.

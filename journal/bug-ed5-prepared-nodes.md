@@ -23,3 +23,7 @@ None.
 
 - `a_revocation_succeeds_while_a_prepared_node_waits_to_be_admitted`
 - `a_prepared_node_refuses_a_revoked_token`, which is expected to fail
+
+## Review
+
+An independent review read the change to `revoke`, and found nothing more.

@@ -20,3 +20,7 @@ None. The kinds that must break the chain still demand that very reason.
 ## Tests
 
 `a_borrowed_segment_that_joins_up_is_no_false_alarm`
+
+## Review
+
+An independent review read the change. The forgery must still be rejected, for a reason that is true of it.

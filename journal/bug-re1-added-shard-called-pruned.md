@@ -21,3 +21,8 @@ Those rare reads fail while the main shard is down. That is an error, and no lon
 
 - `a_payout_that_an_added_shard_keeps_is_not_paid_again_after_a_move`
 - `what_an_added_shard_keeps_is_not_called_pruned`
+
+## Review
+
+An independent review saw the test of the statement fail with the fix taken out. That test follows each `Pruned` cursor, since members prune while it reads.
+Each must be further on, and the page must hold the payment, so it is stricter than one that followed a single cursor.

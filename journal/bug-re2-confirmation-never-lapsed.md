@@ -24,3 +24,7 @@ Both flags need a value. A payer whose orders are pruned all day must confirm ea
 
 - `the_same_command_again_pays_nobody_twice_though_more_has_been_pruned`
 - `a_confirmation_for_some_payers_does_not_fit_a_file_that_has_been_edited`
+
+## Review
+
+An independent review read the fix and ran its tests again. It also used the flag on a restored ledger, and found nothing.

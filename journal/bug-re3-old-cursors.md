@@ -28,3 +28,8 @@ A ledger that was never restored still takes a place with no mark, so it cannot 
 
 - `a_restored_ledger_never_takes_a_cursor_from_before_the_restore`, before and after the new shard has passed the cursor
 - `test_a_cursor_of_another_ledger_is_refused_for_good`, over HTTP
+
+## Review
+
+An independent review restored a ledger, and tried old and bare cursors with Python and with `Last-Event-ID`. All were refused. Paging across moves, `follow`, `pay --file`,
+`rebalance` and `bench` worked there. It read the console. A member that is asked directly still takes an old cursor, which is [RE9](bug-re9-cursors-at-the-node-service.md).

@@ -23,3 +23,7 @@ None.
 
 `payments_that_are_signed_again_as_the_runbook_says_are_each_paid_once` follows the rule on real processes, and fails if the page no longer gives it.
 The returned payment has no test of this kind.
+
+## Review
+
+An independent review followed the steps with a shard lost. They passed over the payments that no feed shows, which is [RE8](bug-re8-payments-in-no-feed.md).

@@ -19,3 +19,7 @@ With two full disks, a rolling restart that obeys `/readyz?safe_to_stop=true` mu
 ## Tests
 
 `a_member_that_is_called_safe_to_stop_leaves_a_shard_that_takes_orders`
+
+## Review
+
+An independent review read the fix and ran its tests again. It found nothing.

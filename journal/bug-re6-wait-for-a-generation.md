@@ -19,3 +19,7 @@ One new flag.
 ## Tests
 
 `the_old_machine_is_fenced_once_the_wait_that_replace_names_has_returned`
+
+## Review
+
+An independent review read the fix and ran its tests again. It found nothing.

@@ -19,3 +19,7 @@ A script can now get lines on stdout together with exit code 1.
 ## Tests
 
 `a_statement_that_breaks_off_and_is_taken_up_as_advised_has_every_line`
+
+## Review
+
+An independent review read the fix and ran its tests again. It found nothing.
