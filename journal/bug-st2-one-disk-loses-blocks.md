@@ -25,7 +25,7 @@ fewer than three archives advance.
 
 - `history_outlasts_one_lost_disk_after_members_have_caught_up_by_checkpoint`
 - `history_outlasts_one_lost_disk_though_two_members_seldom_write_checkpoints`
-- `no_checkpoint_is_written_before_three_archives_have_its_blocks_in_a_dozen_storms`
+- `no_checkpoint_is_written_before_three_archives_have_its_blocks_in_a_dozen_storms`, whose check is in every `kedge-lab sim` run too
 
 ## Review
 

@@ -2,7 +2,7 @@
 //!
 //! Until a member has a checkpoint past a block, its log has that block's entries. So with the
 //! check that each entry reaches three logs, this shows that a final block is always on three disks.
-//! It opens copies of the disks, which is slow, so only tests that ask for it have it.
+//! Every seed of the simulator has it. Scenarios do not, since some destroy history on purpose.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,10 @@ pub(crate) struct Archives {
 }
 
 impl World {
+    pub(crate) fn watch_archives(&mut self) {
+        self.archives = Some(Default::default());
+    }
+
     /// Notes what `node`'s archive would hold after a loss of power.
     pub(super) fn survey_archive(&mut self, node: NodeId) {
         let (Some(all), Some(committee)) = (&mut self.archives, Committee::of(node)) else {

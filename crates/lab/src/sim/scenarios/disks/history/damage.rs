@@ -150,9 +150,7 @@ fn history_outlasts_files_that_are_cut_short_deleted_or_swapped() -> Check {
 #[test]
 fn no_checkpoint_is_written_before_three_archives_have_its_blocks_in_a_dozen_storms() {
     for seed in 0..12 {
-        let mut run = Run::new(Plan::draw(seed), false);
-        run.world.archives = Some(Default::default());
-        assert_eq!(run.play().failure, None, "seed {seed}");
+        assert_eq!(Run::new(Plan::draw(seed), false).play().failure, None, "seed {seed}");
     }
 }
 
