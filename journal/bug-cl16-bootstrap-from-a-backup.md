@@ -16,7 +16,7 @@ The folder now records which committees have *not* started, in `operator/unstart
 is void in any copy. `init` and `admit` add to it, and a committee is taken off it before the word is given. Any other five empty disks need
 `--never-started`.
 
-What is left cannot be told from a first start: the original folder after a copy has started the ledger, or a snapshot of the operator's
+What is left is open. It cannot be told from a first start: the original folder after a copy has started the ledger, or a snapshot of the operator's
 whole disk, with every data folder empty.
 
 ## Cost

@@ -19,4 +19,4 @@ Disks whose every sync takes over about 7 s may still elect nobody. They [raise 
 
 ## Tests
 
-`members_whose_syncs_take_a_second_and_a_half_elect_a_leader`, and the same with five seconds. With twenty, it is expected to fail: that part is open.
+`members_whose_syncs_take_a_second_and_a_half_elect_a_leader`, and the same with five seconds. `members_whose_syncs_take_twenty_seconds_elect_a_leader` is expected to fail: that part is open.

@@ -179,11 +179,14 @@ class Rpc(Api):
         return self.write(call, node, began, outcome, reply, **about)
 
     def authorize(self, node, question):
-        """An instruction, signed for this run of this member. A member that is silent gets it bare."""
-        # The member gives its challenge in the refusal of any instruction that is not signed.
-        refusal = self.call(None, "Node/Ask", {"drain": False}, node=node)["reply"] or {}
-        if refusal.get("reason") != "unsigned":
-            return question
+        """An instruction, signed for this run of this member, which must be running."""
+
+        def challenge():
+            """The member gives it in the refusal of any instruction that is not signed."""
+            refusal = self.call(None, "Node/Ask", {"drain": False}, node=node)["reply"] or {}
+            return refusal.get("reason") == "unsigned" and refusal
+
+        refusal = until(challenge, f"{node} to ask for a signature")
 
         def signature(key, name, body):
             kind = f"kedge/{name}".encode()
@@ -207,7 +210,7 @@ class Rpc(Api):
         """Gives a member an instruction past the command's own checks, and fails if it cannot."""
         question = question if "signature" in question else self.authorize(node, question)
         entry = self.call(None, "Node/Ask", question, node=node, timeout=timeout)
-        if "signature" in question and (entry["reply"] or {}).get("reason") == "unsigned":
+        if (entry["reply"] or {}).get("reason") == "unsigned":
             raise RuntimeError(f"{node} did not take the signature on {question}")
 
     def write(self, call, node, began, outcome, reply, **about):

@@ -42,7 +42,7 @@ def parse():
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--save", action="store_true", help="write the result to docs/results/promises-COMMIT.txt")
     add("--quick", action="store_true", help="a few stories under `kedge dev`, with no namespaces")
-    add("--patience", type=int, help="multiply each limit on time by this, on a busy machine")
+    add("--patience", type=int, help="go on past a limit on time, up to this many times it")
     add("--storm", type=float, default=30, help="how many seconds that story lasts")
     add("--set", action="append", default=[], metavar="TABLE.NAME=VALUE", help="a node's setting")
     add("--dir", type=path, help="keep the record and the logs here")

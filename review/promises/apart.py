@@ -25,7 +25,9 @@ class Apart(Stage):
         reference = self.pay()
         self.kill(*members)
         self.mend(members)
-        for it in self.files(members[2], "log-*"):
+        logs = [it for it in self.files(members[2], "log-*") if reference in it.read_bytes()]
+        self.tried(len(logs), "logs had the payment to flip")
+        for it in logs:
             it.write_bytes(
                 it.read_bytes().replace(reference, bytes([reference[0] ^ 1]) + reference[1:])
             )
@@ -44,7 +46,7 @@ class Apart(Stage):
         for it in [*left[1:], left[0]]:
             self.rpc.instruct(it, {"force_start": {"seats": [int(dead[-1])]}})
             time.sleep(1.5)
-        self.command("", "switched-off", dead, "--timeout", self.limit(60))
+        self.command("", "switched-off", dead, seconds=60)
         self.start(dead)
 
     @story("D29", is_apart=True)
@@ -68,7 +70,7 @@ class Apart(Stage):
         self.copy_disks([b, c])
         lose(d)
         self.start(e)
-        self.ledger.cli("wait", e, "--timeout", self.limit(20))
+        self.cli("wait", e, seconds=20)
         lose(a)
         self.kill(*(main := self.ledger.members("main")))
         self.pay()
@@ -88,4 +90,4 @@ class Apart(Stage):
             with self.stopped(node):
                 self.damaged(node)
                 os.truncate(self.files(node, "archive-*")[1], 0)
-            self.command("", "wait", node, "--timeout", self.limit(HEALS_S))
+            self.command("", "wait", node, seconds=HEALS_S)

@@ -76,8 +76,10 @@ class Judge(Books):
                             "B3 B14", not is_early, "acknowledged in an outage", outage, fact.record
                         )
 
+    def is_pruning(self, entry):
+        return any(it["ended"] < entry["ended"] for it in self.calls["retention"])
+
     def refusals(self):
-        pruned_since = min([it["ended"] for it in self.calls["retention"]], default=inf)
         for entry in self.attempts:
             if entry["outcome"] == "answered" or not entry["reply"]:
                 continue
@@ -87,9 +89,7 @@ class Judge(Books):
             elif reason == "not_kept" and "nonce" in entry:
                 self.is_old(entry, entry)
             elif reason == "pruned":
-                self.right(
-                    "D17 B19", entry["ended"] > pruned_since, "pruned with no retention", entry
-                )
+                self.right("D17 B19", self.is_pruning(entry), "pruned with no retention", entry)
             else:
                 self.right("D50", reason in PASSING, f"a valid call was refused as {reason}", entry)
 
@@ -106,6 +106,10 @@ class Judge(Books):
         groups = defaultdict(list)
         for it in self.calls["belief"]:
             groups[it["payer"], it["reference"]].append(it)
+            # Exit 1 is an error that says nothing of the payment.
+            if it["paid"] is None and it["steps"] != ["exit 1"]:
+                what = f"{it['client']}: never learned the outcome, though nothing was pruned"
+                self.need(f"{CLIENTS[it['client']]} D2", self.is_pruning(it), what, it)
         for key, group in groups.items():
             paid = sum(it.state == "credited" for it in self.by_reference[key])
             count, client = Counter(it["paid"] for it in group), group[0]["client"]
@@ -198,7 +202,9 @@ class Judge(Books):
         )
         for order, payment in zip(orders, payments(entry)):
             fact, state = self.orders.get((order["payer"], order["nonce"])), payment["state"]
-            if state == "not_kept":
+            if state == "refused":
+                self.right("D50", False, "part of a valid batch was refused for good", entry)
+            elif state == "not_kept":
                 self.is_old(entry, order)
             elif state not in UNDECIDED:
                 is_own = fact and signed(fact.order) == signed(order)

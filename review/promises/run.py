@@ -12,6 +12,7 @@ from ..api import Api, Record
 from ..ledger import DevLedger, SeparateLedger, statuses
 from .apart import Apart
 from .cast import SHARDS
+from .judge import CLIENTS
 from .stage import APART, HEALS_S, Stuck
 from .stories import Stories
 
@@ -88,6 +89,18 @@ def start_callers(stories, part):
     return callers
 
 
+def see_each_client_pay(stories):
+    """A client that always fails misleads nobody, and must not pass for one that works."""
+    clients = set(CLIENTS) - ({"rust"} if stories.flags.no_rust else set())
+
+    def idle():
+        return [it for it in clients if not (stories.folder / f"paid-{it}").exists()]
+
+    stories.within(HEALS_S, lambda: not idle())
+    for it in idle():
+        stories.expect(CLIENTS[it], False, f"{it}: no payment was ever made")
+
+
 def tell(stories, names, is_loaded):
     over, folder = threading.Event(), stories.folder
     parts = ["load", "users"] if is_loaded else ["accounts"]
@@ -100,6 +113,9 @@ def tell(stories, names, is_loaded):
         for name in names:
             (folder / "watch").write_text("")
             stories.tell(name)
+        stories.ids = ""
+        if is_loaded:
+            see_each_client_pay(stories)
     except Stuck:
         print("   The ledger cannot be brought back, so its other stories are left out.")
     over.set()

@@ -5,14 +5,14 @@ import threading
 from ..books import place
 from .books import digest
 from .cast import SHARDS
-from .timing import at_once, within
+from .timing import at_once
 
 
 class Scribe:
     """Saves each shard's final records as they come, since the last story prunes them."""
 
-    def __init__(self, api, patience_s):
-        self.patience_s = patience_s
+    def __init__(self, api, wait_for):
+        self.wait_for = wait_for
         self.api, self.cursors, self.pen = api, dict.fromkeys(SHARDS, "0.0"), threading.Lock()
 
     def run(self, over):
@@ -58,7 +58,7 @@ class Scribe:
             reply.update(self.page(shard, cursor, node=node, timeout=12)["reply"] or {})
             return "next" in reply or reply.get("reason") == "pruned"
 
-        while place(cursor) < place(end) and within(self.patience_s, is_answered):
+        while place(cursor) < place(end) and self.wait_for(is_answered):
             if "next" not in reply:
                 start = cursor = reply["from"]
                 records = []

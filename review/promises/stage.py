@@ -10,6 +10,7 @@ import signal
 import subprocess
 import time
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import product
 
 from ..ledger import is_running, statuses
@@ -53,7 +54,7 @@ def flip(path):
 class Stage:
     def __init__(self, ledger, folder, api, flags):
         self.flags = flags
-        self.scribe = Scribe(api, self.limit(10))
+        self.scribe = Scribe(api, partial(self.within, 10))
         self.ledger, self.folder, self.api, self.record = ledger, folder, api, api.record
         self.ids, self.users = "", Users(ledger.kedge, folder, name="visitors")
         self.visitors, self.nonce, self.rpc = [], 0, Rpc(ledger.cluster_file, api.record)
@@ -63,7 +64,19 @@ class Stage:
         return seconds * self.flags.patience
 
     def within(self, seconds, attempt):
-        return within(self.limit(seconds), attempt)
+        if (result := within(seconds, attempt)) or self.flags.patience == 1:
+            return result
+        self.record.write("late", limit=seconds)
+        return within(self.limit(seconds) - seconds, attempt)
+
+    def cli(self, *words, seconds=None):
+        """Runs a command, which has that many seconds if they are given."""
+        if not seconds:
+            return self.ledger.cli(*words)
+        began, done = time.monotonic(), self.ledger.cli(*words, "--timeout", self.limit(seconds))
+        if self.flags.patience > 1 and time.monotonic() - began > seconds:
+            self.record.write("late", limit=seconds)
+        return done
 
     def tell(self, name):
         (tell, self.ids), self.name = STORIES[name], name
@@ -82,8 +95,8 @@ class Stage:
                           got=str(got)[:3000])  # fmt: skip
         return holds
 
-    def command(self, ids, *words):
-        done = self.ledger.cli(*words)
+    def command(self, ids, *words, seconds=None):
+        done = self.cli(*words, seconds=seconds)
         what = f"`kedge {words[0]}` failed"
         return self.expect(ids, not done.returncode, what, f"{words}: {done.stdout}{done.stderr}")
 
@@ -117,7 +130,7 @@ class Stage:
             log = (ledger.folder / f"logs/{node}.log").read_text(errors="replace")
             self.expect("B17", False, "a node ended by itself", f"{node}: {log[-700:]}")
             ledger.start(node)
-        done = ledger.cli("wait", "--timeout", self.limit(HEALS_S))
+        done = self.cli("wait", seconds=HEALS_S)
         got = done.returncode and done.stderr + self.report()
         is_healthy = self.expect("B17", not got, f"not healthy after {self.limit(HEALS_S)} s", got)
         self.rpc.reload()
@@ -134,7 +147,7 @@ class Stage:
                 if is_emptied and len(sick) <= 2:
                     self.empty(*sick)
                 self.start(*sick)
-            if not ledger.cli("wait", "--timeout", self.limit(20)).returncode:
+            if not self.cli("wait", seconds=20).returncode:
                 print("   mended by", "empty disks" if is_emptied else "restarts", flush=True)
                 return
         raise Stuck

@@ -199,7 +199,7 @@ class Stories(Faults):
             for victims in members[:2], members[2:4], members[4:]:
                 with self.stopped(*victims):
                     self.empty(*victims)
-                if not self.command("", "wait", *members, "--timeout", self.limit(HEALS_S)):
+                if not self.command("", "wait", *members, seconds=HEALS_S):
                     return
             self.lose_power(members)
 
@@ -276,7 +276,7 @@ class Stories(Faults):
         dead = [it[0] for it in lines]
         with self.outage(*COMMITTEES):
             self.start_roll_calls(*(it for it in nodes if it not in dead))
-        self.command("", "switched-off", *dead, "--timeout", self.limit(60))
+        self.command("", "switched-off", *dead, seconds=60)
         self.goes_on()
         self.start(*dead)
 
@@ -301,9 +301,7 @@ class Stories(Faults):
             said = self.report()
             self.expect("D34", said.count(TOO_MANY) >= 2, "status did not say why", said)
         for members in lines:
-            self.command(
-                "", "last-resort", "start", members[2], CONSENT, "--timeout", self.limit(60)
-            )
+            self.command("", "last-resort", "start", members[2], CONSENT, seconds=60)
         self.goes_on()
         self.start(*dead)
 
@@ -325,7 +323,7 @@ class Stories(Faults):
         self.empty(gone)
         self.start_roll_calls(*restarted)
         self.refused("", "no leader", *words, gone, "--old-machine-is-off")
-        self.command("D29", "switched-off", gone, "--timeout", self.limit(60))
+        self.command("D29", "switched-off", gone, seconds=60)
         self.goes_on()
         self.command("", *words, gone, "--old-machine-is-off")
         shutil.rmtree(ledger.folder / "machines" / ledger.hosts[gone])
@@ -348,7 +346,7 @@ class Stories(Faults):
             for it in members:
                 self.ledger.stop(it, number=signal.SIGTERM)
                 self.start(it)
-                self.command("", "wait", it, "--timeout", self.limit(HEALS_S))
+                self.command("", "wait", it, seconds=HEALS_S)
 
         (payer := threading.Thread(target=pay, daemon=True)).start()
         self.everywhere(restart)
@@ -429,7 +427,7 @@ class Stories(Faults):
             members = self.ledger.members(committee)
             while time.monotonic() < end:
                 random.choice([*faults, self.delete_from_two])(self.line_up(committee))
-                if self.ledger.cli("wait", *members, "--timeout", self.limit(20)).returncode:
+                if self.cli("wait", *members, seconds=20).returncode:
                     return
                 for it in members:
                     self.ask_for_the_past(it)

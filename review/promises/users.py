@@ -62,6 +62,8 @@ class Users:
     def believe(self, client, payer, reference, paid, steps, said=""):
         self.record.write("belief", client=client, payer=payer, reference=reference, paid=paid,
                           steps=steps, said=said[-1500:])  # fmt: skip
+        if paid:
+            (self.folder / f"paid-{client}").touch()
 
     # The command line.
 
@@ -191,7 +193,7 @@ class Users:
                 run.kill()
                 run.wait()
             while (done := subprocess.run(command, text=True, capture_output=True)).returncode:
-                if re.search("--after-(pruning|restore)", done.stderr):
+                if "--after-pruning" in done.stderr:
                     break
                 time.sleep(0.3)
             for it in references:

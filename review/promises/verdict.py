@@ -76,6 +76,9 @@ def pronounce(flags):
         for it in calls["flaw"][:2]:
             print(f"THE DRIVER FAILED, {len(calls['flaw'])} times:", it["text"])
         is_fit &= bool(calls["closed"]) and not calls["flaw"]
+        if late := Counter(f"{it['limit']} s in {judge.story(it)['name']}" for it in calls["late"]):
+            print("OVER THE LIMIT, so no promise about time is shown:", dict(late))
+            is_fit &= flags.quick
         if folder.name in APART:
             print("on a ledger of its own:", folder.name)
         else:
