@@ -7,7 +7,7 @@ A storm of requests has taken a member to 616 MB, where the budget is about 400 
 
 ## Cause
 
-The first is a matter of speed, and was not examined. For the second, the budget leaves out what [the gateway's limits](../docs/limits.md#the-gateway) let callers pile up.
+A block whose prover dies is proved again from its start ([journal 040](040-the-record.md#a-followers-death)). For the second, the budget leaves out what [the gateway's limits](../docs/limits.md#the-gateway) let callers pile up.
 Which of those held the memory was not measured.
 
 ## What was tried
@@ -21,4 +21,5 @@ Payments are slower than the target for a moment after a follower dies. A machin
 
 ## Tests
 
-There is no test that is expected to fail. Both are measurements that need quiet cores, and CI has two busy ones. The drill reports its own misses.
+`a_followers_death_leaves_credits_within_a_tenth_of_calm` plays the first in the simulator, and is expected to fail: credit p99 is 2,045 ms, against 1,587 when calm.
+The storm has no such test, since it is a measurement that needs quiet cores, and CI has two busy ones.

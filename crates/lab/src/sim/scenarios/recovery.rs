@@ -332,6 +332,25 @@ fn followers_that_die_in_silence_one_after_another_hardly_delay_credits() -> Che
     Ok(())
 }
 
+/// The target of `follower-death`. It is missed, since a lost proof is begun again from its start.
+#[test]
+#[should_panic(expected = "a follower's death held up credits")]
+fn a_followers_death_leaves_credits_within_a_tenth_of_calm() {
+    let waits_without = |nth: usize| {
+        let mut traffic = Traffic::new(1, |_| ())?;
+        let (calm, start) = (traffic.measure()?, traffic.now());
+        traffic.go_on(seconds(2))?;
+        let follower = traffic.run.leader_and_followers(committee(0))?.1[nth];
+        traffic.run.world.stop(follower, Stop::Crash)?;
+        traffic.go_on(seconds(13))?;
+        Check::Ok([calm.p99, traffic.waits_since(start)?.p99])
+    };
+    // Each follower proves half of the time, so one of the four is late in its proof.
+    let all = [0, 1, 2, 3].map(|nth| waits_without(nth).expect("the ledger goes on"));
+    let is_met = all.iter().all(|&[calm, later]| later <= calm * 110 / 100);
+    assert!(is_met, "a follower's death held up credits: {all:?}");
+}
+
 #[test]
 fn whole_proofs_have_backups_only_for_a_minute_after_a_prover_is_lost() -> Check {
     let mut traffic = Traffic::new(1, |_| ())?;
