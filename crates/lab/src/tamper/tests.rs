@@ -28,8 +28,18 @@ fn no_tampered_block_is_accepted_and_no_honest_one_rejected() {
 #[test]
 fn a_borrowed_segment_that_joins_up_is_no_false_alarm() {
     let options = Options { cases: 2000, seed: 1_799_139_971, threads: NonZeroUsize::new(2) };
-    let report = run(&options, &ProgressBar::hidden());
-    assert!(report.passed(), "{report}");
+    let mut report = run(&options, &ProgressBar::hidden());
+
+    // A change to the forger makes a seed draw other cases. This one is rare, so the search for it
+    // begins at the batch where it was last found.
+    let name = "segments/of another block";
+    let kinds = Vec::from_iter(kind::all().into_iter().filter(|kind| kind.name == name));
+    let has_joined_up = (194..4000).any(|number| {
+        let mut batch = Batch::new(options.seed, number, &mut report);
+        (0..20).for_each(|case| batch.run_case(&kinds, case));
+        report.outcomes[name].reasons.contains_key("Mismatch(Inputs)")
+    });
+    assert!(has_joined_up && report.passed(), "{report}");
 }
 
 #[test]
