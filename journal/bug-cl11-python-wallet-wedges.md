@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `test_a_wallet_goes_on_after_an_unknown_payment_that_no_node_will_ever_take`
+
+## Review
+
+An independent review read the fix, and found nothing.
