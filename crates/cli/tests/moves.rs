@@ -163,6 +163,33 @@ fn an_opening_that_finds_its_bucket_between_shards_is_refused_as_moving() {
     assert_eq!(refusal, Refusal::Moving);
 }
 
+/// The copy takes two parcels, and the destination has no room even for the first.
+#[test]
+fn a_move_whose_copy_does_not_fit_names_the_limit_and_freezes_nothing() {
+    let limits = ["--set", "limits.uncopied_accounts=1", "--set", "limits.staged_accounts=128"];
+    let (dev, runtime) = (Dev::start(&limits), Runtime::new().unwrap());
+    let _inside = runtime.enter();
+    let (client, operator) = (newcomer(&dev), dev.cluster().operator.unwrap());
+    let owner = operator.public();
+    let far =
+        Vec::from_iter((1..=5000).map(|it| Opening { account: account(2 + (it << 19)), owner }));
+    for openings in far.chunks(2500) {
+        runtime.block_on(client.open_accounts(&operator, openings)).unwrap();
+    }
+    succeed(&mut dev.command_line("pay 2 4 5 --wait final"));
+
+    // On a busy machine so short a timeout can end the command before it has given its order.
+    let mut order = common::kedge(["move", "2", "--to", "1", "--timeout", "3", "--cluster"]);
+    order.arg(dev.cluster_file());
+    eventually("the command names the limit", || {
+        let output = order.stderr(Stdio::piped()).output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8_lossy(&output.stderr).contains("limits.staged_accounts").then_some(())
+    });
+    assert_eq!(runtime.block_on(client.recent_map()).home(account(2).bucket()).shard, shard(0));
+    succeed(&mut dev.command_line("pay 2 1 5"));
+}
+
 #[test]
 fn no_payment_fails_while_buckets_move_and_a_rebalance_goes_on_where_it_was_stopped() {
     let dev = Dev::start(&[]);
