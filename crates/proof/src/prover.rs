@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Checked, Enrolment, Format, Genesis, Header, Piece, Quorum, ThisThread, Threads, at_most,
-    check_pieces, encoded_length, formats,
+    Checked, Enrolment, Format, Genesis, Header, Piece, Quorum, ThisThread, Threads, check_pieces,
+    encoded_length, formats,
 };
 
-use crate::{MAX_SEGMENTS, Segment};
+use crate::{Segment, segment::read_segments};
 
 /// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
 pub trait Cpu: Threads {
@@ -40,7 +40,7 @@ pub struct Proof {
     pub enrolment: Option<Enrolment>,
     /// Show that the block is valid. They are sent side by side, since joining real proofs into one
     /// would take longer than proving the block whole.
-    #[borsh(deserialize_with = "at_most::<MAX_SEGMENTS, _>")]
+    #[borsh(deserialize_with = "read_segments")]
     pub segments: Vec<Segment>,
 }
 
