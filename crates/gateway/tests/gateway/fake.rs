@@ -256,6 +256,7 @@ impl World {
                 results: signed.body.0.iter().map(opened).collect(),
                 height: shard.state.summary().height,
             },
+            Input::Move(_) => Reply::Done,
             _ => unreachable!("these tests submit nothing else"),
         })
     }
