@@ -22,3 +22,7 @@ Nothing.
 ## Tests
 
 `credits_resume_after_a_failed_transfer_and_a_spell_of_lost_answers`.
+
+## Review
+
+An independent review read the fix, and found no fault. It looked for a way to skip a receipt: the inbox moves only to the count that is applied.

@@ -22,3 +22,7 @@ channel that fills `limits.channel_receipts` in that time is still busy now and 
 ## Tests
 
 `a_source_whose_receipts_are_all_credited_does_not_decline_for_ever_over_a_lost_link`.
+
+## Review
+
+An independent review read the fix, and found no fault. The leader checks the evidence itself, and a colleague's pull is not passed on again.

@@ -21,3 +21,7 @@ The deputy may give a proof out again.
 ## Tests
 
 `a_deputy_outlives_a_rise_in_the_cost_of_proofs`.
+
+## Review
+
+An independent review read the fix, and found no fault. Everything else that holds a cost is renewed in the same call.

@@ -19,4 +19,8 @@ One more field in the protocol. Such a write takes 1.5 s. Amendments, which go t
 
 ## Tests
 
-`a_client_that_cannot_reach_the_leader_opens_an_account_through_a_follower`. Moves share its code.
+`a_client_that_cannot_reach_the_leader_opens_an_account_through_a_follower`.
+
+## Review
+
+An independent review read the relay, and added `a_client_that_cannot_reach_the_leader_moves_a_bucket_through_a_follower`, which passed.

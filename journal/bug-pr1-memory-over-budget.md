@@ -26,5 +26,6 @@ Give each member a fifth more memory than its budget.
 
 ## Tests
 
-`the_budget_covers_what_members_held_under_proofs_of_four_seconds` is expected to fail. It holds the budget against the recorded run, and
-starts no member, since a member takes many minutes to grow so far.
+`the_budget_covers_what_members_held_under_proofs_of_four_seconds` is expected to fail. **It is a reminder, and measures nothing.** It compares
+the budget's formula with the figure in the recorded run, and starts no member, since a member takes many minutes to grow so far. So it would
+not notice members that took more, or less. Only `kedge-lab scenario dear-proofs`, or a new record, shows that.

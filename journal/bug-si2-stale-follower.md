@@ -22,3 +22,7 @@ While a leader is avoided and its channel is idle, a dead follower can delay a c
 
 `credits_get_round_a_stale_follower_when_the_leaders_miss_each_other` and
 `credits_get_round_a_stale_follower_when_their_leader_has_a_fast_clock`.
+
+## Review
+
+An independent review read the fix, and found no fault. The next follower is never the avoided leader, and all four come round.

@@ -21,3 +21,7 @@ A round of pings for each such timeout. A leader that has lost a link to one mem
 ## Tests
 
 `a_bucket_arrives_though_its_source_does_not_hear_the_leader_that_fetches_it`.
+
+## Review
+
+An independent review read the fix, and found no fault. The doubt only starts a round of pings. In a run with every link to the source cut for 15 s at a time, the lead stayed where it was.

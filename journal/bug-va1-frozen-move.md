@@ -28,3 +28,9 @@ new leader begins again from the setting.
 `a_bucket_that_grows_in_the_block_before_its_move_is_not_frozen`, `a_bucket_that_grows_while_it_is_copied_is_not_frozen` and
 `a_false_word_that_a_copy_has_arrived_freezes_no_bucket`. The second one's copy is now dropped as too large, so
 `a_bucket_that_outgrows_the_limit_after_its_copy_was_taken_arrives` has one that fits.
+
+## Review
+
+An independent review ran the first case on real processes. Its copy is dropped and nothing is frozen, but the command did not say why:
+[VA28](bug-va28-a-move-that-cannot-go.md). With the destination's limit raised, the bucket moved. Two slow moves could still freeze each other:
+[VA26](bug-va26-two-slow-moves.md).

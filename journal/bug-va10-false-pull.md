@@ -20,3 +20,7 @@ Nothing. A liar that repeats the lie still lifts the limit while it does, and it
 ## Tests
 
 `one_false_pull_does_not_lift_the_limit_of_a_channel`.
+
+## Review
+
+An independent review read the fix, and found no fault. The cap is the outbox's end, which no message can raise.

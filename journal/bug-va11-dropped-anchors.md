@@ -26,3 +26,7 @@ measured.
 
 `a_checkpoint_cannot_make_a_member_forget_an_anchor_that_a_shard_may_lack` and
 `a_checkpoint_with_anchors_of_a_shard_that_is_yet_to_be_admitted_is_refused`.
+
+## Review
+
+An independent review read the fix, and found no fault. The check is of the exact heights, so no anchor can be left out or added.

@@ -29,3 +29,13 @@ have moved had six million. The bound is four times the default setting, and a l
 
 `a_leader_cannot_stage_any_number_of_accounts`, `what_is_staged_does_not_stay_past_its_limit` and
 `a_leader_cannot_have_one_block_hand_over_more_than_can_be_staged`.
+
+## Review
+
+An independent review read the two rules for anything that could differ between members. They go by counts of pages, which a checkpoint restores as
+they were, and by no setting. On real processes, a bucket of 258,049 lone accounts was refused, and stayed in use. It found
+[VA26](bug-va26-two-slow-moves.md) and [VA28](bug-va28-a-move-that-cannot-go.md).
+
+It also looked for a way to keep buckets of any size movable. Any bound that a lying leader cannot lift must be a rule, or come with the operator's
+signature, which needs a new kind of entry. Numbers in sequence or at random reach this bound only past a billion accounts, so it was kept, and is
+recorded beside [D21](../docs/promises.md).

@@ -21,3 +21,7 @@ At most one more entry in the log for each block. Credits still take no more tha
 ## Tests
 
 `a_full_bundle_gets_into_a_block_though_orders_keep_taking_their_three_quarters`.
+
+## Review
+
+An independent review read the fix, and found no fault. Moves still begin their block, ahead of those credits.

@@ -23,3 +23,7 @@ channels up.
 ## Tests
 
 `a_follower_that_names_itself_leader_and_sends_nothing_holds_up_no_channel`.
+
+## Review
+
+An independent review read the fix, and found no fault. Knocks are paced for each member, so nudges cannot multiply them.

@@ -24,3 +24,7 @@ copy from finishing, which freezes nothing.
 
 `a_liar_that_fills_the_room_for_staged_accounts_stops_no_honest_move` and
 `a_liar_that_keeps_coming_back_with_a_new_offer_stops_no_anchored_move`.
+
+## Review
+
+An independent review found that a liar's last pause could outlast it: [VA27](bug-va27-a-pause-outlasts-the-liar.md).

@@ -22,3 +22,7 @@ Nothing.
 ## Tests
 
 `a_parcel_that_comes_just_before_its_bundle_does_not_stop_the_channel_for_good`.
+
+## Review
+
+An independent review read the fix, and found no fault. A bundle that is fetched again counts once, by its sequence number.

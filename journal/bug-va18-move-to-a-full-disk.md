@@ -25,3 +25,7 @@ follower. A bucket that leaves meanwhile, or before the disk fills, waits for ro
 
 `a_bucket_is_not_frozen_at_a_shard_that_was_short_of_disk_before_the_move`, `a_bucket_moves_to_a_shard_that_pulls_from_a_follower` and
 `a_shortage_of_disk_that_is_no_longer_reported_stops_no_move`.
+
+## Review
+
+An independent review ran a move to a shard whose disks had just filled. That is open as [VA30](bug-va30-a-disk-that-has-just-filled.md).

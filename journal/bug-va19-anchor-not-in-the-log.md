@@ -23,3 +23,7 @@ the ledger up, and restore it.
 ## Tests
 
 `a_checkpoint_with_an_anchor_that_the_log_lacks_does_not_stop_its_shard`.
+
+## Review
+
+An independent review read the fix, and found no fault. The number is under the seal's hash, which is checked whenever a checkpoint is read.

@@ -26,3 +26,9 @@ The proof's format is version 3. Each multiproof is 8 bytes and a bit a hash lon
 
 `a_full_block_over_scattered_accounts_is_proved_within_the_budget_for_its_operations`, `a_list_has_only_one_encoding` and
 `any_pattern_of_empty_hashes_comes_back_as_it_went_in`.
+
+## Review
+
+An independent review read the encoding. Each list has one, a clear bit stands for the same empty hash as before and is hashed into the root like
+any other, and the marks are limited to 4 MiB and never expanded. No evidence holds a multiproof. It ran `kedge-lab tamper` with 20,000 cases, and none was
+accepted. What is left is open as [VA29](bug-va29-bystanders-in-a-witness.md).

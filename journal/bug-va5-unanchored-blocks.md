@@ -28,3 +28,7 @@ A setting above 256 has no further effect. A liar can still leave 256 blocks, wh
 
 `a_leader_cannot_leave_any_number_of_blocks_to_be_proved`, `a_leader_cannot_leave_any_number_of_blocks_by_overflowing_them` and
 `a_setting_for_more_unanchored_blocks_than_the_rules_allow_stops_nothing`.
+
+## Review
+
+An independent review read the fix, and found no fault. Both ways to close a block go by the same count, which a checkpoint carries.

@@ -17,10 +17,13 @@ decoder. No valid encoding changes.
 
 ## Cost
 
-Each input is measured once more while it is decoded. The time was not measured. Each of a proof's five segments can still be a block's
-worth.
+Each input is measured once more while it is decoded. The time was not measured.
 
 ## Tests
 
 `a_proof_of_more_than_any_block_holds_takes_little_more_than_its_length_to_refuse` and
 `an_archived_block_of_more_than_any_block_holds_takes_little_more_than_its_length_to_refuse`.
+
+## Review
+
+An independent review measured a proof of five full segments: [VA31](bug-va31-five-full-segments.md).
