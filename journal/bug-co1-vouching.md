@@ -23,3 +23,7 @@ A command, a request and the counter `vouches` are gone. A machine that speaks, 
 - `the_last_resort_beside_a_disk_with_a_flipped_bit_loses_no_payment`
 - `four_members_wait_for_the_one_that_set_their_floor_until_it_is_named`
 - The simulator's fault `switched_off` takes the place of vouching in its storms. It also names machines that are only cut off, beside old and empty disks.
+
+## Review
+
+An independent review read every path to a floor, and found none that takes a member's own log alone. The storms that drew vouching now draw `switched_off`.

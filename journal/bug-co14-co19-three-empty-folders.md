@@ -29,3 +29,9 @@ The random schedules allow that only in this case, and only once every member ha
 - `three_empty_disks_do_not_go_on_from_two_that_lag`, `three_empty_disks_that_have_the_word_do_not_overwrite_the_other_two`
 - `three_empty_disks_wait_for_the_last_resort_which_goes_on_from_the_best_log`
 - `a_wiped_member_that_restarts_while_it_refills_still_counts_as_wiped`, `members_that_have_refilled_do_not_count_as_wiped_after_a_loss_of_power`
+
+## Review
+
+An independent review found two more ways past rule 8: a log that is dropped with its checkpoints, and five wiped disks of which one knows a term
+([CO36 and CO39](bug-co36-co39-wiped-disks-that-did-not-count.md)). The schedules also counted an old disk as wiped when they allowed the last resort. They now count only
+disks on which no member was ever ready.

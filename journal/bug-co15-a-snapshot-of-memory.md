@@ -21,3 +21,8 @@ None, since nothing was changed.
 ## Tests
 
 Expected to fail: `a_machine_that_goes_back_to_a_snapshot_of_its_memory_loses_no_entry`
+
+## Review
+
+An independent review read the argument, and it stands. Only the two colleagues that hold the entry saw the machine's later messages, and the election does not need
+them. Broken connections and a jump of the clock are no proof, because a pause brings both.

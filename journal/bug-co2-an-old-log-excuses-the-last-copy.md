@@ -30,3 +30,8 @@ One byte in each message between members. The operator must name dead excused se
 - `two_old_disks_and_a_named_seat_that_was_excused_lose_no_entry`, `random_faults_break_no_promise_when_excused_seats_are_named`
 - `a_halted_committee_leaves_the_last_true_copy_alone`, `a_halted_leader_still_extends_a_log_that_only_lags`, `a_leader_that_alone_is_halted_can_hand_over`
 - `a_halted_shard_does_not_overwrite_the_last_copy_of_a_final_payment`
+
+## Review
+
+An independent review ran the random schedules that name excused seats on 30,000 fresh seeds, and lost no entry. It broke the halting: a leader that had
+not halted overwrote the last copy although its followers had ([CO38](bug-co38-a-leader-that-has-not-halted.md)).

@@ -22,3 +22,7 @@ None, since nothing was changed.
 ## Tests
 
 Expected to fail: `a_named_seat_beside_two_old_disks_loses_no_entry`
+
+## Review
+
+An independent review read the argument, and it stands. The only other choice is never to start without a machine, which would make every dead machine a case for the last resort.

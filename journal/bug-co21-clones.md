@@ -21,3 +21,8 @@ None, since nothing was changed.
 ## Tests
 
 Expected to fail: `a_cloned_machine_loses_no_entry`, `twins_can_lose_an_entry` and `twins_can_vote_twice`
+
+## Review
+
+An independent review read the argument, and it stands, with one step added. The clone is a new boot, so it must first rejoin. It can do that by a barrier
+while D leads. B acknowledges that as an empty entry like any other, and D and E see only a restart. So nobody need hear both machines, and no alarm or refusal can help.

@@ -26,3 +26,9 @@ None within the limit.
 
 - `three_old_disks_do_not_overwrite_the_other_two`, `a_member_that_has_refused_a_leaders_entries_does_not_take_its_checkpoint`
 - Expected to fail: `a_restarted_member_keeps_its_newest_committed_entry_from_a_leader_that_lacks_it`
+
+## Review
+
+An independent review read the argument, and **it stands only for the last few entries.** An entry that was known to have committed before a later write could be
+recorded as such with that write, at no further sync. That would protect every payment but the last few, and has yet to be tried. The review also found that one false
+message set off the mend of CO24 ([CO37](bug-co37-a-false-append-blocks-a-checkpoint.md)).

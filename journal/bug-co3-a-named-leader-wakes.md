@@ -23,3 +23,8 @@ Sixteen bytes in each message between members. When a member restarts, the entri
 - `a_named_leader_that_was_only_frozen_loses_no_entry_when_it_wakes`
 - `a_named_leader_does_not_commit_on_a_forgotten_acknowledgement`, `a_named_candidate_is_not_elected_on_a_forgotten_vote`
 - `random_faults_break_no_promise_when_named_machines_are_only_cut_off`
+
+## Review
+
+An independent review read rule 10 against restarts, late and lost messages, and ran 30,000 fresh seeds of the schedule with mistaken words. Nothing was lost, and
+nothing stalled. By reading: a member that shows a new epoch in every message keeps its leader from committing while it does so, which is a lie about replication.

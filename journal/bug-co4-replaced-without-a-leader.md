@@ -24,3 +24,7 @@ One more step after a power cut. A stand-in is still a twin of the old machine, 
 
 - `a_machine_that_was_replaced_without_a_leader_loses_no_entry_when_it_wakes` plays the new order of steps in the committee.
 - The command's refusal is checked by `without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names`.
+
+## Review
+
+An independent review read the committee's side, and ran the schedules in which replaced machines wake on fresh seeds. It found no fault.

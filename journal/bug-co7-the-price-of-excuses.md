@@ -24,3 +24,7 @@ The committee stops, and nothing is lost. A higher `committee.excuse_silent_ms` 
 ## Tests
 
 `four_running_members_with_sound_disks_go_on` is expected to fail.
+
+## Review
+
+A second independent review read the argument against the code, and agrees with it.

@@ -27,3 +27,7 @@ None.
 
 - `a_seating_with_generations_that_no_machine_has_does_not_end_the_committee`
 - Expected to fail: `a_false_seating_that_differs_for_each_follower_does_not_end_the_committee`
+
+## Review
+
+An independent review read the refusal, and found no honest append that it drops. In 30,000 fresh seeds of each random schedule, no honest message was taken for nonsense.

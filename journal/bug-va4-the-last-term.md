@@ -21,3 +21,7 @@ None without a liar. After a liar has driven the term up for an hour, a member w
 
 - `a_heartbeat_of_the_last_term_does_not_end_the_committee`, `a_barrier_of_the_last_term_does_not_end_the_committee`
 - `an_empty_disk_reaches_a_term_that_a_liar_has_driven_up`
+
+## Review
+
+An independent review read every message that can raise a term, and each passes through the reach. A false position in a barrier lasts only until the next floor.

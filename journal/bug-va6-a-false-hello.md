@@ -21,3 +21,7 @@ A replaced machine that reaches only one colleague does not learn why it is turn
 
 - `one_colleagues_word_does_not_retire_a_machine`
 - `a_replaced_machine_loses_its_links_to_a_colleague_and_learns_why` now has two colleagues tell it.
+
+## Review
+
+An independent review read the fence. A colleague that repeats its hello, or calls as another generation, still fills only its own seat's place in the count.

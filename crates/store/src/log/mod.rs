@@ -5,7 +5,8 @@
 //! that it cannot trust. So whatever happens to the disk, what comes back is the log **as it was
 //! after some earlier write**, which a member treats like any other old disk. Without damage, that
 //! includes every write whose [`Log::append`] returned. (If the *start* of the history is lost, so
-//! that it no longer reaches back to the checkpoint, the ballot comes back without any entries.)
+//! that it no longer reaches back to the checkpoint, the term comes back without any entries, and the
+//! [ballot](Ballot::vote) marks the disk as wiped.)
 //!
 //! The history is cut into segments, a file each. An append is one write and one sync, of blocks
 //! that the file already has, also when it starts a new segment: discarded segments are reused, and
@@ -24,7 +25,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use kedge_committee::{Durable, LogIndex, Position, Write, WriteId};
+use kedge_committee::{Ballot, Durable, LogIndex, Position, Write, WriteId};
 
 use self::format::{Header, Tip};
 use self::recovery::Replay;
@@ -63,7 +64,7 @@ impl Log {
     /// Opens the log of a member that starts from the checkpoint at `base`, and repairs it.
     ///
     /// If the log holds `base`, or starts right after it, this returns the entries that follow.
-    /// Otherwise it drops them all for good, and keeps the ballot. All that it returns is durable.
+    /// Otherwise it drops them all for good, and keeps the term. All that it returns is durable.
     pub fn open(
         disk: Arc<dyn Disk>,
         settings: &Settings,
@@ -75,8 +76,9 @@ impl Log {
         let highest = names.iter().filter_map(|name| spares::number_of(name)).max();
         let spares = Arc::new(Spares::new(disk.clone(), settings, highest.unwrap_or(0) + 1));
 
-        let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } =
-            Replay::run(&*disk, &names, base)?;
+        let replay = Replay::run(&*disk, &names, base)?;
+        let mark = replay.has_lost_its_start.then_some(Ballot { vote: None, ..replay.tip.ballot });
+        let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } = replay;
         for name in names.iter().filter(|name| segments.iter().all(|kept| kept.name != **name)) {
             disk.remove(name).about(name)?;
         }
@@ -97,9 +99,10 @@ impl Log {
         let recovery = Recovery { damage, reset: entries.is_none() };
         if recovery.reset {
             let id = WriteId::default();
-            log.append(&[Write { id, reset: Some(base), entries: Vec::new(), ballot: None }])?;
+            log.append(&[Write { id, reset: Some(base), entries: Vec::new(), ballot: mark }])?;
         }
-        let durable = Durable { ballot: tip.ballot, base, entries: entries.unwrap_or_default() };
+        let durable =
+            Durable { ballot: log.tip.ballot, base, entries: entries.unwrap_or_default() };
         Ok((log, durable, recovery))
     }
 

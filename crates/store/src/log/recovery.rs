@@ -55,6 +55,8 @@ pub(super) struct Replay {
     pub(super) tip: Tip,
     /// The entries after the base, if the log holds the base.
     pub(super) entries: Option<Vec<Entry>>,
+    /// Whether the log begins after the base. Only damage does that, to the log or to a checkpoint.
+    pub(super) has_lost_its_start: bool,
     pub(super) damage: Vec<Damage>,
 }
 
@@ -66,6 +68,7 @@ impl Replay {
             newest_bytes: Vec::new(),
             tip: Tip::default(),
             entries: (base == Position::default()).then(Vec::new),
+            has_lost_its_start: false,
             damage: Vec::new(),
         };
         // A segment that the next one follows from is whole, even if its end mark is not.
@@ -87,6 +90,7 @@ impl Replay {
             if follows != Some(true) {
                 replay.segments.clear();
                 replay.entries = (start.last == base).then(Vec::new);
+                replay.has_lost_its_start = start.last.index > base.index;
             }
             bad_end = replay.play_segment(disk, segment)?;
         }
@@ -146,10 +150,12 @@ impl Replay {
 
         if let Some(reset) = write.reset {
             self.entries = (reset == self.base).then(Vec::new);
+            self.has_lost_its_start = reset.index > self.base.index;
         }
         for entry in write.entries {
             if entry.position.index <= self.base.index {
                 self.entries = (entry.position == self.base).then(Vec::new);
+                self.has_lost_its_start = false;
             } else if let Some(entries) = &mut self.entries {
                 entries.truncate((entry.position.index.0 - self.base.index.0 - 1) as usize);
                 entries.push(entry);

@@ -80,19 +80,20 @@ fn any_base_that_was_not_discarded_gives_the_entries_after_it() {
 }
 
 #[test]
-fn a_base_that_the_log_does_not_hold_resets_it_and_keeps_the_ballot() {
-    for base in [at(2, 8), at(1, 13), at(1, 2)] {
+fn a_base_that_the_log_does_not_hold_resets_it_and_only_a_lost_start_marks_it_as_wiped() {
+    for (base, keeps_vote) in [(at(2, 8), true), (at(1, 13), true), (at(1, 2), false)] {
         let disk = four_segments();
         let mut log = open(&disk, GENESIS).0;
         log.append(&[Write { ballot: Some(ballot(3)), ..write(Vec::new()) }]).unwrap();
         log.discard_through(LogIndex(6)).unwrap();
 
         let (mut log, durable, recovery) = open(&disk, base);
-        assert_eq!(durable, Durable { ballot: ballot(3), base, entries: Vec::new() });
+        let ballot = Ballot { vote: ballot(3).vote.filter(|_| keeps_vote), ..ballot(3) };
+        assert_eq!(durable, Durable { ballot, base, entries: Vec::new() });
         assert!(recovery.reset);
         let next = entries(3, base.index.0 + 1..=base.index.0 + 1);
         log.append(&[write(next.clone())]).unwrap();
-        assert_eq!(open(&disk, base).1.entries, next);
+        assert_eq!(open(&disk, base).1, Durable { ballot, base, entries: next });
     }
 }
 

@@ -6,6 +6,8 @@ use kedge_committee::{Ballot, Durable, Entry, Position, Write};
 pub(crate) struct Disk {
     pub(crate) checkpoint: Position,
     pub(crate) ballot: Ballot,
+    /// Whether a member has ever been ready on it. Only the harness knows this.
+    pub(crate) has_joined: bool,
     log_starts_after: Position,
     entries: Vec<Entry>,
 }
@@ -38,10 +40,11 @@ impl Disk {
     }
 
     /// What a start makes of a disk whose newer checkpoints are damaged: the log no longer leads
-    /// on from this one's, so its entries are dropped, but its `ballot` is kept.
-    pub(crate) fn without_entries(&self, ballot: Ballot) -> Disk {
+    /// on from this one's, so its entries are dropped, but the ballot of the `latest` is kept.
+    /// The store would also mark it as wiped, which no promise may depend on within the limit.
+    pub(crate) fn without_entries(&self, latest: &Disk) -> Disk {
         let checkpoint = self.checkpoint;
-        Disk { checkpoint, ballot, log_starts_after: checkpoint, entries: Vec::new() }
+        Disk { checkpoint, log_starts_after: checkpoint, entries: Vec::new(), ..*latest }
     }
 
     /// Whether the committed entry at `position` is here, in the log or in the checkpoint.

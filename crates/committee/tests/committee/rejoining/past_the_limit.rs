@@ -101,6 +101,36 @@ fn a_halted_committee_leaves_the_last_true_copy_alone() {
     }
 }
 
+/// The lead has gone to the one member that no other committee has reached.
+#[test]
+fn a_leader_whose_followers_have_halted_leaves_the_last_true_copy_alone() {
+    let (mut cluster, entry) = with_the_only_copy_left_out();
+    let leader = cluster.leader().expect("it has settled");
+    for at in cluster.running().into_iter().filter(|&at| at != leader) {
+        cluster.call(at, |member, _| member.set_halted(true));
+    }
+    cluster.wait(ALL, ms(200), any);
+    cluster.restart(2);
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.status(2).last, entry);
+    assert!(cluster.status(2).is_contradicted);
+}
+
+/// Their logs are known not to be true copies, so nothing is gained by keeping their stray entries.
+#[test]
+fn members_that_have_halted_follow_a_leader_that_has_not() {
+    let mut cluster = Cluster::led_by_0(0);
+    let stray = cluster.propose(0).expect("seat 0 leads");
+    cluster.wire.clear();
+    cluster.elect(4, &[2, 3, 4], any);
+    cluster.wire.clear();
+    for &at in OLD {
+        cluster.call(at, |member, _| member.set_halted(true));
+    }
+    cluster.settle();
+    assert!(!cluster.is_committed(stray));
+}
+
 /// A colleague needs the whole log to find out that it must halt too.
 #[test]
 fn a_halted_leader_still_extends_a_log_that_only_lags() {

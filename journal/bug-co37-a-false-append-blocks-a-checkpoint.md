@@ -1,0 +1,22 @@
+# CO37. One false append kept a member from its leader's checkpoint
+
+## How it showed
+
+A follower sent a colleague one append that contradicted its log, and was switched off. When that colleague later fell behind, it refused the honest leader's
+checkpoint for the rest of the term, and raised a false alarm about three old disks. An independent review found this.
+
+## Cause
+
+The mend of [CO24](bug-co22-co24-the-last-true-copy.md) refuses the checkpoint of a leader whose entries it has refused. It remembered only the term, which anybody can name.
+
+## Fix
+
+It remembers the sender's seat too.
+
+## Cost
+
+None.
+
+## Tests
+
+`false_entries_from_a_follower_do_not_keep_a_member_from_its_leaders_checkpoint`
