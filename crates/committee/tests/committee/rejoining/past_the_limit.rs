@@ -155,6 +155,25 @@ fn a_leader_that_alone_is_halted_can_hand_over() {
     cluster.settle();
 }
 
+#[test]
+fn a_restarted_member_keeps_what_its_application_recalls_as_committed() {
+    for is_compacted in [false, true] {
+        let (mut cluster, entry) = with_the_only_copy_left_out();
+        if is_compacted {
+            // The leader's log then begins at the very index where the two differ.
+            let leader = cluster.leader().expect("it has settled");
+            let first = cluster.record.committed[entry.index.0 as usize - 1].position;
+            cluster.call(leader, |member, _| member.compact(first));
+        }
+        cluster.restart(2);
+        cluster.call(2, |member, _| member.recall_committed(entry));
+        cluster.wait(ALL, ms(3000), any);
+        assert_eq!(cluster.status(2).last, entry);
+        assert_eq!(cluster.process(2).needs_checkpoint, None);
+        assert!(cluster.status(2).is_contradicted);
+    }
+}
+
 /// No rule can mend all of this. A member's disk is the same whether or not its newest entry went on
 /// to commit, and if it did not, the member must give it up.
 #[test]
