@@ -13,7 +13,7 @@ A roll call that heard all five ended, however many of them were empty. That is 
 
 ## Fix
 
-A member says in its answers whether it is *wiped:* its disk began empty, and it has not been ready since. A call that finds a log, and three wiped seats
+A member says in its answers whether it is *wiped:* its disk began empty, and it has not been ready since. A call that finds a term, and three wiped seats
 that are not excused, does not end, and raises an alarm ([rule 8](../docs/rejoining.md#the-rules)). An empty log will not do as the sign, because a new committee has three until its first commit.
 
 The mark is the ballot's vote. Every start spends the vote, so nothing read that field. A wiped disk now leaves it empty, and any other always fills it.
@@ -22,7 +22,7 @@ The write that brings the log to its floor takes the mark off, so this needs no 
 ## Cost
 
 One byte in each answer to a roll call. A new machine that has never been ready counts as wiped, so three seats that are new or wiped at once need a true disk, or the last resort.
-The random schedules allow that only in this case, and only once every member has waited and said why.
+The random schedules allow that only in this case, and only once every member that is not ready has waited and said why.
 
 ## Tests
 
@@ -35,3 +35,4 @@ The random schedules allow that only in this case, and only once every member ha
 An independent review found two more ways past rule 8: a log that is dropped with its checkpoints, and five wiped disks of which one knows a term
 ([CO36 and CO39](bug-co36-co39-wiped-disks-that-did-not-count.md)). The schedules also counted an old disk as wiped when they allowed the last resort. They now count only
 disks on which no member was ever ready.
+Seed 108220 showed that the schedules demanded the alarm of members that were ready, and so held no roll call. They now demand it of all the others.
