@@ -117,14 +117,6 @@ impl Story {
         self.end()
     }
 
-    /// A job keeps the time that was drawn when it began. On a processor a hundred times too slow that
-    /// is up to 125 s, so the fault would outlast the calm and the audit's patience.
-    fn end_after_mending(mut self, laggard: NodeId) -> Check {
-        self.run.world.machine(laggard).processor_slowness = 1;
-        self.run.run_for(seconds(25))?;
-        self.end()
-    }
-
     fn end(mut self) -> Check {
         // No client follows the story's own receipts, so the calm would not wait for them.
         self.run.run_for(seconds(10))?;
@@ -274,7 +266,7 @@ fn a_member_that_has_the_log_and_has_not_executed_it_is_given_no_turn(mode: Mode
     story.load(seconds(12))?;
     let tally = story.load(seconds(10))?;
     assert!(tally.longest_wait < millis(1650), "{tally:?}");
-    story.end_after_mending(laggard)
+    story.end()
 }
 
 fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader(
@@ -290,7 +282,7 @@ fn a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_le
             story.run.world.stop(story.leader(), how)?;
             story.run.run_for(seconds(1))?;
             assert!(story.pay(1)?.is_some());
-            story.end_after_mending(laggard)?;
+            story.end()?;
         }
     }
     Ok(())
