@@ -55,6 +55,14 @@ impl<T> Agenda<T> {
         self.items.extract_if(.., |_, item| wanted(item)).map(|(_, item)| item).collect()
     }
 
+    /// Has every item that is `wanted` come no later than `latest`.
+    pub(super) fn bring_forward(&mut self, latest: Time, wanted: impl Fn(&T) -> bool) {
+        let late = self.items.extract_if(.., |slot, item| slot.at > latest && wanted(item));
+        for (_, item) in Vec::from_iter(late) {
+            self.add(latest, item);
+        }
+    }
+
     /// When the first item is due. With none, that is never.
     pub(super) fn next_at(&self) -> Time {
         self.items.first_key_value().map_or(Time::MAX, |(slot, _)| slot.at)
