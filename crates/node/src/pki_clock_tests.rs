@@ -64,3 +64,15 @@ fn a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away() {
     let time = Clock(judge.certificate.clone()).read(ahead);
     judge.peers.verify_client_cert(&peer.certificate.der(), &[], time).unwrap();
 }
+
+/// A known issue. To such a node, its own clock may simply be ahead.
+#[test]
+#[should_panic(expected = "it is accepted")]
+fn a_node_whose_certificate_has_expired_turns_away_a_peer_whose_certificate_has_too() {
+    let authority = authority();
+    let (judge, peer) = (issue(&authority, 30), issue(&authority, 30));
+    let later = SystemTime::UNIX_EPOCH.elapsed().unwrap() + 365 * DAY;
+    let time = Clock(judge.certificate.clone()).read(later);
+    let verdict = judge.peers.verify_client_cert(&peer.certificate.der(), &[], time);
+    assert!(verdict.is_err(), "it is accepted");
+}
