@@ -21,3 +21,7 @@ Two new alarms. A disk whose syncs take over 5 s raises them although it is only
 ## Tests
 
 `a_committee_that_commits_nothing_does_not_report_that_all_is_well`, and `a_follower_whose_log_has_hung_raises_an_alarm_though_its_committee_works`.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -20,3 +20,7 @@ Disks whose every sync takes over about 7 s may still elect nobody. They [raise 
 ## Tests
 
 `members_whose_syncs_take_a_second_and_a_half_elect_a_leader`, and the same with five seconds. `members_whose_syncs_take_twenty_seconds_elect_a_leader` is expected to fail: that part is open.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `a_member_whose_syncs_are_slow_becomes_ready_under_load`.
+
+## Review
+
+An independent review read the fix. A log that reaches the later floor also reaches the earlier, so keeping that one delays nobody.

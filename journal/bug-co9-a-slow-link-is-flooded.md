@@ -22,3 +22,7 @@ A follower gets at most about 12 MiB for each round trip. The effect on throughp
 
 `a_follower_that_is_behind_catches_up_over_a_link_that_is_faster_than_the_load`, which models the link's queue, and
 `a_link_must_have_room_for_a_window_of_appends`. `appends_are_bounded_in_size_and_in_number` pins the new window. This was not run over real sockets.
+
+## Review
+
+An independent review read the fix, and found nothing.

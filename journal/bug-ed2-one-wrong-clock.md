@@ -24,3 +24,7 @@ It does not help a clock that is past its peers' expiry and not its own.
 `a_clock_at_1970_turns_no_peer_away_and_is_named_in_an_alarm`, and
 `a_clock_that_is_past_its_own_certificate_turns_away_only_those_that_had_expired_before`.
 `a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away` is expected to fail: that part is open, since a node cannot tell it from a true expiry.
+
+## Review
+
+An independent review confirmed that two expired nodes accept each other, and lists that as [LI12](bug-li12-expired-nodes-accept-each-other.md).

@@ -20,3 +20,7 @@ A leader whose clock is past its certificate's end hands over too.
 ## Tests
 
 `a_shard_takes_payments_though_its_leaders_certificate_has_expired`, on real processes. No test covers the sparing of its proofs.
+
+## Review
+
+An independent review read the fix. If all five certificates expire together, every follower declines its proofs too, so the shard is slower until they are renewed (not run).

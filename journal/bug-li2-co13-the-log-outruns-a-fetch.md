@@ -23,9 +23,15 @@ With real processes, a million accounts and a checkpoint every 128 KiB, each of 
 
 A leader may hold that much more log, which its reported budget then counts. A follower with a hung disk makes it do so again and again.
 Each colleague that is fetching can keep one more checkpoint on the disk, unless the disk is nearly full.
-A member still has to begin again if the log grows by more than the limit during one catch-up. It then finishes once the load falls.
+A member still has to begin again if the log grows by more than the limit during one catch-up: that is [LI11](bug-li11-a-fetch-far-slower-than-the-log.md), which is open.
+A new leader has kept nothing, so a change of leader can cost one more fetch.
 
 ## Tests
 
 The two `a_zone_that_returns_under_load_catches_up_…`, `a_member_catches_up_though_checkpoints_are_made_faster_than_it_fetches_one`, and
 `a_leader_keeps_its_log_for_a_follower_that_is_behind_but_only_up_to_a_limit`.
+
+## Review
+
+An independent review slowed the fetch to the rate of the log, and moved the lead in the middle of it. The zone caught up
+(`a_zone_that_returns_under_load_catches_up_across_a_change_of_leader`). With a fetch six times slower still, it never did, which is LI11.

@@ -22,3 +22,7 @@ A link must carry one chunk in 8 s, which is about 1 Mbit/s with the default `st
 
 `a_member_catches_up_though_each_chunk_of_a_checkpoint_takes_over_half_a_second`, and `a_checkpoint_arrives_though_each_chunk_takes_more_than_half_a_second`.
 The simulator's links have no bandwidth, so no test shows a link that is congested by chunks that were asked for twice.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -21,3 +21,7 @@ A follower whose disk is that far behind gets its entries later, and may need a 
 ## Tests
 
 `a_follower_whose_disk_hangs_takes_only_so_much_of_the_log_into_memory`, and `a_follower_whose_disk_has_stalled_takes_only_so_much_and_then_catches_up`.
+
+## Review
+
+An independent review read the fix, and found nothing.

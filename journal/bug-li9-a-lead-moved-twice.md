@@ -19,3 +19,7 @@ One more transfer of the lead, during which blocks become final a little later.
 ## Tests
 
 There is no test that is expected to fail, because the second move cannot be brought about on purpose. The drill counts the moves.
+
+## Review
+
+An independent review ran `a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown` with ten sets of dice. It delays the main leader too, and the lead never moved twice.

@@ -29,3 +29,10 @@ Seats that nobody heard are still excused: see [CO7](bug-co7-the-price-of-excuse
 
 The three `three_sound_members_replace_a_leader_…`, `seats_that_only_the_leader_misses_are_not_excused_and_can_carry_on_without_it`, and
 `a_preferred_leader_that_misses_two_colleagues_makes_way_only_when_it_cannot_commit`. CI now runs 400 harsh seeds.
+
+## Review
+
+An independent review cut the links one way, in each mix of directions, and stalled the leader's log or either follower's. Every case passed
+(`three_sound_members_replace_a_leader_whose_links_to_two_of_them_go_one_way`). It read that `Found` only puts an excuse off or picks among followers that could
+lead anyway, and that `Seek` only sends a challenge which proves no twin, so neither touches what a roll call counts. It read two more costs.
+A liar can keep a dead seat from being excused, until the operator excuses it. And after a loss of all power, a committee whose leader still misses two seats waits for those links.

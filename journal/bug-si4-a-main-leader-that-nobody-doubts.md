@@ -22,3 +22,7 @@ Two members that send one header can now start a survey. That ends after a few p
 ## Tests
 
 `a_follower_doubts_its_leader_when_a_waiting_header_comes_again_with_other_signatures`. It first showed in `kedge-lab sim --harsh --seeds 146`.
+
+## Review
+
+An independent review read the fix, and found nothing.

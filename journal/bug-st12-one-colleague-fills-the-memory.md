@@ -21,3 +21,8 @@ A checkpoint or record of over 256 MiB is begun twice for each doubling, and nee
 ## Tests
 
 `a_colleague_cannot_send_a_checkpoint_without_end`, and `a_colleague_cannot_send_an_archived_block_without_end`.
+
+## Review
+
+An independent review lowered the first allowance in the simulator, until true checkpoints needed two and three doublings. Both returning members caught up under load.
+It added `an_allowance_grows_to_any_size_that_two_colleagues_need_and_never_for_one`.

@@ -21,3 +21,7 @@ A checkpoint that takes over 30 s to come is begun more than once. The attempts 
 
 `a_colleague_that_sends_its_checkpoint_without_end_is_given_up_on`. An honest source's turn runs out in
 `a_zone_that_returns_under_load_catches_up_though_forty_checkpoints_are_made_meanwhile`.
+
+## Review
+
+An independent review read the fix, and found nothing. It ran honest sources whose turns ran out, for [LI2](bug-li2-co13-the-log-outruns-a-fetch.md).
