@@ -23,3 +23,7 @@ A file from a program that writes no last line break needs one added.
 
 - `a_last_line_that_may_have_been_cut_short_is_not_paid`
 - `a_file_that_was_cut_short_and_is_then_paid_whole_pays_nobody_twice`
+
+## Review
+
+An independent review read the fix, and every page, script and check that feeds `--stdin` or `--file`. All end their last line. Lines that end in CRLF are read as before.

@@ -25,3 +25,7 @@ its refusal is reported at the timeout and not at once.
 ## Tests
 
 `one_member_cannot_deny_or_refuse_what_the_others_can_prove`
+
+## Review
+
+An independent review ran two more cases, and both failed: [CL31](bug-cl31-one-member-puts-off-a-read.md) and [CL32](bug-cl32-a-lone-refusal-is-lost.md). By reading, it found no way for the rule to give a wrong answer.

@@ -25,3 +25,5 @@ With spaces, a field that is left out makes another line that is just as good. `
 ## Review
 
 An independent review found that `1 2 1 000` paid 1, which is now refused too. It also mended a last line that is cut short, as [CL26](bug-cl26-a-last-line-cut-short.md).
+
+A second review read that change. No page or check gives a line that it now refuses.

@@ -25,3 +25,5 @@ None. The kinds that must break the chain still demand that very reason.
 
 An independent review read the change. The forgery must still be rejected, for a reason that is true of it.
 But the test passed with the fix taken out, as its seed no longer drew the case. It now also forges until a segment joins up, and fails if none does.
+
+A second review read the new test. It keeps the 2,000 cases and their seed, and the cases that it adds must pass as well.

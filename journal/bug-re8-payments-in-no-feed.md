@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `the_runbook_finds_the_payments_that_no_feed_shows_and_passes_over_those_that_came_back` follows the rule on real processes, and fails if the page no longer gives it.
+
+## Review
+
+An independent review read the steps and the test, and found no fault. The test's hold on the page is only that three phrases are there.

@@ -22,3 +22,8 @@ None. The refusal ends when the index has been built again.
 ## Tests
 
 - `a_statement_leaves_out_no_line_while_the_blocks_of_its_beginning_return`
+
+## Review
+
+An independent review read the fix and the other uses of skipped blocks. A statement reads every skipped block from its cursor on, so one that has
+returned gives its lines, and one that has not gives a refusal. The older test of one lost file keeps its cases and assertions.

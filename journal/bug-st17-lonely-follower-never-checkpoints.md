@@ -23,3 +23,9 @@ There are two new messages. Such a follower writes each checkpoint up to one int
 ## Tests
 
 - `a_follower_that_reaches_only_its_leader_goes_on_cutting_its_log`
+
+## Review
+
+An independent review read the fix, and found that it keeps [ST2](bug-st2-one-disk-loses-blocks.md)'s induction. A leader names only a checkpoint that it has itself written under
+that rule, and the follower still syncs its own archive. A leader that lies about this can leave a block on one disk, but a lie about what is synced is
+not [an assumed fault](../docs/guarantees.md).

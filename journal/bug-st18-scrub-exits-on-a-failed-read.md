@@ -23,3 +23,7 @@ With a dead sector in its log, a member reads the log every 30 seconds until tha
 ## Tests
 
 - `a_member_that_fails_to_read_its_log_back_says_so_and_goes_on`
+
+## Review
+
+An independent review read the fix. A log that is cut short still counts as damage and stops the node, and so does a failed write or sync.

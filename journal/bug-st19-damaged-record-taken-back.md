@@ -22,3 +22,7 @@ None.
 ## Tests
 
 - `a_block_that_is_damaged_once_it_can_be_read_again_stays_a_hole`
+
+## Review
+
+An independent review read the fix. The retry now treats each error as an ordinary read does, and it holds the writer's lock, so it cannot drop a record that has just been mended.

@@ -31,3 +31,5 @@ fewer than three archives advance.
 
 An independent review read the induction, and found no gap in it. It ran a follower that reaches only its leader, which never
 wrote a checkpoint. That is [ST17](bug-st17-lonely-follower-never-checkpoints.md).
+
+A second review read the check of the archives. It draws nothing from a run's dice and only adds a demand, so every seed plays as before.

@@ -13,9 +13,14 @@ use kedge_ledger::{Height, NodeId, Place, Record, ShardId};
 use kedge_service::{Refusal, Reply};
 use parking_lot::Mutex;
 
-/// The last unproved answer of each member to one question.
+/// What members have said to one question.
 #[derive(Default)]
-pub(crate) struct Hearsay(Mutex<BTreeMap<NodeId, Word>>);
+pub(crate) struct Hearsay {
+    /// The last unproved answer of each.
+    heard: Mutex<BTreeMap<NodeId, Word>>,
+    /// What was made of the last error that nobody had confirmed.
+    doubted: Mutex<Option<Error>>,
+}
 
 /// An answer, less what may differ between honest members.
 #[derive(PartialEq)]
@@ -42,12 +47,17 @@ impl Hearsay {
         Err(Error::Unreachable(format!("no second member has confirmed the answer of {member}")))
     }
 
-    /// Turns an error that would end the read into one that does not, unless another member gave it too.
+    /// Turns an error that would end or steer the read into one that does not, unless another member
+    /// gave it too.
     pub(crate) fn doubt(&self, member: NodeId, error: Error) -> Error {
         let word = match &error {
-            Error::Refused(it @ (Refusal::Elsewhere(_) | Refusal::Earlier)) => {
-                Word::Refusal(discriminant(it))
-            }
+            // These say whom to ask next, or when, so a liar could use up the caller's time.
+            Error::Refused(
+                it @ (Refusal::Elsewhere(_)
+                | Refusal::Earlier
+                | Refusal::NotLeader(_)
+                | Refusal::Overloaded { .. }),
+            ) => Word::Refusal(discriminant(it)),
             _ if error.retry_after().is_some() => return error,
             Error::Refused(it) => Word::Refusal(discriminant(it)),
             it => Word::Error(discriminant(it)),
@@ -55,11 +65,18 @@ impl Hearsay {
         if self.is_seconded(member, word) {
             return error;
         }
-        Error::Unreachable(format!("no second member has confirmed what {member} says: {error}"))
+        let doubt = format!("no second member has confirmed what {member} says: {error}");
+        self.doubted.lock().insert(Error::Unreachable(doubt)).clone()
+    }
+
+    /// The error for a read that has failed. A lone refusal tells more than that others are silent.
+    pub(crate) fn explain(&self, error: Error) -> Error {
+        let doubted = self.doubted.lock().take();
+        doubted.filter(|_| matches!(error, Error::Unreachable(_))).unwrap_or(error)
     }
 
     fn is_seconded(&self, member: NodeId, word: Word) -> bool {
-        let mut heard = self.0.lock();
+        let mut heard = self.heard.lock();
         let is_seconded = heard.iter().any(|(&other, said)| other != member && *said == word);
         heard.insert(member, word);
         is_seconded
