@@ -18,7 +18,8 @@ const FAILURE_TYPE: &str = "type.googleapis.com/kedge.v1.Failure";
 /// never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The submission may have been proposed. Only the use of its nonces settles that.
+    /// The submission may have been proposed. Only the use of its nonces settles that. Of an
+    /// instruction or an amendment, it says that it may have been carried out, or may yet be.
     #[error("the outcome is unknown; send the same orders again, or cancel them")]
     Unknown,
     /// A node turned it away.

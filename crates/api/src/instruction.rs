@@ -2,8 +2,8 @@
 //!
 //! A token is shown to every node that its holder calls, so any of them could show it to another.
 //! An instruction therefore also needs a signature, by a key that no node is ever shown. It covers
-//! the instruction, the node's name, and a challenge that the node chooses when it starts. So it is
-//! worthless at any other node, and at a later machine or process of the same name.
+//! the instruction, the node's name, and a random challenge that the node takes only once. So it is
+//! worthless at any other node, at a later machine or process of the same name, and a second time.
 
 use std::{fmt, str::FromStr};
 
@@ -13,7 +13,7 @@ use kedge_ledger::{Format, Genesis, LedgerId, NodeId, PublicKey, SecretKey, Sign
 use prost::Message;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::{Malformed, TokenError, proto};
+use crate::{Malformed, proto};
 
 const PREFIX: &str = "kedgekey_";
 
@@ -36,12 +36,12 @@ pub struct TokenKey {
     delegation: Signature,
 }
 
-/// One run of one node: all that a signature is good for.
+/// One challenge of one node: all that a signature is good for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Addressee {
     /// The node that the signer is connected to.
     pub node: NodeId,
-    /// The random number that it gave in [`TokenError::Unsigned`].
+    /// The random number that it gave in [`Unsigned`](crate::TokenError::Unsigned).
     pub challenge: u64,
 }
 
@@ -90,19 +90,18 @@ impl TokenKey {
 }
 
 impl Addressee {
-    /// Checks that a key of the tokens with this id signed `question`, and for this addressee.
-    pub fn check(
+    /// Whether a key of the tokens with this id signed `question`, and for this addressee.
+    pub fn has_signature(
         self,
         genesis: &Genesis,
         token_id: u64,
         question: &proto::Question,
-    ) -> Result<(), TokenError> {
+    ) -> bool {
         let is_sound = |Authorization { key, delegation, signature }| {
             genesis.operator.signed(genesis.id(), &Delegation { token_id, key }, delegation)
                 && key.signed(genesis.id(), &Instruction::new(self, question), signature)
         };
-        let is_signed = Authorization::decode(&question.signature).is_ok_and(is_sound);
-        is_signed.then_some(()).ok_or(TokenError::Unsigned { challenge: self.challenge })
+        Authorization::decode(&question.signature).is_ok_and(is_sound)
     }
 }
 

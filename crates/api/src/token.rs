@@ -80,7 +80,7 @@ pub enum TokenError {
     /// The operator has withdrawn it.
     #[error("the token has been revoked; ask the operator for another")]
     Revoked,
-    /// The token is good, but the instruction is not signed by its key for this run of this node.
+    /// The token is good, but the instruction is not signed by its key for an open challenge of this node.
     #[error(
         "an instruction must be signed: the cluster file needs the `operator_key`, or the \
          `token_key` that `kedge token operate --with-key` gave with its token"

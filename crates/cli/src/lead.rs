@@ -10,7 +10,10 @@ use kedge_service::Status;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::{output, target::Target};
+use crate::{
+    output,
+    target::{Target, of_instruction},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a colleague has to say whether it leads.
@@ -41,7 +44,7 @@ pub(crate) fn lead(LeadArgs { target, node }: LeadArgs) -> Result<()> {
         let status = member_status(&connection.client, node).await?;
         ensure!(!status.drained, "{node} is drained; first run `kedge drain {node} --undo`");
         loop {
-            member.take_lead().await?;
+            member.take_lead().await.map_err(of_instruction)?;
             if member.status().await?.leading {
                 break;
             }
@@ -60,7 +63,7 @@ pub(crate) fn drain(DrainArgs { target, node, undo }: DrainArgs) -> Result<()> {
     target.run(async |connection| {
         let (client, began) = (&connection.client, Instant::now());
         member_status(client, node).await?;
-        client.node(node).drain(!undo).await?;
+        client.node(node).drain(!undo).await.map_err(of_instruction)?;
         while !undo && leader_of(client, node).await.is_none_or(|leader| leader == node) {
             ensure!(
                 began.elapsed() < connection.timeout,

@@ -88,6 +88,17 @@ impl Target {
     }
 }
 
+/// Words the failure of an instruction, which has no orders to send again.
+pub(crate) fn of_instruction(error: Error) -> anyhow::Error {
+    match error {
+        Error::Unknown => anyhow!(
+            "the node gave no answer, and may have carried out the instruction or may yet; \
+             see `kedge status`"
+        ),
+        error => error.into(),
+    }
+}
+
 impl Connection {
     /// The anchored height `at`, or the newest.
     pub(crate) async fn cut(&self, at: Option<MainHeight>) -> Result<Cut> {

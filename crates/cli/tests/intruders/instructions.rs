@@ -47,11 +47,14 @@ fn is_unsigned(refusal: Option<Error>) -> bool {
 #[test]
 fn no_node_can_instruct_another_with_anything_that_it_is_shown() {
     let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
-    let thief = Impostor::demanding(challenge_of(&dev, VICTIM));
+    let thief = Impostor::default();
+    thief.demand(challenge_of(&dev, VICTIM));
     let _running = ["verifier-5", "shard-0-4"].map(|node| thief.take_over(&dev, node));
     for line in ["status", "proof-cost 5", "revoke 99"] {
         dev.kedge(&Vec::from_iter(line.split(' ').chain(["--timeout", "1"]))).output().unwrap();
     }
+    // The victim has carried out an instruction since, and so has a new challenge.
+    thief.demand(challenge_of(&dev, VICTIM));
     let drain = async {
         Client::connect(&dev.cluster())
             .unwrap()
@@ -83,10 +86,20 @@ fn a_signature_is_good_for_one_instruction_and_token_at_one_run_of_one_node() {
     assert_eq!(ask(&dev, VICTIM, &token, drain.clone()), None);
     assert!(status(&dev, VICTIM).unwrap().drained);
 
+    let drain = sign(&dev, 7, VICTIM, &Request::Drain(true));
     dev.node(VICTIM).kill();
     let _again = dev.node(VICTIM).restart();
     challenge_of(&dev, VICTIM);
     assert!(is_unsigned(ask(&dev, VICTIM, &token, drain)));
+}
+
+#[test]
+fn an_instruction_that_was_recorded_cannot_be_sent_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (token, drain) = (issue(&dev, "operate", 7), sign(&dev, 7, VICTIM, &Request::Drain(true)));
+    assert_eq!(ask(&dev, VICTIM, &token, drain.clone()), None);
+    succeed(&mut dev.command_line(&format!("drain {VICTIM} --undo")));
+    assert!(is_unsigned(ask(&dev, VICTIM, &token, drain)), "it has drained {VICTIM} again");
 }
 
 #[test]

@@ -45,7 +45,7 @@ use crate::{
 };
 
 /// The largest body that is read. The largest submission takes three quarters of it.
-const MAX_BODY_BYTES: usize = 1 << 20;
+pub(crate) const MAX_BODY_BYTES: usize = 1 << 20;
 /// A byte of JSON is paid for as this many bytes of gRPC.
 const JSON_COST: usize = 3;
 

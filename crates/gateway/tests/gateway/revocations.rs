@@ -2,7 +2,8 @@
 
 use kedge_api::proto::{self, ledger_client::LedgerClient};
 use kedge_client::*;
-use kedge_ledger::testing::*;
+use kedge_gateway::Call;
+use kedge_ledger::{testing::*, *};
 use kedge_service::Request;
 use tokio::time::timeout;
 
@@ -18,7 +19,24 @@ async fn an_instruction_that_a_node_had_taken_before_the_revocation_is_not_calle
     rig.revoke(member(0, 0));
     rig.world().relent();
     let drained = drain.await.unwrap();
-    assert!(!matches!(drained, Err(Error::Token(_))), "{drained:?}");
+    assert!(matches!(drained, Ok(()) | Err(Error::Unknown)), "{drained:?}");
+}
+
+/// So it goes when a token is used to revoke itself.
+#[tokio::test]
+async fn an_amendment_that_a_node_had_taken_before_the_revocation_is_not_called_refused() {
+    let rig = Rig::new();
+    let members = [3, 4].map(|seat| NodeId::Main(Seat::ALL[seat]));
+    members.into_iter().for_each(|node| rig.set_mood(node, Mood::Hoards));
+    let edition = rig.client.known_roster().edition().next();
+    let amendment = Amendment { edition, clause: Clause::Revocation(1) };
+    let signed = rig.ledger.sign(amendment, &rig.ledger.keys.operator());
+    let client = rig.client.clone();
+    let amend = tokio::spawn(async move { client.amend(&signed).await.map(drop) });
+    let is_amendment = |(_, call): &(_, Call)| matches!(call.request, Request::Amend(_));
+    rig.until(|world| world.hoard.iter().any(is_amendment)).await;
+    members.into_iter().for_each(|node| rig.revoke(node));
+    assert_eq!(amend.await.unwrap(), Err(Error::Unknown));
 }
 
 #[tokio::test]

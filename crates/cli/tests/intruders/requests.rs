@@ -1,0 +1,146 @@
+//! Requests that are made to cost a node more memory than they are charged for.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+};
+
+use futures_util::stream;
+use kedge_api::{MAX_REQUEST_BYTES, proto};
+use kedge_service::Request;
+use tokio::sync::oneshot;
+
+use crate::{wire::*, *};
+
+const NODE: &str = "shard-0-0";
+const ASK: &str = "/kedge.v1.Node/Ask";
+const EXCHANGE: &str = "/kedge.v1.Node/Exchange";
+/// The pages of one set of limits.
+const PAGES_MIB: u64 = 256;
+/// The most that the memory budget allows a whole member at the target.
+const BUDGET_MIB: u64 = 400;
+
+#[test]
+fn announcing_a_long_request_takes_no_memory_for_it() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (token, request) = (issue(&dev, "read", 7), framed(&vec![0; MAX_REQUEST_BYTES]));
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        let hold = |_| {
+            let mut wire = Wire::to(&dev, NODE);
+            for _ in 0..1000 {
+                let call = wire.open(ASK, Some(&token));
+                wire.send(call, &request[..300]);
+            }
+            assert!(wire.settle());
+            wire
+        };
+        Vec::from_iter((0..3).map(hold))
+    });
+}
+
+/// An empty order is two bytes on the wire, and far more once it is decoded.
+#[test]
+fn requests_that_are_never_ended_are_not_held_decoded() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (token, mut wire) = (issue(&dev, "read", 7), Wire::to(&dev, NODE));
+    let request = framed(&bytes(1, &bytes(1, &[]).repeat(250_000)));
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        for _ in 0..60 {
+            let call = wire.open("/kedge.v1.Node/Submit", Some(&token));
+            assert!(wire.send(call, &request));
+        }
+        assert!(wire.settle());
+    });
+}
+
+#[test]
+fn a_body_that_comes_byte_by_byte_keeps_none_of_its_connections_buffers() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unsent_ms=600000"]);
+    let (token, mut wire) = (issue(&dev, "read", 7), Wire::to(&dev, NODE));
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        let call = wire.open("/v1/payments", Some(&token));
+        // The node is free to hang up.
+        let _ = (0..30_000).all(|_| wire.send_padded(call, b" ")) && wire.settle();
+    });
+}
+
+/// The pace is at its slowest, and the small questions in front take seconds of it.
+#[test]
+fn a_long_question_is_charged_for_as_long_as_it_waits() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.read_percent=1"]);
+    let (token, status) = (issue(&dev, "read", 7), bytes(13, &[]));
+    let hold = |_| {
+        let mut wire = Wire::to(&dev, NODE);
+        for _ in 0..1000 {
+            let call = wire.open(ASK, Some(&token));
+            wire.finish(call, &status);
+        }
+        wire
+    };
+    let _ahead = Vec::from_iter((0..8).map(hold));
+    let (mut wire, long) = (Wire::to(&dev, NODE), bytes(100, &vec![0; MAX_REQUEST_BYTES - 16]));
+    let question = framed(&[status.clone(), long].concat());
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        for _ in 0..1000 {
+            let call = wire.open(ASK, Some(&token));
+            if wire.send(call, &question) {
+                wire.end(call);
+            }
+        }
+    });
+}
+
+#[test]
+fn calls_that_were_let_in_are_told_the_truth_when_their_token_has_no_page_left() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unsent_ms=600000"]);
+    let (token, runtime) = (issue(&dev, "read", 7), Runtime::new().unwrap());
+    let pages = || gauge(&dev, NODE, "gateway.pages.readers");
+    let (question, later) = oneshot::channel::<proto::Question>();
+    let request = showing(&token, stream::once(async { later.await.unwrap() }));
+    let mut node = tonic::client::Grpc::new(runtime.block_on(async { channel(&dev, NODE) }));
+    let small = runtime.spawn(async move {
+        node.ready().await.unwrap();
+        let codec = tonic_prost::ProstCodec::<_, proto::Reply>::default();
+        node.client_streaming(request, ASK.parse().unwrap(), codec).await.map(drop)
+    });
+    let mut http = TcpStream::connect(&dev.cluster().nodes[&NODE.parse().unwrap()]).unwrap();
+    let head = format!("authorization: Bearer {token}\r\ncontent-length: 100000");
+    write!(http, "POST /v1/payments HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    assert!(soon(|| pages() == 2));
+
+    let hold = |_| {
+        let mut wire = Wire::to(&dev, NODE);
+        (0..1000).for_each(|_| _ = wire.open(ASK, Some(&token)));
+        wire
+    };
+    let _held = Vec::from_iter((0..13).map(hold));
+    assert!(soon(|| pages() == 12_288), "it holds {} pages", pages());
+
+    question.send((&Request::Status).try_into().unwrap()).unwrap();
+    runtime.block_on(small).unwrap().expect("a small reply needs no further page");
+    // That call's page is free again, so this takes two.
+    let _ = http.write_all(&[b' '; 40_000]);
+    let line = BufReader::new(http).lines().next().unwrap().unwrap();
+    assert_eq!(line, "HTTP/1.1 429 Too Many Requests");
+}
+
+/// A node does not read a stream whose answers are not taken, so its frames stay in the buffers
+/// that they came in.
+#[test]
+#[should_panic(expected = "and may grow by 400")]
+fn the_streams_of_one_token_hold_less_than_a_members_budget() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unread_ms=600000"]);
+    let token = issue(&dev, "pay", 7);
+    let refused = framed(&bytes(1, &[]).repeat(4096));
+    assert_grows_by_less(&dev, NODE, BUDGET_MIB, || {
+        let hold = |_| {
+            let mut wire = Wire::to(&dev, NODE);
+            let call = wire.open(EXCHANGE, Some(&token));
+            (0..20).for_each(|_| _ = wire.send(call, &refused));
+            let filler = framed(&bytes(15, &[0; 256]));
+            let _ = (0..3000).all(|_| wire.send_padded(call, &filler));
+            wire
+        };
+        Vec::from_iter((0..24).map(hold))
+    });
+}
