@@ -57,7 +57,7 @@ fn requests_that_are_never_ended_are_not_held_decoded() {
 fn a_body_that_comes_byte_by_byte_keeps_none_of_its_connections_buffers() {
     let dev = Dev::start(&["--shards", "1", "--set", "gateway.unsent_ms=600000"]);
     let (token, mut wire) = (issue(&dev, "read", 7), Wire::to(&dev, NODE));
-    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+    assert_grows_by_less(&dev, NODE, 64, || {
         let call = wire.open("/v1/payments", Some(&token));
         // The node is free to hang up.
         let _ = (0..30_000).all(|_| wire.send_padded(call, b" ")) && wire.settle();
