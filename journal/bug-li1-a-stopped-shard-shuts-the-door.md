@@ -28,3 +28,10 @@ By arithmetic, a token that holds its whole share can be short of room when othe
 - `payments_to_a_stopped_shard_are_answered_at_once_before_they_hold_every_connection`
 - `payments_to_a_stopped_shard_do_not_keep_the_whole_of_their_connection`
 - The others in the gateway's `stopped.rs`
+
+## Review
+
+An independent review ran honest load with one token at one door of two healthy shards. None was turned away or answered early among 500 readers, 2,000 payers over HTTP/1.1, or
+4,000 over gRPC. With 2,600 payers over HTTP/1.1, all waiting for credits, 921 of 7,800 payments were refused for 20 ms, and 61 were answered as in flight. Before the fix all were credited, so that is a cost.
+`kedge bench` had every payment admitted with `peak` and `hot-merchant` at 5,000 a second, and `bulk` at 20,000. The machine was too busy for higher rates.
+The review read that a payment which is answered early is never called refused.

@@ -25,3 +25,8 @@ One reflection call can ask at most 128 questions. By arithmetic, strangers with
 - `half_sent_health_checks_hold_little_memory`
 - `unread_descriptions_hold_little_memory_and_probes_are_still_answered`
 - `questions_that_wait_behind_unread_answers_hold_little_memory`
+
+## Review
+
+An independent review read whether [the tricks that worked with a token](bug-se23-requests-dearer-than-their-pages.md) work without one. They do not, since a stranger's messages
+are of 1 KiB and are copied as they come.

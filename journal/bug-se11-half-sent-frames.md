@@ -24,3 +24,7 @@ much, and so can a shard's member at a verifier. Each certificate can hold up to
 - `half_sent_frames_of_a_verifier_hold_little_memory_at_a_member`
 - `half_sent_frames_of_a_colleague_hold_one_large_message_at_most`
 - `a_colleague_that_is_slow_with_a_large_frame_does_not_keep_another_waiting`
+
+## Review
+
+An independent review read the fix, and ran one frame of a colleague against a member's budget, which it passes. That is open, as [SE25](bug-se25-one-frame-passes-the-budget.md).

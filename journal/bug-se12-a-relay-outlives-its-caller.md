@@ -19,3 +19,7 @@ Each relay costs a handshake, and one of the leader's connections. Clients relay
 ## Tests
 
 - `a_relay_leaves_nothing_behind_at_the_leader_once_its_caller_has_gone`
+
+## Review
+
+An independent review read the fix, and found nothing. A relay is a stream, so [SE24](bug-se24-unread-streams-pass-the-budget.md) applies to it.

@@ -20,3 +20,7 @@ A full roster is 2.2 MB in each message that carries it. No running ledger was t
 ## Tests
 
 - `after_8192_revocations_a_token_can_be_revoked_and_a_node_moved`
+
+## Review
+
+An independent review read the fix, and found nothing. It did not run a full roster either.

@@ -21,3 +21,7 @@ A call can wait for the one instalment of its own token's cancelled call.
 ## Tests
 
 - `calls_that_one_token_gives_up_on_do_not_keep_another_waiting`
+
+## Review
+
+An independent review read the fix, for calls that are dropped between instalments too, and found nothing.

@@ -22,3 +22,7 @@ trust every node. The Python client also still uses any node that its file lists
 ## Tests
 
 - `test_a_node_is_believed_only_under_its_own_name`
+
+## Review
+
+An independent review read the fix, and found nothing beyond its stated cost.

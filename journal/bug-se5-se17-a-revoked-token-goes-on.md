@@ -27,3 +27,8 @@ Each open call watches the roster. The time that this takes was not measured. A 
 - `what_a_token_has_waiting_when_it_is_revoked_never_reaches_the_shard`
 - `a_revoked_token_keeps_no_memory_by_leaving_its_calls_open`
 - The three in the gateway's `revocations.rs`
+
+## Review
+
+An independent review revoked a token under an amendment that was in progress, which was then called refused. That is [SE22](bug-se22-instructions-called-unreachable.md), and is mended.
+It read the other calls that have an effect, and found none.

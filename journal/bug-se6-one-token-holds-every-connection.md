@@ -21,3 +21,7 @@ At a node that has all its connections, those beyond a token's 2,688 can be clos
 
 - `one_token_cannot_keep_another_from_connecting`
 - `revoked_tokens_keep_nobody_from_connecting`
+
+## Review
+
+An independent review read the fix, and made 2,600 honest connections with one token, of which none was closed.

@@ -21,3 +21,7 @@ A late answer can send the client back to a former home once, which costs a redi
 ## Tests
 
 - `a_false_map_does_not_stop_an_honest_front_door_once_the_liar_has_gone`
+
+## Review
+
+An independent review read the fix, and found nothing.

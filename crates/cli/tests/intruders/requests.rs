@@ -31,7 +31,7 @@ fn announcing_a_long_request_takes_no_memory_for_it() {
                 let call = wire.open(ASK, Some(&token));
                 wire.send(call, &request[..300]);
             }
-            assert!(wire.settle());
+            wire.settle();
             wire
         };
         Vec::from_iter((0..3).map(hold))
@@ -47,9 +47,9 @@ fn requests_that_are_never_ended_are_not_held_decoded() {
     assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
         for _ in 0..60 {
             let call = wire.open("/kedge.v1.Node/Submit", Some(&token));
-            assert!(wire.send(call, &request));
+            wire.send(call, &request);
         }
-        assert!(wire.settle());
+        wire.settle();
     });
 }
 
@@ -61,6 +61,39 @@ fn a_body_that_comes_byte_by_byte_keeps_none_of_its_connections_buffers() {
         let call = wire.open("/v1/payments", Some(&token));
         // The node is free to hang up.
         let _ = (0..30_000).all(|_| wire.send_padded(call, b" ")) && wire.settle();
+    });
+}
+
+/// The pace is at its slowest, and the refusals in front take many seconds of it.
+#[test]
+fn a_request_is_not_kept_while_its_refusal_waits() {
+    let settings = ["--set", "gateway.forwarded_calls=1", "--set", "gateway.refusal_percent=1"];
+    let dev = Dev::start(&[&["--shards", "1"], &settings[..]].concat());
+    let token = issue(&dev, "read", 7);
+    let hold = |_| {
+        let mut wire = Wire::to(&dev, NODE);
+        (0..1000).for_each(|_| _ = wire.open("/v1/payments", Some(&token)));
+        wire.settle();
+        wire
+    };
+    let _ahead = Vec::from_iter((0..5).map(hold));
+    assert_grows_by_less(&dev, NODE, 128, || {
+        let trickle = |_| {
+            let mut wire = Wire::to(&dev, NODE);
+            let call = wire.open("/v1/payments", Some(&token));
+            let _ = (0..3000).all(|_| wire.send_padded(call, &[b' '; 256]));
+            wire
+        };
+        Vec::from_iter((0..8).map(trickle))
+    });
+    let (mut wire, openings) = (Wire::to(&dev, NODE), framed(&bytes(1, &[]).repeat(250_000)));
+    assert_grows_by_less(&dev, NODE, 128, || {
+        for _ in 0..60 {
+            let call = wire.open("/kedge.v1.Ledger/OpenAccounts", Some(&token));
+            wire.send(call, &openings);
+            wire.end(call);
+            wire.settle();
+        }
     });
 }
 

@@ -133,7 +133,7 @@ impl Guest {
         if body.is_end_stream() {
             return Ok(Bytes::new());
         }
-        let (_, (), _lease) = self.ledger().admit(self.sends(())).await?;
+        let (_, body, _lease) = self.ledger().admit(self.sends::<Body>(body)).await?;
         let patience = Duration::from_millis(self.caller.limits.settings.unsent_ms.into());
         let (error, status) = match timeout(patience, Limited::new(body, MAX_BODY_BYTES).collect())
             .await
