@@ -18,6 +18,10 @@ holds a lock on it, and says so when it has to wait for another.
 
 Those commands take turns. The lock does nothing for two copies of the folder.
 
+## Review
+
+An independent review read the fix in the command, and found nothing to mend. It ran no new case for it.
+
 ## Tests
 
 - `of_several_commands_that_make_one_key_file_only_one_succeeds`

@@ -24,6 +24,12 @@ whole disk, with every data folder empty.
 Whoever runs `init` on one machine and `bootstrap` on another needs the flag. So does a second run, if the first was killed just as it gave
 its word.
 
+## Review
+
+An independent review read the fix, and ran `bootstrap` and `admit` with `--never-started` by mistake beside two damaged disks, which lost
+nothing. For what is left, each node could keep a mark in its configuration folder. That was not built: the unit in `deploy/` makes that
+folder read-only, and a mark would be lost whenever the folder is handed out again.
+
 ## Tests
 
 - `a_backup_of_the_operators_folder_does_not_start_a_used_ledger_again`

@@ -21,6 +21,11 @@ acknowledgement the same as finality, which a client can already ask for.
 
 The runbook forbids putting back the nodes' disks. A client that must survive even that waits for finality.
 
+## Review
+
+An independent review read the argument, and it stands. It rests on acknowledging before any other committee has heard of the payment, which
+is what an acknowledgement is.
+
 ## Tests
 
 `five_equally_old_disks_lose_no_payment_that_was_not_yet_anchored` is expected to fail.

@@ -25,6 +25,11 @@ in far fewer cases.
 
 The runbook forbids putting back three disks of a committee.
 
+## Review
+
+An independent review read this, and agrees that a fix must give up that test. It would let a colleague's service count only for a member
+that rejoined through a leader, and have every member that answers a roll call which then ends ask the other committees again. It was not built.
+
 ## Tests
 
 `four_old_disks_beside_a_member_that_was_cut_off_deny_no_final_payment` is expected to fail.

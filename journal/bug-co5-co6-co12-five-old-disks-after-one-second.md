@@ -22,6 +22,12 @@ that restarts as a whole likewise waits for the main shard. [No rule has both](.
 progress there now demand that the committee waits, says what for, and goes on by itself. In a storm's siege, the shard is then brought back
 and stopped again, and P12 is required in full.
 
+## Review
+
+An independent review read each replaced test beside the one before it, and found them as strict wherever the new rule allows progress. It
+checked the argument that no rule has both, which stands. It found that a main shard which was still waiting could start a shard, which is
+[CO30](bug-co30-a-shard-restored-with-the-main-shard.md).
+
 ## Tests
 
 - `five_old_disks_of_a_shard_deny_no_final_payment_while_the_main_shard_is_out_of_reach`

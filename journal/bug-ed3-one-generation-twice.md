@@ -19,6 +19,10 @@ That seat's generations stay in the future for good, with room for some ten mill
 the later machine the lower generation. Those are no twins: the earlier machine takes the seat if it ever starts, so never start one that
 was abandoned.
 
+## Review
+
+An independent review read the fix in the command, and found nothing to mend. It ran no new case for it.
+
 ## Tests
 
 - `two_copies_give_different_generations_though_the_last_is_in_the_future`

@@ -20,6 +20,10 @@ A status under another name is a bad reply. `kedge replace` and `kedge renew` go
 
 None. If the single greatest claim was true and lies in the future, the new machine is refused by its committee, and is replaced again.
 
+## Review
+
+An independent review read the fix in the command, and found nothing to mend. It ran no new case for it.
+
 ## Tests
 
 - `a_verifier_cannot_give_two_machines_of_a_seat_one_generation`

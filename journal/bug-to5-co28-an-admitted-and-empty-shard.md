@@ -23,6 +23,11 @@ shard, and `kedge dev` does the same. The empty members' alarm names that comman
 
 After such a power cut, nothing becomes final until `kedge admit` is run again.
 
+## Review
+
+An independent review killed `kedge dev-grow` and then all nodes at random moments, 24 times, and `kedge dev` always resumed. It cut the power
+during `kedge admit`, and found [ED10 and ED11](bug-ed10-ed11-admitting-again.md).
+
 ## Tests
 
 - `admit_starts_a_shard_for_which_the_main_shard_waits_after_a_power_cut`

@@ -22,6 +22,10 @@ generation than its own.
 A renewed certificate must go only to the machine that has the seat. If a wrong clock has put a generation in the future, an old copy can
 renew that machine's certificate only while two of its colleagues run.
 
+## Review
+
+An independent review read the fix in the command, and found nothing to mend. It ran no new case for it.
+
 ## Tests
 
 - `certificates_that_an_old_copy_renews_shut_no_later_machine_out`

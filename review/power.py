@@ -6,7 +6,6 @@ import signal
 import time
 from functools import partial
 
-from .api import until
 from .faults import a_while
 from .runbook import TOO_MANY, last_resort, refused, wait_for_advice, wait_for_roll_calls
 from .seats import line_up, wait_for_excused
@@ -52,16 +51,15 @@ def tell_members(faults, committees, dead):
 def two_are_too_many(faults, committees, stuck, dead, began):
     """The committee `stuck` has two dead machines, so it waits, whatever it is told, and says why.
 
-    The main shard has just started, so it waits for that committee too. No shard waits for another.
+    The main shard has just started, so it waits for that committee too, and the shards wait for it.
     """
-    ledger, named = faults.ledger, [it for it in committees[stuck] if it in dead]
+    named = [it for it in committees[stuck] if it in dead]
     refused(faults, TOO_MANY, "switched-off", *dead, "--timeout", 15)
     tell_members(faults, [committees[stuck]], dead)
     wait_for_advice(faults, TOO_MANY, named)
-    if stuck != "main":
-        for it in set(committees) - {stuck, "main"}:
-            until(lambda: ledger.status()[it]["leader"], f"shard {it} to go on without {stuck}")
-    end_outages(faults, {stuck, "main"}, began)
+    for it in set(committees) - {stuck, "main"}:
+        wait_for_advice(faults, "waits for the main shard", [f"shard {it}"])
+    end_outages(faults, committees, began)
 
 
 def some_stay_dead(faults, worst="dead"):
@@ -215,13 +213,14 @@ def main_waits_for_a_shard(faults):
         began = time.monotonic()
         faults.start(*(it for it in ledger.argv if it not in dead))
         wait_for_advice(faults, f"waits for shard {down}", ["main shard"])
-        until(lambda: ledger.status()[other]["leader"], f"shard {other} to go on")
-        end_outages(faults, ["main"], began)
+        wait_for_advice(faults, "waits for the main shard", [f"shard {other}"])
+        end_outages(faults, ["main", other], began)
         if is_waived:
             last_resort(faults, "serve", "main-0")
             faults.see_progress(other)
         faults.start(*dead)
         faults.see_progress(down)
+        faults.see_progress(other)
         faults.heal()
 
 

@@ -27,18 +27,49 @@ fn without_shard_2(mode: Mode) -> Check<Run> {
     Ok(run)
 }
 
-fn after_all_power_is_lost_only_the_main_shard_waits_for_a_shard_that_is_down(mode: Mode) -> Check {
+fn a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on(
+    mode: Mode,
+) -> Check {
     let mut run = without_shard_2(mode)?;
     let others = run.others(committee(2));
     run.cut_power(&others)?;
     run.start_each(&others)?;
+    run.run_for(seconds(120))?;
+    run.assert_waits(Committee::Main, "shard 2")?;
+    run.assert_waits(committee(0), "the main shard")?;
+    run.assert_waits(committee(1), "the main shard")?;
+
+    run.start_each(&committee(2).members())?;
+    let sent = [ticket(run.pay(0, 1)?), ticket(run.pay(1, 0)?)];
+    sent.into_iter().try_for_each(|it| run.await_arrival(it).map(drop))?;
+    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
+
+fn a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another(
+    mode: Mode,
+) -> Check {
+    let mut run = without_shard_2(mode)?;
+    run.cut_power(&Committee::Main.members())?;
+    run.start_each(&Committee::Main.members())?;
+    run.run_for(seconds(3))?;
     let sent = [ticket(run.pay(0, 1)?), ticket(run.pay(1, 0)?)];
     run.run_for(seconds(120))?;
     run.assert_waits(Committee::Main, "shard 2")?;
 
     run.start_each(&committee(2).members())?;
     sent.into_iter().try_for_each(|it| run.await_arrival(it).map(drop))?;
-    assert_eq!(run.count(Counter::RollbacksFound), 0);
+    run.finish()
+}
+
+fn a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves(
+    mode: Mode,
+) -> Check {
+    let mut run = without_shard_2(mode)?;
+    run.cut_power(&committee(0).members())?;
+    run.start_each(&committee(0).members())?;
+    let sent = ticket(run.pay(0, 1)?);
+    run.await_arrival(sent)?;
     run.finish()
 }
 
@@ -83,7 +114,9 @@ fn a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard(mod
 }
 
 in_both_modes!(
-    after_all_power_is_lost_only_the_main_shard_waits_for_a_shard_that_is_down,
+    a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on,
+    a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another,
+    a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves,
     the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down,
     a_main_shard_of_which_any_one_member_stays_up_waits_for_no_shard,
     a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard,
@@ -125,6 +158,53 @@ fn five_old_disks_of_a_shard_take_no_answer_from_a_main_shard_that_has_halted() 
 
     run.swap_disks(committee(0), real_shard)?;
     run.swap_disks(Committee::Main, real_main)?;
+    run.finish()
+}
+
+/// The two share their machines, which go back to a snapshot. Only the other shard knows better.
+#[test]
+fn a_shard_that_goes_back_together_with_the_main_shard_denies_no_final_payment() -> Check {
+    for silence in [seconds(0), seconds(10)] {
+        let mut run = Run::started(Plan::quiet(2))?;
+        run.run_loaded(seconds(1))?;
+        run.calm()?;
+        let (old_main, old_shard) = (run.copy_disks(Committee::Main), run.copy_disks(committee(0)));
+        let payment = run.pay(0, 1)?.record.order().expect("it is a payment").id();
+        run.calm()?;
+
+        let (witness, heals_at) = (committee(1).members(), run.world.now + silence);
+        run.world.network.separate(&witness, &run.others(committee(1)), heals_at);
+        let real_main = run.swap_disks(Committee::Main, old_main)?;
+        let real_shard = run.swap_disks(committee(0), old_shard)?;
+        run.run_for(silence + seconds(5))?;
+        let answer = run.call(committee(0).members()[0], Request::Order(payment))?;
+        assert!(!matches!(answer, Some(Ok(Reply::Record(None)))), "it is denied");
+        run.assert_stopped(Committee::Main, "this committee's log lacks it")?;
+        run.assert_waits(committee(0), "the main shard")?;
+
+        run.swap_disks(committee(0), real_shard)?;
+        run.swap_disks(Committee::Main, real_main)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_main_shard_that_waits_still_shows_a_shard_that_its_disks_are_old_or_empty() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let old = run.copy_disks(committee(0));
+    run.pay(0, 1)?;
+    run.calm()?;
+    run.cut_power(&run.world.nodes())?;
+    run.start_each(&[Committee::Main.members(), committee(0).members()].concat())?;
+    let real = run.swap_disks(committee(0), old)?;
+    run.run_for(seconds(5))?;
+    run.assert_stopped(committee(0), "this committee's log lacks it")?;
+    run.swap_disks(committee(0), Default::default())?;
+    run.run_for(seconds(5))?;
+    run.assert_stopped(committee(0), "all five disks are empty, yet block")?;
+
+    run.swap_disks(committee(0), real)?;
     run.finish()
 }
 

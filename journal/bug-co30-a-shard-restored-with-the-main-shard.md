@@ -1,0 +1,31 @@
+# CO30. A shard that went back together with the main shard denied a final payment
+
+## How it showed
+
+The disks of the main shard and of one shard were put back together, as when the two share their machines. Another shard held a newer
+anchor, so the main shard halted. The restored shard went on serving, with no alarm, and said that a final payment was never made.
+
+## Cause
+
+A main member answered a shard as soon as its committee had elected, before it had heard from the shards that could show its own disks to be
+old. Its answer ended the shard's wait for good.
+
+## Fix
+
+A main member answers only once its own wait is over. Shards still answer at once, so nothing deadlocks. Until then the main member sends
+its anchor as provisional. That still halts a shard with old disks, and tells five empty ones that they have run before. A main member
+that has just been bootstrapped answers at once, on the operator's word that nothing came before.
+
+## Cost
+
+After a loss of all power, a shard that stays down now holds up the other shards too, until it is back or the operator runs `kedge
+last-resort serve` for the main shard. Before, they answered reads, and took orders until their unanchored blocks were full. No rule has both:
+to the others, a silent shard that knows better looks just like one that is down. A shard in which a member stayed up is not affected.
+
+## Tests
+
+- `a_shard_that_goes_back_together_with_the_main_shard_denies_no_final_payment`
+- `a_main_shard_that_waits_still_shows_a_shard_that_its_disks_are_old_or_empty`
+- Four tests, and two stories in `review/power.py`, required such a shard to go on alone. They now require that it waits, says what for,
+  and goes on by itself. `a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another` and
+  `a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves` keep the cost narrow.
