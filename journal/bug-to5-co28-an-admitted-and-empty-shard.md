@@ -25,7 +25,7 @@ After such a power cut, nothing becomes final until `kedge admit` is run again.
 
 ## Review
 
-An independent review killed `kedge dev-grow` and then all nodes at random moments, 24 times, and `kedge dev` always resumed. It cut the power
+An independent review killed `kedge dev-grow` and then all nodes at random moments, 34 times, and `kedge dev` always resumed. It cut the power
 during `kedge admit`, and found [ED10 and ED11](bug-ed10-ed11-admitting-again.md).
 
 ## Tests
