@@ -36,3 +36,6 @@ An independent review found two more ways past rule 8: a log that is dropped wit
 ([CO36 and CO39](bug-co36-co39-wiped-disks-that-did-not-count.md)). The schedules also counted an old disk as wiped when they allowed the last resort. They now count only
 disks on which no member was ever ready.
 Seed 108220 showed that the schedules demanded the alarm of members that were ready, and so held no roll call. They now demand it of all the others.
+
+A second review agreed that the test was wrong: a ready member has no answers to count, so it could never have given the alarm. The caps on the last resort divided the
+forced roll calls by three or five, which could count too few. They now count the seeds that needed it.

@@ -34,3 +34,6 @@ None within the limit.
 An independent review read the argument, and **it stands only for the newest entries.** The review saw a restarted member give up twenty payments that it had long known to
 have committed, and added the use of the note. Two fixes are left to try: a commit index in each write to the log, which needs no further sync and would cover the main shard,
 and having a checkpoint show the terms that it replaces. The review also found that one false message set off the mend of CO24 ([CO37](bug-co37-a-false-append-blocks-a-checkpoint.md)).
+
+A second review read the use of the note: it covers only committed entries, and counts only if the log holds its last. That review also ran every random schedule with each
+restarted member recalling all the committed entries on its disk, old disks included. No seed of 3,000 lost an entry or stalled.

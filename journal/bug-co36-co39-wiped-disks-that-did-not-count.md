@@ -29,3 +29,8 @@ A log that is only cut short still looks like an old one.
 - `three_members_that_have_lost_their_checkpoints_do_not_go_on_from_two_that_lag`
 - `a_base_that_the_log_does_not_hold_resets_it_and_only_a_lost_start_marks_it_as_wiped`
 - `five_wiped_disks_do_not_start_again_from_nothing_because_one_knows_a_term`
+
+## Review
+
+An independent review read both fixes, and found no fault. A torn write or a power cut cannot set the mark, since a checkpoint is written before the log is cut or reset.
+A power cut during a bootstrap cannot leave a term beside three wiped disks, since a pre-vote waits for the write that takes the mark off.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `false_entries_from_a_follower_do_not_keep_a_member_from_its_leaders_checkpoint`
+
+## Review
+
+An independent review read the fix, and found no fault within the limit. Only the last refusal is remembered, so past the limit a liar can make a member forget that it refused its leader.

@@ -24,3 +24,7 @@ None.
 
 - `a_leader_whose_followers_have_halted_leaves_the_last_true_copy_alone`
 - `members_that_have_halted_follow_a_leader_that_has_not`
+
+## Review
+
+An independent review read the fix, and found no fault. One liar cannot make a leader count as halted, since that takes three colleagues, and each one's next message replaces its word.

@@ -25,3 +25,7 @@ shortest gap.
 ## Tests
 
 `two_buckets_that_fit_only_apart_arrive_though_each_takes_minutes_to_fetch`.
+
+## Review
+
+An independent review read the fix, and found no fault. The gap grows only after a second anchored source has sat out the last one, so a liar cannot make it outrun the clock.

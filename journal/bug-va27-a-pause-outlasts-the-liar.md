@@ -21,3 +21,7 @@ If another source's anchored hand-over is being fetched just then, and both do n
 ## Tests
 
 `a_pause_that_a_liar_has_made_long_holds_up_no_anchored_move`.
+
+## Review
+
+An independent review read the fix, and found no fault. A bundle that is sent again does not end a pause again, since its hand-overs are then known to be anchored.

@@ -23,3 +23,7 @@ Nothing. The source cannot tell a slow copy from one that is dropped, so the mes
 ## Tests
 
 `a_move_whose_copy_does_not_fit_names_the_limit_and_freezes_nothing` and `a_bucket_that_is_too_large_is_not_said_to_arrive_by_itself`.
+
+## Review
+
+An independent review read the fix. A bucket is said to stay only after a refusal, and never if any attempt had an unknown outcome or was still under way.

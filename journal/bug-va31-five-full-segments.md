@@ -20,3 +20,7 @@ Each piece is measured once more. The time was not measured. A verifier still re
 ## Tests
 
 `a_proof_of_many_full_segments_is_not_decoded_to_its_end`.
+
+## Review
+
+An independent review found that the witnesses were still bounded only one by one ([VA32](bug-va32-five-full-witnesses.md)).
