@@ -17,6 +17,11 @@ In a checked read they too count only once a second member gives the same. Until
 
 When all are overloaded, a checked read asks one more member before it first waits.
 
+## Review
+
+A second independent review took the fix out after the test had last been changed, and the test failed for both excuses. By reading, if an honest member is
+overloaded during the same read, it confirms the liar, whose wait of 10 to 15 s is then obeyed. That gives no wrong answer.
+
 ## Tests
 
 `one_member_cannot_put_off_a_checked_read_until_it_ends`

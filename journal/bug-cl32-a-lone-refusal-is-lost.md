@@ -17,6 +17,10 @@ A read that ends with members out of reach names the last unconfirmed refusal, a
 
 None.
 
+## Review
+
+A second independent review read the fix, and took it out after the test had last been changed. The test failed.
+
 ## Tests
 
 `a_refusal_that_nobody_is_there_to_confirm_is_still_named`

@@ -22,6 +22,12 @@ After a loss of all power, a shard that stays down now holds up the other shards
 last-resort serve` for the main shard. Before, they answered reads, and took orders until their unanchored blocks were full. No rule has both:
 to the others, a silent shard that knows better looks just like one that is down. A shard in which a member stayed up is not affected.
 
+## Review
+
+A second independent review cut all power in the simulator at 60 moments of a first start and 60 of adding a shard, and the ledger always went on.
+It read the changed tests, which are as strict wherever the new rule allows progress. The probe in `come_back_from_a_power_cut` was wrong to assume that the load
+leaves its payer any money, and now tries one other payer. The exemption for a bootstrap leaves [CO31](bug-co31-a-mistaken-bootstrap-starts-an-old-shard.md) open.
+
 ## Tests
 
 - `a_shard_that_goes_back_together_with_the_main_shard_denies_no_final_payment`

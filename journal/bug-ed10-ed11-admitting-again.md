@@ -21,6 +21,11 @@ It looks until the main shard has a leader, or until `--timeout`. It notes every
 
 None. With the main shard down, the command fails after its timeout, as it did before.
 
+## Review
+
+A second independent review read the fix, and ran no new case. Its one doubt is of a folder that still lists one shard as unstarted, while a copy has admitted another
+and left it empty. If `admit` looks before that other's nodes are up, it should time out, and then succeed when it is run again.
+
 ## Tests
 
 - `admit_starts_that_shard_though_it_is_run_before_the_nodes_are_back`

@@ -20,6 +20,11 @@ The list of instructions now names every kind of request, so a new one does not 
 
 Instructions that race at one node take a further round trip each. A program that signs by itself must ask for a challenge each time.
 
+## Review
+
+A second independent review read the fix, and found no way to starve an instruction. A token without the scope `operate` is refused before the challenge is looked at, one without
+its key cannot use a challenge up, and a signer loses a round only to an instruction that passed the check. `kedge status` needs no challenge.
+
 ## Tests
 
 - `an_instruction_that_was_recorded_cannot_be_sent_again`

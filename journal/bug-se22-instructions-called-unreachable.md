@@ -19,6 +19,10 @@ A node that cannot even be asked for its challenge is still `Unreachable`. An am
 
 None.
 
+## Review
+
+A second independent review read the fix, and found nothing to mend. `kedge switched-off` and `kedge last-resort` repeat their word after an unknown outcome, as they should.
+
 ## Tests
 
 - `an_instruction_that_is_not_answered_in_time_is_unknown`

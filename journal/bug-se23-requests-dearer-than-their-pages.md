@@ -28,6 +28,10 @@ A request that is refused is dropped before its refusal waits.
 One more copy of each such request, whose time was not measured. A message that is too large is refused when it ends or passes 1 MiB, and no longer at its first bytes.
 By arithmetic, a waiting question for 4,096 balances still costs four times its one page. Streams are not covered: see [SE24](bug-se24-unread-streams-pass-the-budget.md).
 
+## Review
+
+A second independent review read the fix, and took it out again after its tests had last been changed. All five failed, by 240 to 1,902 MiB of growth.
+
 ## Tests
 
 `announcing_a_long_request_takes_no_memory_for_it`, `requests_that_are_never_ended_are_not_held_decoded`, `a_long_question_is_charged_for_as_long_as_it_waits`,

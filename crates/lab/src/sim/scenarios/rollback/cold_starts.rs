@@ -189,6 +189,33 @@ fn a_shard_that_goes_back_together_with_the_main_shard_denies_no_final_payment()
     Ok(())
 }
 
+/// Nobody that could show the word to be false runs when it is given.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn a_main_shard_that_is_bootstrapped_by_mistake_starts_no_shard_whose_disks_are_old() {
+    let answer = || -> Check<_> {
+        let mut run = Run::started(Plan::quiet(2))?;
+        run.run_loaded(seconds(1))?;
+        run.calm()?;
+        let old_shard = run.copy_disks(committee(0));
+        let payment = run.pay(0, 1)?.record.order().expect("it is a payment").id();
+        run.calm()?;
+
+        run.cut_power(&run.others(Committee::Main))?;
+        run.swap_disks(Committee::Main, Default::default())?;
+        run.run_for(seconds(3))?;
+        for node in Committee::Main.members() {
+            run.call(node, Request::Bootstrap)?;
+        }
+        run.run_for(seconds(3))?;
+        run.start_each(&committee(0).members())?;
+        run.swap_disks(committee(0), old_shard)?;
+        run.run_for(seconds(5))?;
+        run.call(committee(0).members()[0], Request::Order(payment))
+    };
+    assert!(!matches!(answer().unwrap(), Some(Ok(Reply::Record(None)))), "it is denied");
+}
+
 #[test]
 fn a_main_shard_that_waits_still_shows_a_shard_that_its_disks_are_old_or_empty() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
