@@ -14,7 +14,7 @@ old. Its answer ended the shard's wait for good.
 
 A main member answers only once its own wait is over. Shards still answer at once, so nothing deadlocks. Until then the main member sends
 its anchor as provisional. That still halts a shard with old disks, and tells five empty ones that they have run before. A main member
-that has just been bootstrapped answers at once, on the operator's word that nothing came before.
+that has just been bootstrapped answers at once a shard that is as new, on the operator's word that nothing came before.
 
 ## Cost
 
@@ -26,7 +26,7 @@ to the others, a silent shard that knows better looks just like one that is down
 
 A second independent review cut all power in the simulator at 60 moments of a first start and 60 of adding a shard, and the ledger always went on.
 It read the changed tests, which are as strict wherever the new rule allows progress. The probe in `come_back_from_a_power_cut` was wrong to assume that the load
-leaves its payer any money, and now tries one other payer. The exemption for a bootstrap leaves [CO31](bug-co31-a-mistaken-bootstrap-starts-an-old-shard.md) open.
+leaves its payer any money, and now tries one other payer. The exemption for a bootstrap was too wide, which is [CO31](bug-co31-a-mistaken-bootstrap-starts-an-old-shard.md).
 
 ## Tests
 

@@ -191,7 +191,6 @@ fn a_shard_that_goes_back_together_with_the_main_shard_denies_no_final_payment()
 
 /// Nobody that could show the word to be false runs when it is given.
 #[test]
-#[should_panic(expected = "it is denied")]
 fn a_main_shard_that_is_bootstrapped_by_mistake_starts_no_shard_whose_disks_are_old() {
     let answer = || -> Check<_> {
         let mut run = Run::started(Plan::quiet(2))?;
