@@ -15,7 +15,7 @@ start](bug-cl16-bootstrap-from-a-backup.md), as well as five old disks.
 ## Fix
 
 That answer is now a message of its own, `FromNew`. It ends the wait only of a shard member that has just been bootstrapped too. Any other waits
-until the main shard has heard from every shard, and one of those shows it the anchor that it lacks.
+until the main shard has heard from every shard, and one of those shows it the anchor that it lacks, if any holds one.
 
 Dropping the exemption also mends the case. But a new ledger then starts later, and cannot start at all while one of its shards is down.
 
@@ -26,3 +26,9 @@ One more message. A shard that restarts as a whole before a new main shard has h
 ## Tests
 
 `a_main_shard_that_is_bootstrapped_by_mistake_starts_no_shard_whose_disks_are_old`
+
+## Review
+
+An independent review ran 36 first starts with power cuts in the simulator, and none stalled. It found that an old shard still denies a final payment if,
+besides the false word, no shard's disks hold any anchor. No node then knows better, so that belongs to [what is left of CL16](bug-cl16-bootstrap-from-a-backup.md).
+`a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor` is expected to fail, where the main shard writes its log anew.

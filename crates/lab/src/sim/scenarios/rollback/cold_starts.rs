@@ -215,6 +215,32 @@ fn a_main_shard_that_is_bootstrapped_by_mistake_starts_no_shard_whose_disks_are_
     assert!(!matches!(answer().unwrap(), Some(Ok(Reply::Record(None)))), "it is denied");
 }
 
+/// No disk of the ledger has any trace of the payment, so no node can know better.
+#[test]
+#[should_panic(expected = "has synced another entry")]
+fn a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor() {
+    let story = || -> Check {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let old_shard = run.copy_disks(committee(0));
+        let payment = run.pay(0, 1)?.record.order().expect("it is a payment").id();
+        run.run_for(seconds(3))?;
+
+        run.cut_power(&run.others(Committee::Main))?;
+        run.swap_disks(Committee::Main, Default::default())?;
+        run.run_for(seconds(3))?;
+        for node in Committee::Main.members() {
+            run.call(node, Request::Bootstrap)?;
+        }
+        run.start_each(&committee(0).members())?;
+        run.swap_disks(committee(0), old_shard)?;
+        run.run_for(seconds(5))?;
+        let answer = run.call(committee(0).members()[0], Request::Order(payment))?;
+        assert!(!matches!(answer, Some(Ok(Reply::Record(None)))), "it is denied");
+        Ok(())
+    };
+    story().unwrap();
+}
+
 #[test]
 fn a_main_shard_that_waits_still_shows_a_shard_that_its_disks_are_old_or_empty() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
