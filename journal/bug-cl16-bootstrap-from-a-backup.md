@@ -36,3 +36,5 @@ folder read-only, and a mark would be lost whenever the folder is handed out aga
 - `a_copy_from_before_an_admission_does_not_start_that_shard_again`
 - `a_bootstrap_that_failed_after_its_word_was_taken_does_not_give_it_again`
 - `the_original_folder_does_not_start_a_ledger_that_a_copy_has_started` shows what is left, and is expected to fail.
+
+A false `--never-started` goes unnoticed in the same way if no shard has kept an anchor: `a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor` is expected to fail.
