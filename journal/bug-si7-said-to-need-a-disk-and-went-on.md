@@ -1,23 +1,30 @@
 # SI7. A committee that was said to need a disk did not wait for one
 
-**This bug is open.**
-
 ## How it showed
 
-`kedge-lab sim --harsh --seeds 22510` fails. It was one of two in 5,000 fresh seeds at 9c6ed12. Two replacements in one shard have yet to be seated,
-and the outlook that `kedge status` goes by says that the committee needs one of their disks. The simulator's operator stops both, and demands
-that the committee wait for them, also after a plain `switched-off`. It does not wait. No check of payments or logs had failed by then.
+`kedge-lab sim --harsh --seeds 22510` failed at 54207d8. Two replacements in one shard had yet to be seated, and the outlook that `kedge status` goes by
+said that the committee needed one of their disks. The simulator's operator stopped both, and demanded that the committee wait for them, also after a plain
+`switched-off`. It did not wait.
 
 ## Cause
 
-Not found. Either the outlook, or the test, asks for a wait that [the rules](../docs/rejoining.md#the-rules) do not, or the committee did without two
-seats when it may do without only one. The last would be a way to lose a payment beside one more damaged disk, so it must be ruled out first.
+The outlook was wrong, and the committee kept its rules. In that run one roll call ended on a word, and that word was the last resort, seven seconds earlier.
 
-## What was tried
+The three that ran had then elected a leader. It could not commit until its second follower had fetched a checkpoint. That follower had a floor, but after
+15 heartbeats below it a member calls the roll again ([rule 5](../docs/rejoining.md#the-rules)), and the new call waited for the two missing seats. The outlook took
+that for the committee's wait. When the checkpoint came, the follower reached the floor that it had had all along.
 
-Nothing yet, beyond reading the trace.
+No payment was at risk from the committee. But `kedge status` pointed to the last resort for a committee that was recovering by itself, and `kedge last-resort start`
+would have agreed.
+
+## Fix
+
+A committee in which three active members follow one of them, in one term, is said to be recovering, and never to need a disk.
+
+## Cost
+
+None. If one of those three never catches up, its alarm says why. Stop it, and the outlook changes.
 
 ## Tests
 
-`a_committee_that_is_said_to_need_a_disk_waits_for_one` is expected to fail. It plays that seed, so a change that shifts the simulator's draws can
-make it pass without mending anything. It then needs a scripted story in its place.
+`a_committee_whose_new_leader_waits_for_a_slow_follower_is_not_said_to_need_a_disk` is a scripted story, and takes the place of the expected failure that played the seed.
