@@ -4,9 +4,13 @@
 //! steps share one view. So a short question waits for two rounds at most, whatever else is asked.
 //! Tokens that can only read have a queue and a lane of their own, and so cannot delay or crowd out
 //! what a payment needs: the outcome of an order that was sent again, or a bucket's home.
+//!
+//! A bound on a queue's length is none on its wait, since a disk can be of any speed. So steps are handed
+//! out a few at a time, and a question whose first is too long in coming is turned away.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use kedge_committee::Moment;
 use kedge_proof::Cpu;
 use kedge_service::{Counter, Failure, Overload, Refusal, Reply, RequestId, Status};
 use kedge_shard::View;
@@ -20,6 +24,10 @@ use crate::{
 
 /// The most questions in one queue. More are refused.
 const MAX_QUERIES: usize = 256;
+/// The most steps that a lane is given at once. Those cannot be taken back.
+const MAX_RUNNING: usize = 8;
+/// How long a question waits for its first step. One that has begun keeps its turns.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What came of one step.
 pub(crate) enum Stepped {
@@ -33,16 +41,76 @@ pub(crate) struct Queries {
     readers: Queue,
 }
 
+struct Question {
+    id: RequestId,
+    search: Search,
+    /// When it is turned away, unless it has begun.
+    expires: Option<Moment>,
+}
+
 #[derive(Default)]
 struct Queue {
-    waiting: Vec<(RequestId, Search)>,
-    /// How many steps of the present round have yet to end.
+    /// The questions of the next round.
+    waiting: Vec<Question>,
+    /// Those of the present round whose steps have not been handed out, and the view that they share.
+    round: VecDeque<Question>,
+    view: Option<Arc<View>>,
+    /// How many steps have been handed out, and have yet to end.
     running: usize,
 }
 
 impl Queue {
     fn len(&self) -> usize {
-        self.waiting.len() + self.running
+        self.waiting.len() + self.round.len() + self.running
+    }
+
+    /// While there is no `view`, the questions that need one are left for a later round.
+    fn begin_round(&mut self, view: impl Fn() -> Option<View>) {
+        let needs_view = self.waiting.iter().any(|it| it.search.needs_view());
+        self.view = needs_view.then(view).flatten().map(Arc::new);
+        let can_run = |it: &mut Question| self.view.is_some() || !it.search.needs_view();
+        self.round.extend(self.waiting.extract_if(.., can_run));
+    }
+
+    fn turn_away_expired(&mut self, outlet: &mut Outlet, history: &History) {
+        let now = outlet.now.moment;
+        let mut stays = |it: &Question| {
+            let has_expired = it.expires.is_some_and(|at| at <= now);
+            if has_expired {
+                outlet.answer(it.id, without_the_disk(history, &it.search));
+            }
+            !has_expired
+        };
+        self.round.retain(&mut stays);
+        self.waiting.retain(&mut stays);
+    }
+
+    fn hand_out(&mut self, outlet: &mut Outlet, lane: Lane, history: &Arc<History>) {
+        while self.running < MAX_RUNNING
+            && let Some(Question { id, mut search, .. }) = self.round.pop_front()
+        {
+            let (history, view) = (history.clone(), self.view.clone());
+            let work = Box::new(move |_: &mut dyn Cpu| {
+                let stepped = match search.step(&history, view.as_deref()).transpose() {
+                    Some(answer) => Stepped::Answered(answer.map_err(Into::into)),
+                    None => Stepped::Unfinished(search),
+                };
+                Outcome::Queried(id, stepped)
+            });
+            self.running += 1;
+            outlet.emit(Effect::Job(Job { lane, request: Some(id), work }));
+        }
+        if self.round.is_empty() {
+            self.view = None;
+        }
+    }
+}
+
+/// A submission that waits for old outcomes may have had new orders applied, so it is never refused.
+fn without_the_disk(history: &History, search: &Search) -> Result<Reply, Refusal> {
+    match search {
+        Search::Recall(recall, _) => history.recall_kept(recall).0.or(Err(Queries::REFUSAL)),
+        Search::Query(_) | Search::Cut(_) => Err(Queries::REFUSAL),
     }
 }
 
@@ -63,28 +131,19 @@ impl Queries {
         if !self.has_room_for(id) {
             return outlet.refuse(id, Self::REFUSAL);
         }
-        self.queue_of(id).waiting.push((id, search));
+        let expires = Some(outlet.now.moment + PATIENCE);
+        self.queue_of(id).waiting.push(Question { id, search, expires });
     }
 
-    /// Begins a round in each lane that is idle. While there is no `view`, those that need one wait.
+    /// Begins a round in each lane that is idle, and goes on with those that are under way.
     pub(crate) fn advance(&mut self, outlet: &mut Outlet, view: impl Fn() -> Option<View>) {
         let lanes = [(Lane::Query, &mut self.payers), (Lane::ReaderQuery, &mut self.readers)];
-        for (lane, queue) in lanes.into_iter().filter(|(_, queue)| queue.running == 0) {
-            let needs_view = queue.waiting.iter().any(|(_, search)| search.needs_view());
-            let view = needs_view.then(&view).flatten().map(Arc::new);
-            let can_run = |(_, search): &mut (_, Search)| view.is_some() || !search.needs_view();
-            for (id, mut search) in queue.waiting.extract_if(.., can_run) {
-                let (history, view) = (self.history.clone(), view.clone());
-                let work = Box::new(move |_: &mut dyn Cpu| {
-                    let stepped = match search.step(&history, view.as_deref()).transpose() {
-                        Some(answer) => Stepped::Answered(answer.map_err(Into::into)),
-                        None => Stepped::Unfinished(search),
-                    };
-                    Outcome::Queried(id, stepped)
-                });
-                queue.running += 1;
-                outlet.emit(Effect::Job(Job { lane, request: Some(id), work }));
+        for (lane, queue) in lanes {
+            queue.turn_away_expired(outlet, &self.history);
+            if queue.running == 0 && queue.round.is_empty() {
+                queue.begin_round(&view);
             }
+            queue.hand_out(outlet, lane, &self.history);
         }
     }
 
@@ -93,7 +152,9 @@ impl Queries {
         queue.running -= 1;
         match stepped {
             Stepped::Answered(answer) => outlet.answer(id, answer),
-            Stepped::Unfinished(search) => queue.waiting.push((id, search)),
+            Stepped::Unfinished(search) => {
+                queue.waiting.push(Question { id, search, expires: None })
+            }
         }
     }
 
