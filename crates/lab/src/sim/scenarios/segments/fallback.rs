@@ -89,11 +89,15 @@ fn one_slow_prover_is_not_taken_for_a_shortage_of_cpu() -> Check {
             let payment = steady.run.clients.wallets.pay(account(2), account(4), 1);
             steady.run.clients.submit(steady.run.world.now + millis(nth * nth * 2), payment);
         }
+        let known_at = steady.run.world.now + millis(1100);
         let stretch = steady.load(seconds(20))?;
-        assert!(
-            stretch.is_all_cut() && stretch.longest < millis(1200),
-            "at {cpu_ms} ms, {stretch:?}"
-        );
+        assert!(stretch.is_all_cut() && stretch.blocks() >= 40, "at {cpu_ms} ms, {stretch:?}");
+        // Two blocks are shared out before it has finished a segment, and so shown its speed. Their
+        // payments wait for the seal, and then for what is left of two even shares at that speed.
+        let unforeseen = millis(500) + millis(cpu_ms.into()) / 2;
+        assert!(stretch.longest < unforeseen, "at {cpu_ms} ms, {stretch:?}");
+        let later = steady.waits.iter().filter(|(at, _)| *at >= known_at).map(|it| it.1).max();
+        assert!(later.is_some_and(|it| it < millis(1100)), "at {cpu_ms} ms, {later:?}");
         steady.finish()?;
     }
     Ok(())
