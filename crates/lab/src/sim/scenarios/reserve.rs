@@ -346,6 +346,8 @@ fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history(mod
     let mut run = Run::started(plan)?;
     run.run_loaded(seconds(60))?;
     run.calm()?;
+    // This disk holds only two checkpoints, so the one that it is sent must not be about to be outdated.
+    run.run_for(seconds(2))?;
     let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
     run.restart_empty(node)?;
     leave_room(&mut run, &[node], RESERVE_BYTES - 1);
