@@ -1,26 +1,34 @@
-# LI11. A member whose fetch is far slower than the log grows never catches up
+# LI11. A member whose fetch was far slower than the log grew never caught up
 
 ## How it showed
 
-This bug is open. It is what is left of [LI2](bug-li2-co13-the-log-outruns-a-fetch.md). In the simulator, two members returned under load, 300 ms away and
+This is what was left of [LI2](bug-li2-co13-the-log-outruns-a-fetch.md). In the simulator, two members returned under load, 300 ms away and
 with small chunks. After four minutes they had installed six checkpoints between them, and were still behind. Nothing was lost.
 
 ## Cause
 
 A leader keeps the log for a follower only up to four times the checkpoint's size, or eight intervals. That is enough if a checkpoint is fetched and installed
-at over about half the rate at which the log grows. But a fetch asks for one chunk in each round trip, where a window of appends has twelve megabytes.
-So a distant member can be able to follow the log, and yet never reach it. With the default chunks and 10 MB of log a second,
-that takes round trips of over 200 ms (by arithmetic, not run).
+at over about half the rate at which the log grows. But a fetch asked for one chunk in each round trip, where a window of appends has twelve megabytes.
+So a distant member could be able to follow the log, and yet never reach it.
 
-## What was tried
+## Fix
 
-With the limit lifted, the same members caught up with one checkpoint each. But then a follower whose disk has hung would fill its leader's memory, which is worse.
-Asking for several chunks at once would narrow the bug, and serving the kept log from the disk would end it. Neither was built.
+A fetch has the same window as the appends, in bytes (`replica/fetch.rs`). It starts at one chunk, grows with each that comes, and falls back to one after a timeout,
+so a slow link is not flooded. Chunks may come in any order. The source reads one at a time for each colleague (`replica/serve.rs`).
+
+A link that can carry the log now carries a checkpoint at least as fast. So the log grows by about one checkpoint during a fetch, at any size and any distance,
+and the leader keeps four. What a leader keeps is as limited as before, so a follower with a hung disk fills neither its memory nor its disk.
+
+The kept log is not served from the disk. That would need a limit too, and a member that is slower than the log never catches up with any limit.
 
 ## Cost
 
-The committee is short of those members until the load falls. A larger `store.checkpoint_chunk_bytes` or `disk.checkpoint_log_bytes` on their colleagues avoids it.
+A source may have 12 MiB in its queue for each colleague that is fetching, where it had one chunk. Each chunk counts for 1 KiB more than its size, so chunks of only a few KiB get less of the window.
+A member still begins again if its own processor or disk takes longer to install a checkpoint than the log takes to grow by three.
 
 ## Tests
 
-`a_zone_that_returns_under_load_catches_up_though_its_fetch_is_far_slower_than_the_log_grows` is expected to fail.
+`a_zone_that_returns_under_load_catches_up_though_its_fetch_is_far_slower_than_the_log_grows`, the two `a_distant_zone_catches_up_under_load_…`, and
+`a_flood_of_requests_for_chunks_is_bounded_and_leaves_room_for_another_request`.
+
+The tests of LI2 owed their slow fetches to this bug. The simulator can now limit a link's rate, and they are held to the rate that they had.

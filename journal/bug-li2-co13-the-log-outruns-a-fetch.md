@@ -23,7 +23,7 @@ With real processes, a million accounts and a checkpoint every 128 KiB, each of 
 
 A leader may hold that much more log, which its reported budget then counts. A follower with a hung disk makes it do so again and again.
 Each colleague that is fetching can keep one more checkpoint on the disk, unless the disk is nearly full.
-A member still has to begin again if the log grows by more than the limit during one catch-up: that is [LI11](bug-li11-a-fetch-far-slower-than-the-log.md), which is open.
+A member still has to begin again if the log grows by more than the limit during one catch-up. [LI11](bug-li11-a-fetch-far-slower-than-the-log.md) was the way in which a sound member could be that slow.
 A new leader has kept nothing, so a change of leader can cost one more fetch.
 
 ## Tests

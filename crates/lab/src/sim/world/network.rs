@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_host::Segments;
-use kedge_ledger::{NodeId, SEATS, Seat};
+use kedge_ledger::{NodeId, SEATS, Seat, encoded_length};
 use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 
@@ -19,6 +19,8 @@ pub(crate) struct Network {
     pub(crate) weather: Weather,
     /// How much longer than usual a message takes on each link.
     pub(crate) distances: BTreeMap<Link, Duration>,
+    /// How many bytes of bulk traffic a link carries in a second, if that is limited.
+    pub(crate) bulk_rates: BTreeMap<Link, u64>,
     /// How many in a hundred of each node's packets are lost. TCP sends them again.
     pub(crate) packet_loss: BTreeMap<NodeId, u64>,
     /// Each link that was cut, and until when. A link goes one way.
@@ -34,6 +36,8 @@ struct Connection {
     last_sent: Time,
     /// In fair weather, a connection keeps its order.
     last_arrival: Time,
+    /// When a link of limited rate has sent all that it was given.
+    busy_until: Time,
     segments: Segments,
 }
 
@@ -52,6 +56,7 @@ impl Network {
             weather: Weather::default(),
             cut_until: BTreeMap::new(),
             distances: BTreeMap::new(),
+            bulk_rates: BTreeMap::new(),
             packet_loss: BTreeMap::new(),
             connections: BTreeMap::new(),
             latency: plan.latency,
@@ -79,6 +84,7 @@ impl Network {
         self.weather = Weather::default();
         self.cut_until.clear();
         self.distances.clear();
+        self.bulk_rates.clear();
         self.packet_loss.clear();
     }
 
@@ -103,6 +109,7 @@ impl Network {
             return Vec::new();
         }
         let transit = self.transit() + self.distances.get(&link).copied().unwrap_or_default();
+        let transit = transit + self.sending_time(now, link, message);
         let is_lost = self.packet_loss.get(&link.0).is_some_and(|&it| self.dice.percent(it));
         let mut at = now + transit;
         if self.dice.percent(self.weather.delay_percent) {
@@ -130,6 +137,18 @@ impl Network {
             return None;
         }
         Some(now + self.latency + self.transit())
+    }
+
+    /// How long `message` takes to leave, behind those that were sent before it.
+    fn sending_time(&mut self, now: Time, link: Link, message: &Message) -> Duration {
+        let Some(rate) = self.bulk_rates.get(&link).filter(|_| message.traffic() == Traffic::Bulk)
+        else {
+            return Duration::ZERO;
+        };
+        let busy_until = &mut self.connections.entry((link, Traffic::Bulk)).or_default().busy_until;
+        let length = Duration::from_micros(encoded_length(message) * 1_000_000 / rate);
+        *busy_until = now.max(*busy_until) + length;
+        *busy_until - now
     }
 
     fn is_cut(&self, now: Time, link: Link) -> bool {
