@@ -31,4 +31,4 @@ The proof's format is version 3. Each multiproof is 8 bytes and a bit a hash lon
 
 An independent review read the encoding. Each list has one, a clear bit stands for the same empty hash as before and is hashed into the root like
 any other, and the marks are limited to 4 MiB and never expanded. No evidence holds a multiproof. It ran `kedge-lab tamper` with 20,000 cases, and none was
-accepted. What is left is open as [VA29](bug-va29-bystanders-in-a-witness.md).
+accepted. What was left became [VA29](bug-va29-bystanders-in-a-witness.md).

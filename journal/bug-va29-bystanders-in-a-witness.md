@@ -1,26 +1,39 @@
-# VA29. Accounts that a block leaves alone take its proof past the memory budget
-
-**This bug is open.**
+# VA29. Accounts that a block left alone took its proof past the memory budget
 
 ## How it showed
 
-This is what is left of [VA2](bug-va2-dear-witness.md). A block of 32,768 payments over random account numbers is proved within its budget of 49 MB.
-Beside 500,000 more accounts that it does not touch, it takes 71 MB. A full block beside four million took 590 MB, of a budget of 393.
+This is what was left of [VA2](bug-va2-dear-witness.md). A block of 32,768 payments over random account numbers was proved within its budget of 49 MB.
+Beside 500,000 more accounts that it did not touch, it took 71 MB. A full block beside four million took 590 MB, of a budget of 393.
 
 ## Cause
 
-Each account near a payer or a payee can put a hash that is not empty in the witness, and a prover holds the witness several times over. That was
-up to 70 bytes for each such account. [The budget](../docs/limits.md#memory) has 1,500 bytes for each operation, whatever lies beside it.
+Each account near a payer or a payee can put a hash that is not empty in the witness. A prover held the witness five times over: as sealed, as an encoded segment,
+in the proof, and in a frame for each of two verifiers. To cut a segment took more still, since all the block's accounts were copied three times.
 
-## What was tried
+## Fix
 
-The empty hashes were taken out of the witness, which removed the part that a payer could add at will. The others are needed to reach the root. The
-prover's copies could be shared, which was not built. Another term in the budget would only restate the figure.
+The witness is held as sealed, and once encoded.
+
+- A proof is a `Rope` of its envelope and the segments themselves, and a link sends those bytes from where they lie.
+- A whole block is encoded without a copy of its witness. A segment is cut only after its burn, and the pieces before it are replayed one at a time.
+- A multiproof keeps no spare room, and a closed block drops the maps that found its accounts.
+
+| payments | accounts beside them | before, MB | now | the budget for those operations |
+|--:|--:|--:|--:|--:|
+| 32,768 | 500,000 | 71 | 47 | 49 |
+| 32,768 | 1,000,000 | | 49 | 49 |
+| 32,768 | 4,000,000 | | 53 | 49 |
+| 262,144 | none | 362 | 327 | 393 |
+| 262,144 | 4,000,000 | 590 | 390 | 393 |
+
+The hashes that remain are needed to reach the root. With over thirty accounts for each payment they pass the term for operations, by about a byte for each account:
+4 MB in the third row, where the budget has 760 MB for the accounts themselves.
 
 ## Cost
 
-Give each member 70 bytes more than its budget for each account that it holds, if its blocks can have tens of thousands of payments.
+No format changes. The time was not measured.
 
 ## Tests
 
-`a_block_is_proved_within_that_budget_beside_accounts_that_it_leaves_alone` is expected to fail.
+`a_block_is_proved_within_that_budget_beside_accounts_that_it_leaves_alone`, `a_segment_is_proved_within_that_budget_too` and
+`a_head_and_its_tail_are_the_encoding_of_their_message`. The first two take a prover's steps one by one, with the functions that a member and its links call.

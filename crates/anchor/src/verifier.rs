@@ -39,7 +39,7 @@ impl Verifier {
         (shard, prover): (ShardId, Seat),
         request: &ToVerifier,
     ) -> Judged {
-        let (header, result) = match Proof::decode(&request.proof) {
+        let (header, result) = match Proof::decode(&request.proof.joined()) {
             Err(error) => (Hash::EMPTY, Err(error.to_string())),
             Ok(proof) => {
                 let (hash, prior_root) = (proof.header.hash(), proof.header.prior_root);

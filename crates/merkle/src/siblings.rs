@@ -41,6 +41,11 @@ impl Siblings {
     pub(crate) fn with_capacity(capacity: usize) -> Self {
         Self { hashes: Vec::with_capacity(capacity), ..Self::default() }
     }
+
+    /// Gives up the room for more. A witness is kept until its block is anchored.
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.hashes.shrink_to_fit();
+    }
 }
 
 impl FromIterator<Hash> for Siblings {

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Checked, Enrolment, Format, Genesis, Header, Piece, Quorum, ThisThread, Threads, check_pieces,
-    encoded_length, formats,
+    Block, Checked, Enrolment, Flaws, Format, Genesis, Hash, Header, Piece, Quorum, ThisThread,
+    Threads, Witness, check_pieces, encoded_length, formats,
 };
 
-use crate::{Segment, segment::read_segments};
+use crate::{Segment, Span, segment::read_segments};
 
 /// The processors that a job may use. A node's burn counts on its thread's CPU clock, and never sleeps.
 pub trait Cpu: Threads {
@@ -52,20 +52,49 @@ impl Proof {
         enrolment: &Option<Enrolment>,
         segments: &[&[u8]],
     ) -> Vec<u8> {
-        let fields = (Self::VERSION, header, endorsements, enrolment, segments.len() as u32);
-        let fields = borsh::to_vec(&fields).expect("writing to memory cannot fail");
-        [&[&fields[..]], segments].concat().concat()
+        let envelope = Self::envelope(header, endorsements, enrolment, segments.len());
+        [&[&envelope[..]], segments].concat().concat()
+    }
+
+    /// What comes before so many segments in the encoding of a proof.
+    pub fn envelope(
+        header: &Header,
+        endorsements: &Quorum,
+        enrolment: &Option<Enrolment>,
+        segments: usize,
+    ) -> Vec<u8> {
+        encode(&(Self::VERSION, header, endorsements, enrolment, segments as u32))
     }
 }
 
 /// Burns `cost` on `cpu`, and only then gives the encoding of `segment`, unless `cpu` gives up.
 pub fn prove(segment: &Segment, cost: Duration, cpu: &mut dyn Cpu) -> Option<Vec<u8>> {
+    cpu.burn(cost).then(|| encode(segment))
+}
+
+/// Does what [`prove`] does for the segment that [`Segment::cut`] would give, in less memory.
+/// Nothing is held during the burn, and a whole block is encoded from where it lies.
+pub fn prove_span(
+    genesis: &Genesis,
+    (block, witness, flaws): (&Block, &Witness, &Flaws),
+    span: Span,
+    cost: Duration,
+    cpu: &mut dyn Cpu,
+) -> Option<Vec<u8>> {
     cpu.burn(cost).then(|| {
-        // A vector that doubled could take twice the room, and it is kept until the verdicts come.
-        let mut bytes = Vec::with_capacity(encoded_length(segment) as usize);
-        segment.serialize(&mut bytes).expect("writing to memory cannot fail");
-        bytes
+        if span == Span::whole(block) {
+            encode(&(None::<Hash>, &block.pieces, witness))
+        } else {
+            encode(&Segment::cut(genesis, block, witness, flaws, span))
+        }
     })
+}
+
+/// A vector that doubled could take twice the room, and it is kept until the verdicts come.
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(encoded_length(value) as usize);
+    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
 }
 
 formats!(Proof = "proof" version 3);

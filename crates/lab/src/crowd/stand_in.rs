@@ -12,7 +12,7 @@ use kedge_host::Event;
 use kedge_ledger::{Anchor, Candidate, Genesis, Height, NodeId, SEATS, Seat, ShardId, Verdict};
 use kedge_node::Switchboard;
 use kedge_shard::{Experience, Hearing, LimitSettings};
-use kedge_wire::{Message, NewestAnchor, ToMain, ToShard};
+use kedge_wire::{Message, NewestAnchor, Rope, ToMain, ToShard};
 use serde::{Deserialize, Serialize};
 
 use super::{player::Manner, proofs::Finished};
@@ -120,6 +120,7 @@ impl StandIn {
         while self.next_due().is_some_and(|due| due <= now) {
             let Finished { header, endorsements, proof } = self.chain[self.submitted].clone();
             let seat = prover(self.submitted);
+            let proof = Rope(vec![proof]);
             self.hearings.insert(self.submitted, Hearing::new(header, endorsements, proof, seat));
             self.submitted += 1;
         }

@@ -13,7 +13,7 @@ use std::{
 use futures_util::future::select_all;
 use kedge_host::Event;
 use kedge_ledger::NodeId;
-use kedge_wire::{Message, Traffic};
+use kedge_wire::{Message, Rope, Traffic};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -162,24 +162,26 @@ impl Queue {
         idle: Duration,
     ) -> Result<(), LinkError> {
         while timeout(idle, self.wait()).await == Ok(true) {
-            let mut frames = Vec::new();
+            let (mut frames, mut tail) = (Vec::new(), Rope::default());
             while frames.len() < STEP_BYTES
+                && tail.is_empty()
                 && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
             {
                 let encode = move || {
-                    write_frame(&mut frames, &message, length_bytes);
-                    frames
+                    let tail = write_frame(&mut frames, message, length_bytes);
+                    (frames, tail)
                 };
-                frames = aside_if_large(length_bytes as usize, encode).await?;
+                (frames, tail) = aside_if_large(length_bytes as usize, encode).await?;
             }
-            for step in frames.chunks(STEP_BYTES) {
+            tail.0.insert(0, frames.into());
+            for step in tail.0.iter().flat_map(|part| part.chunks(STEP_BYTES)) {
                 stream.write_all(step).await?;
                 if step.len() == STEP_BYTES {
                     task::yield_now().await;
                 }
             }
             stream.flush().await?;
-            sent_bytes.fetch_add(frames.len() as u64, Ordering::Relaxed);
+            sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
         }
         Ok(())
     }
