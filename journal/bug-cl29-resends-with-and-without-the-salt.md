@@ -1,21 +1,33 @@
-# CL29. A resend with the salt takes an earlier resend without it for another's payment
+# CL29. A resend with the salt took an earlier resend without it for another's payment
 
 ## How it showed
 
 A payment ended unknown. It was sent again with `--nonce 0` alone, against the command's advice, and was made. It was then sent with `--nonce 0 --salt …`,
-which exited 4: another order has the nonce. Whoever pays anew on that code pays twice. This is open.
+which exited 4: another order has the nonce. Whoever paid anew on that code paid twice. The Rust wallet's `resend`, the front doors and Python said `Conflict` in the same way.
 
 ## Cause
 
-The salt is all that tells a payment from an identical one. The order that took the nonce had none, so it looks like another caller's.
+The salt is all that tells a payment from an identical one. The order that took the nonce had none, and the client asked only whether it had this one.
 
-## What was tried
+## Fix
 
-The command says that an identical payment "is yours only if you sent it without" the salt, and all its advice names the salt.
+The client now also asks whether the winner had any salt, with the new question `salted`. A winner with another salt is a rival, and that is still a conflict.
+A winner with none may be the caller's own, which only the caller knows. That is the new outcome *lookalike*: exit 9, the state `LOOKALIKE`, and `Lookalike` in both libraries.
+Each says how to settle it. A wallet or a command that has just picked the nonce knows of every attempt, so it takes the next nonce as before.
 
-Calling every identical winner unknown would leave a real rival's victim with no way to settle, which is [CL3](bug-cl3-lost-salt.md) again.
-Not yet tried: asking whether the winner had no salt at all, and saying "cannot tell" only then. A member answers that question only of salted batches.
+Calling every identical winner unknown would have left a real rival's victim with no way to settle, which is [CL3](bug-cl3-lost-salt.md) again.
+
+In the opposite order, a resend with no salt finds the salted payment and calls it made. It names a payment only by its nonce and terms, and that payment is made.
+The command now adds that only the salt tells it from another caller's.
+
+## Cost
+
+One state, one exit code and one question. A batch that loses to an identical transfer makes one more read. A program that salts its own batches must know the new state.
 
 ## Tests
 
-`a_resend_with_the_salt_knows_the_payment_of_an_earlier_resend_without_it`, which is expected to fail
+- `a_resend_with_the_salt_knows_the_payment_of_an_earlier_resend_without_it`
+- `a_resend_that_cannot_tell_whose_payment_has_the_nonce_says_how_to_settle_it`, in both orders
+- `a_wallets_resend_does_not_call_it_safe_to_pay_again_after_the_bare_transfer_was_paid`
+- `test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt`, over HTTP
+- `test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next`

@@ -14,8 +14,8 @@ The salt was made and forgotten, and `--nonce` sent none. The Rust wallet gave o
 Before each send, the command prints the nonce and the salt on stderr, and `--salt` takes the salt back. With `--stdin` it names the line as well.
 `Wallet::unsettled_batch` gives the signed batch, which a program can save.
 
-Whoever resends once without the salt, and then with it, is told of a conflict with his own payment. The ledger cannot tell that from a rival's,
-so the command says that an identical payment "is yours only if you sent it without", and every piece of advice names the salt.
+Whoever resends once without the salt, and then with it, was still told of a conflict with his own payment, until CL29 was fixed.
+Every piece of advice names the salt.
 
 ## Cost
 
@@ -29,4 +29,4 @@ One line on stderr for each payment, and one flag.
 
 ## Review
 
-An independent review saw the wallet's test fail with the salt left out of the saved batch. Resends with and without the salt are open, as [CL29](bug-cl29-resends-with-and-without-the-salt.md).
+An independent review saw the wallet's test fail with the salt left out of the saved batch. Resends with and without the salt became [CL29](bug-cl29-resends-with-and-without-the-salt.md).

@@ -46,6 +46,33 @@ def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
     assert bank.balances(payer) == [9]
 
 
+def test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
+    salted = client.sign_salted(bank.key, transfer)
+    for stage in "acknowledged", "final":
+        client.submit(client.sign(bank.key, transfer), stage)
+        with pytest.raises(kedge.KedgeError) as raised:
+            client.submit(kedge.Submission(salted.orders, salted._call))
+        assert not isinstance(raised.value, kedge.NotPaid)
+        assert [it.state for it in raised.value.submission.payments] == ["lookalike"]
+    assert bank.balances(payer) == [9]
+
+
+def test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next(bank, monkeypatch):
+    client, payer = bank.client, bank.open(0, funds=10)
+    sign_salted = client.sign_salted
+
+    def after_a_rival(key, transfer, **options):
+        if transfer.nonce == 0:
+            client.submit(client.sign(key, transfer))
+        return sign_salted(key, transfer, **options)
+
+    monkeypatch.setattr(client, "sign_salted", after_a_rival)
+    assert bank.wallet(payer).pay(1, 1).record.transfer.nonce == 1
+    assert bank.balances(payer) == [8]
+
+
 def test_a_batch_that_fails_in_part_is_not_called_unpaid(bank):
     client, payers = bank.client, [bank.open(0, funds=10), bank.open(1, funds=1)]
     batch = [kedge.Transfer(payer=it, nonce=0, payee=2, amount=5) for it in payers]

@@ -51,6 +51,8 @@ async fn see_through(
             Ok(_) => ("Ok", Some(true)),
             Err(PayError::Refused(_)) => ("Refused", Some(false)),
             Err(PayError::Conflict(_)) => ("Conflict", Some(false)),
+            // This user never sends a transfer without its salt.
+            Err(PayError::Lookalike(_)) => ("Lookalike", Some(false)),
             Err(PayError::NotPaid(_)) => ("NotPaid", Some(false)),
             Err(PayError::NotKept(_)) => ("NotKept", None),
             Err(PayError::Late(_)) => ("Late", follow(client, payment.transfer().id()).await),

@@ -2,7 +2,7 @@
 //!
 //! Whoever picks a nonce may pick the same as another process, and even for an identical transfer.
 //! So it signs a [salted](kedge_ledger::Orders::salted) batch, which is acknowledged only if that very batch
-//! took the nonce. Any other outcome is a conflict, after which the batch can never execute.
+//! took the nonce. Any other outcome is a loss, after which the batch can never execute.
 
 use std::time::Duration;
 

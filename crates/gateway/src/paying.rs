@@ -124,6 +124,9 @@ fn payment(fate: Fate) -> proto::Payment {
         Fate::Conflict(other) => {
             proto::Payment { state: State::Conflict.into(), ..Progress::new(other).into() }
         }
+        Fate::Lookalike(other) => {
+            proto::Payment { state: State::Lookalike.into(), ..Progress::new(other).into() }
+        }
         Fate::Refused(_) => bare(State::Refused),
         Fate::NotKept => bare(State::NotKept),
         Fate::Unknown => bare(State::Unknown),

@@ -15,6 +15,7 @@ from .errors import (
     Conflict,
     Declined,
     KedgeError,
+    Lookalike,
     NotKept,
     PartlyPaid,
     Pending,
@@ -83,6 +84,9 @@ class Submission:
             return
         if "not_kept" in failed:
             raise NotKept("not_kept", "the outcome is no longer kept, and may be a payment", self)
+        if "lookalike" in failed:
+            detail = "an identical transfer with no salt took the nonce, and may be your own"
+            raise Lookalike("lookalike", detail, self)
         if len(failed) < len(states):
             detail = f"{len(failed)} of {len(states)} orders failed, and the others stand"
             raise PartlyPaid("partly_paid", detail, self)
@@ -134,7 +138,8 @@ class Client:
         """Signs a transfer for a nonce that another process may have picked too.
 
         If that process's transfer takes the nonce, this one gets `Conflict` even if they are
-        identical. The salt is random, so only this very submission can be sent again.
+        identical, or `Lookalike` if that one has no salt. The salt is random, so only this very
+        submission can be sent again: signing once more makes a rival.
         """
         fields = {"payee": transfer.payer, "amount": 1, "reference": secrets.token_bytes(16)}
         salted = self.sign(key, transfer, transfer.model_copy(update=fields), timeout=timeout)
@@ -146,7 +151,7 @@ class Client:
         """Sends orders until all reach the stage. It returns only if none has failed.
 
         It raises `Refused`, `Unknown` or `Pending` if it cannot get that far, and `NotPaid`,
-        `PartlyPaid` or `NotKept` for an outcome other than success. A batch is not atomic.
+        `PartlyPaid`, `Lookalike` or `NotKept` for any other outcome. A batch is not atomic.
 
         Repeating it is always safe. If the same orders may have been sent in some other way, as
         before a restart, then `Refused` says nothing of that.

@@ -62,6 +62,14 @@ class Conflict(NotPaid):
     """Another order took the nonce. The record of `payment` is that order's."""
 
 
+class Lookalike(KedgeError):
+    """The transfer is salted, and an identical one with no salt took the nonce.
+
+    That is your payment if you ever sent the transfer with `Client.sign`, and sending it so again
+    tells how it ended. Only if you never did is paying again safe.
+    """
+
+
 class NotKept(KedgeError):
     """The nonce is used, and its outcome is pruned. It may have been paid: go by your own books."""
 

@@ -93,7 +93,12 @@ impl Followed {
                 ("credited", "the payee can spend it".into(), None)
             }
             EventKind::Returned(_) => ("returned", "no such payee".into(), Some(Unpaid::Declined)),
-            EventKind::Conflict(winner) => self.lost_to(winner),
+            EventKind::Lookalike(winner) if !self.is_new => {
+                let winner = RecordView::from(&winner.record);
+                let detail = format!("an identical payment with no salt has the nonce: {winner}");
+                ("cannot tell", detail, Some(Unpaid::Lookalike))
+            }
+            EventKind::Conflict(winner) | EventKind::Lookalike(winner) => self.lost_to(winner),
             EventKind::Refused(error) => self.refused(error),
             EventKind::NotKept => ("not kept", String::new(), Some(Unpaid::NotKept)),
             EventKind::Unknown => ("unknown", String::new(), Some(Unpaid::Unknown)),
@@ -123,13 +128,18 @@ impl Followed {
         ("acknowledged", format!("{outcome}; in block {}{replay}", recorded.place.height), unpaid)
     }
 
+    /// What to add to an acknowledgement that could be that of another caller's identical payment.
+    pub(super) fn caution(&self) -> Option<&'static str> {
+        let is_bare = self.salt.is_none() && matches!(self.order, Order::Pay(_));
+        (self.replayed && is_bare).then_some(
+            "note: without --salt, any identical payment with this nonce counts as yours. If its \
+             first run printed a salt, give that too, which tells",
+        )
+    }
+
     fn lost_to(&self, winner: &Recorded) -> Told {
-        let is_lookalike = !self.is_new && winner.record.order() == Some(self.order);
-        let caution = if is_lookalike {
-            "; it was not sent with this salt, so it is yours only if you sent it without"
-        } else {
-            ""
-        };
+        let is_identical = !self.is_new && winner.record.order() == Some(self.order);
+        let caution = if is_identical { "; it was sent with another salt" } else { "" };
         let unpaid = match self.order {
             Order::Pay(_) => Unpaid::Refused,
             Order::Cancel(_) => Unpaid::TooLate,

@@ -170,9 +170,9 @@ impl Following {
         }
     }
 
-    pub(super) fn not_kept(&mut self, id: u64, at: Instant, out: &mut Reports) {
+    pub(super) fn end(&mut self, id: u64, kind: EventKind, at: Instant, out: &mut Reports) {
         if let Some(followed) = self.orders.remove(&id) {
-            followed.report(EventKind::NotKept, at, true, out);
+            followed.report(kind, at, true, out);
         }
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use kedge_api::Error;
 use kedge_ledger::{Order, Signature};
-use kedge_service::{Answer, Query, Recorded, Refusal, Reply, Request};
+use kedge_service::{Answer, Query, Refusal, Reply, Request};
 use tokio::{sync::Semaphore, time::sleep};
 
 use super::route::{Message, TICK};
@@ -26,7 +26,7 @@ impl Lookup {
         let _turn = turns.acquire().await;
         loop {
             match self.ask(&access).await {
-                Ok(Some(answer)) => return Message::LookedUp(self.id, answer),
+                Ok(Some(message)) => return message,
                 Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
                     return Message::NotKept(self.id);
                 }
@@ -38,28 +38,26 @@ impl Lookup {
         }
     }
 
-    async fn ask(&self, access: &Access) -> Result<Option<Answer>, Error> {
-        let Some(recorded) = access.order(self.order.id()).await? else { return Ok(None) };
+    /// A leader puts a batch in its log only if the batch will take a nonce. So of all the salted
+    /// batches for one nonce, the record's block holds only the one that took it, if any did.
+    async fn ask(&self, access: &Access) -> Result<Option<Message>, Error> {
+        let order = self.order.id();
+        let Some(recorded) = access.order(order).await? else { return Ok(None) };
         let answer = Answer::to_repeat(&self.order, recorded);
-        if let (Answer::Replayed(_), Some(signature)) = (answer, self.salted)
-            && !was_brought_by(access, recorded, signature).await?
-        {
-            return Ok(Some(Answer::Conflict(recorded)));
-        }
-        Ok(Some(answer))
+        let (Answer::Replayed(_), Some(signature)) = (answer, self.salted) else {
+            return Ok(Some(Message::LookedUp(self.id, answer)));
+        };
+        let holds = async |query| {
+            let accept = |reply| if let Reply::Included(it) = reply { Some(it) } else { None };
+            access.read(Committee::Shard(recorded.shard), Request::Query(query), accept).await
+        };
+        let height = recorded.place.height;
+        Ok(Some(if holds(Query::Included { height, signature }).await? {
+            Message::LookedUp(self.id, answer)
+        } else if holds(Query::Salted { height, order }).await? {
+            Message::LookedUp(self.id, Answer::Conflict(recorded))
+        } else {
+            Message::Lookalike(self.id, recorded)
+        }))
     }
-}
-
-/// Whether the salted batch with this signature is the one that made `recorded`.
-///
-/// A leader puts a batch in its log only if the batch will take a nonce. So of all the salted
-/// batches for one nonce, the record's block holds only the one that took it.
-async fn was_brought_by(
-    access: &Access,
-    recorded: Recorded,
-    signature: Signature,
-) -> Result<bool, Error> {
-    let request = Request::Query(Query::Included { height: recorded.place.height, signature });
-    let accept = |reply| if let Reply::Included(it) = reply { Some(it) } else { None };
-    access.read(Committee::Shard(recorded.shard), request, accept).await
 }

@@ -27,6 +27,8 @@ pub(super) struct Payment {
     /// - `in_flight`: the payer is debited, and the money is between shards.
     /// - `declined`, `returned`, `cancelled`: the nonce is used, and the payer has the money.
     /// - `conflict`: a different order took the nonce. The record is that order's.
+    /// - `lookalike`: the batch is salted, and an identical transfer with no salt took the nonce. It is your
+    ///   payment if you ever sent that without the salt. If not, this is a conflict.
     /// - `unused`: nothing has taken the nonce so far. An order that is on its way still may.
     /// - `not_kept`: the nonce is used, and its outcome is no longer kept. It may have been paid.
     /// - `refused`: a shard refused its part of a batch for good, so this call did nothing with this order.

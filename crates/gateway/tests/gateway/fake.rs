@@ -296,7 +296,11 @@ impl World {
             }
             Query::Included { height, signature } => {
                 let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
-                Reply::Included(pieces.flat_map(Piece::salted_signatures).any(|it| it == signature))
+                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.1 == signature))
+            }
+            Query::Salted { height, order } => {
+                let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
+                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.0 == order))
             }
             Query::BalanceInclusion { height, account } => {
                 Reply::BalanceInclusion(at(height).prove_balance(account).map(Box::new))

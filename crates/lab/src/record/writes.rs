@@ -127,7 +127,9 @@ impl Call<'_> {
                     EventKind::Acknowledged { recorded, .. } => {
                         *slot = Some(Ok(Answer::Recorded(recorded)));
                     }
-                    EventKind::Conflict(it) => *slot = Some(Ok(Answer::Conflict(it))),
+                    EventKind::Conflict(it) | EventKind::Lookalike(it) => {
+                        *slot = Some(Ok(Answer::Conflict(it)))
+                    }
                     EventKind::Refused(error) => *slot = Some(Err(error)),
                     EventKind::Unknown => *slot = Some(Err(Error::Unknown)),
                     EventKind::NotKept => *slot = Some(Err(kedge_service::Refusal::NotKept.into())),

@@ -64,7 +64,12 @@ impl Reading {
             }
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
             Query::Included { height, signature } => {
-                Some(Reply::Included(history.steadily(|| past.includes(height, signature))?))
+                let is_it = |(_, it)| it == signature;
+                Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
+            }
+            Query::Salted { height, order } => {
+                let is_it = |(it, _)| it == order;
+                Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
             }
             Query::RecordEvidence(place) => {
                 let evidence = history.steadily(|| past.record_evidence(place))?;
