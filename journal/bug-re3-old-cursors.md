@@ -32,4 +32,4 @@ A ledger that was never restored still takes a place with no mark, so it cannot 
 ## Review
 
 An independent review restored a ledger, and tried old and bare cursors with Python and with `Last-Event-ID`. All were refused. Paging across moves, `follow`, `pay --file`,
-`rebalance` and `bench` worked there. It read the console. A member that is asked directly still takes an old cursor, which is [RE9](bug-re9-cursors-at-the-node-service.md).
+`rebalance` and `bench` worked there. It read the console. A member that is asked directly still took an old cursor, which was [RE9](bug-re9-cursors-at-the-node-service.md).

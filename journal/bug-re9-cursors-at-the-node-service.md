@@ -1,19 +1,25 @@
-# RE9. A member that is asked directly takes a cursor from before a restore
+# RE9. A member that was asked directly took a cursor from before a restore
 
 ## How it showed
 
 A statement was asked of a restored ledger's member through the `Node` service, with a cursor of the old ledger. The member answered from that place,
-which skips whatever the new ledger has before it. This is open. It is what is left of [RE3](bug-re3-old-cursors.md).
+which skipped whatever the new ledger had before it. This was what was left of [RE3](bug-re3-old-cursors.md).
 
 ## Cause
 
-The Rust client adds and checks a cursor's mark. So the `Ledger` service, HTTP, Python and the commands all have that check. A member's own cursors have no mark, and it ignores one.
+Only the Rust client added and checked a cursor's mark. So the `Ledger` service, HTTP, Python and the commands all had that check. A member's own cursors had no mark, and it ignored one.
 
-## What was tried
+## Fix
 
-Nothing yet. The `Node` service would have to mark each cursor that it gives and check each that it takes, and the Rust client would have to keep the mark on.
-Until then, a program that reads members directly must save the ledger's id beside its cursor, and begin again when the genesis changes.
+The `Node` service checks the cursor of each statement and feed by the same rule, and refuses another ledger's as `other_ledger`. It marks each `next`, and the cursor with which
+it refuses a pruned page. The Rust client keeps the mark on when it asks a member.
+
+## Cost
+
+A program that asks a restored ledger's members must pass `next` back whole. In Rust it pages a feed with `Member::feed`, because `Query::Feed` holds only a place.
+As with RE3, a ledger that was never restored still takes a place that has no mark.
 
 ## Tests
 
-`a_member_of_a_restored_ledger_that_is_asked_directly_refuses_a_cursor_from_before`, which is expected to fail
+- `a_member_of_a_restored_ledger_that_is_asked_directly_refuses_a_cursor_from_before`
+- `a_member_that_is_asked_directly_marks_each_cursor_and_takes_only_its_own_ledgers`

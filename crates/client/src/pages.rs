@@ -4,7 +4,7 @@ use kedge_api::Error;
 use kedge_ledger::{AccountId, Record, ShardId};
 use kedge_service::{Cursor, Line, Page, Query, Recorded, Refusal, Reply, Request};
 
-use crate::{Client, network::Committee};
+use crate::{Client, Member, access::Errand, network::Committee};
 
 impl Client {
     /// A cursor for a place that is known to be this ledger's, such as that of a record just read.
@@ -31,18 +31,17 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Recorded, Cursor>, Error> {
-        let from = self.own(from.into())?.place;
-        let request = Request::Query(Query::Feed { from, limit });
-        let accept = |reply| if let Reply::Feed(it) = reply { Some(it) } else { None };
-        self.mark(self.access.read(self.committee(shard).await?, request, accept).await)
+        let from = self.cursor(self.own(from.into())?);
+        let attempt = |member: Member| async move { member.feed(from, limit).await };
+        self.mark(self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await)
     }
 
-    /// A caller's cursor as members know it, unless it could be another ledger's.
+    /// A caller's cursor, unless it could be another ledger's.
     fn own(&self, from: Cursor) -> Result<Cursor, Error> {
         if !from.fits(self.genesis()) {
             return Err(Error::OtherLedger);
         }
-        Ok(Cursor { mark: None, ..from })
+        Ok(from)
     }
 
     /// Names this ledger in whichever cursor a read has ended with.
@@ -69,6 +68,7 @@ impl Client {
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
         let read = async |from: Cursor| {
             let home = remaining().access.home_in(account.bucket(), from.epoch).await?;
+            let from = self.cursor(from);
             let request = Request::Query(Query::Statement { account, from, limit });
             remaining().access.read(Committee::Shard(home), request, accept).await
         };

@@ -11,7 +11,7 @@ pub struct Cursor {
     pub epoch: Epoch,
     /// Where on that shard.
     pub place: Place,
-    /// The ledger that gave it out. A client adds and checks this, and members ignore it.
+    /// The ledger that gave it out. It is added and checked at the front door, and in the client.
     pub mark: Option<Mark>,
 }
 
