@@ -13,8 +13,8 @@ Finality is a fact about the payer's shard. The command never asked the payee's.
 Once a payment in flight is final, the command asks the payee's shard. No account is ever closed, so a payee that exists will be credited,
 unless the receipt has been turned back already. Otherwise the command follows the payment to its end, and exits 3.
 
-Finality must not depend on the payee's shard. If that is silent for three seconds, nobody can know, and the command exits 0 with the
-outcome `in flight`, which is the stage that was asked for. `--wait acknowledged` and the libraries' stages mean what they did.
+Finality must not depend on the payee's shard. If that was silent for three seconds, the command still exited 0 with the
+outcome `in flight`, and so did `--wait acknowledged`, until CL28 was fixed. The libraries' stages mean what they did.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Two reads for each payment between shards that waits for `final`, and three seco
 
 ## Review
 
-An independent review ran the case of the silent shard, which is open as [CL28](bug-cl28-final-and-then-returned.md).
+An independent review ran the case of the silent shard, which became [CL28](bug-cl28-final-and-then-returned.md).

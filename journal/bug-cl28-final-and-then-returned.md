@@ -1,19 +1,35 @@
-# CL28. `--wait final` exits 0 for a payment that a silent shard will return
+# CL28. `--wait final` exited 0 for a payment that a silent shard would return
 
 ## How it showed
 
 Shard 0 was paused, and had no account 5000. `kedge pay 1 5000 5 --wait final` printed `in flight` and `final`, and exited 0. The money came back once the shard woke.
-This is open. It is what is left of [CL25](bug-cl25-final-then-returned.md).
+`--wait acknowledged` exited 0 even while that shard answered. This was what was left of [CL25](bug-cl25-final-then-returned.md).
 
 ## Cause
 
-Finality is a fact about the payer's shard, and only the payee's knows whether the payee exists.
+Both stages are facts about the payer's shard, and only the payee's knows whether the payee exists. The command took that shard's silence for a yes.
 
-## What was tried
+## Fix
 
-The command asks the payee's shard, and waits three seconds for it. Waiting longer would make `final` the same as `credited`, and would let a stopped shard
-hold up the finality of the others. So there is no fix that keeps the stage's meaning. What the command prints is true, and only `credited` says that the payee has the money.
+We first held that there was no fix, since finality must not depend on the payee's shard. That confused the stage with the exit code. The payment is still taken, and is
+acknowledged and final as soon as ever, and the command says so at once. But it now exits 0 only once it knows that the money will not come back.
+
+It knows that of the trial accounts, which the genesis opened, so `kedge restore` no longer takes their number from the topology unchecked. Of any other payee it asks the shard.
+If there is no answer by the timeout, it exits 5, and says that the payment may be returned. That code already means "it stands, so do not pay again, and follow it".
+
+`--stdin` names such a line and goes on reading, and those that wait take no room from the rest. So a stopped shard does not stop a stream's payments to the others.
+`--file` has always looked its payees up first. The API and the libraries answer with the state `in_flight`, which claims nothing of the payee.
+
+## Cost
+
+With `--wait acknowledged`, a payment between shards now makes two reads before the command ends. While the payee's shard is down, either stage exits 5 after the timeout,
+also for a payee that does exist, unless it is a trial account. A stream waits while 4,096 lines are in that state.
 
 ## Tests
 
-`a_wait_for_finality_does_not_succeed_with_a_payment_that_a_silent_shard_will_return`, which is expected to fail
+- `a_wait_for_finality_does_not_succeed_with_a_payment_that_a_silent_shard_will_return`
+- `a_wait_for_the_acknowledgement_does_not_succeed_with_a_payment_that_is_to_be_returned`
+- `a_silent_shard_fails_only_the_lines_whose_payees_may_not_exist_and_stops_no_stream`
+- `a_restored_ledger_does_not_take_it_from_its_topology_that_a_payee_exists`
+
+The tests of backups began with this very payment, and expected exit 0. They now wait for the command to print `final`.

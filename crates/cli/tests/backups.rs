@@ -2,9 +2,13 @@
 
 mod common;
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+};
 
-use common::{BALANCE, Dev, kedge, refuse, succeed};
+use common::{BALANCE, Dev, Lines, Process, kedge, refuse, succeed};
 use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
 use kedge_ledger::{AccountId, Amount, Flaw, Nonce, Order, Orders, Reference, Signed, Transfer};
 use kedge_service::Refusal;
@@ -28,7 +32,10 @@ fn backed_up() -> TempDir {
     let payees = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-2-{seat}")));
     payees.iter().for_each(|member| member.signal(Signal::STOP));
     dev.ask("pay 1 2 7 --wait final");
-    dev.ask("pay 1 1001 9 --wait final");
+    // This command goes on waiting to hear whether there is such a payee.
+    let mut stray = dev.command_line("pay 1 1001 9 --wait final");
+    let mut stray = Process(stray.stdout(Stdio::piped()).spawn().unwrap());
+    Lines::of(stray.0.stdout.take().unwrap()).expect("its block is proved and anchored");
     let height = dev.ask("balance 1 --anchored")["height"].clone();
     payees.iter().for_each(|member| member.signal(Signal::CONT));
     dev.ask("pay 4 5 1000");

@@ -39,6 +39,9 @@ pub(super) struct Followed {
     /// Set once its money has left the payer's shard.
     #[serde(skip)]
     pub(super) ticket: Option<Ticket>,
+    /// Whether it has reached its stage, and waits only for word that its payee exists.
+    #[serde(skip)]
+    pub(super) awaits_payee: bool,
 }
 
 /// The name of an event, what more there is to say, and whether it is a failure.
@@ -62,6 +65,7 @@ impl Followed {
             is_new,
             is_decided: false,
             ticket: None,
+            awaits_payee: false,
         }
     }
 
@@ -86,6 +90,10 @@ impl Followed {
                 return ("final", "its block is proved and anchored".into(), None);
             }
             EventKind::Expired if self.is_decided => return ("not final yet", String::new(), None),
+            EventKind::Expired if self.awaits_payee => {
+                let detail = "it may be returned, as no shard has said that the payee exists";
+                return ("timed out", detail.into(), Some(Unpaid::Pending));
+            }
             EventKind::Expired => return ("timed out", String::new(), Some(Unpaid::Pending)),
             EventKind::InDoubt => return ("in doubt", "still trying".into(), None),
             EventKind::Credited(_) => {

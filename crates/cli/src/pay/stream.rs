@@ -48,7 +48,7 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     thread::spawn(move || iter::from_fn(read_line).try_for_each(|it| sender.blocking_send(it)));
     let mut number = 1;
     let cause = loop {
-        if session.worst() >= Some(Unpaid::Refused) {
+        if session.has_stalled() {
             break anyhow!("an earlier line did not go through");
         }
         if session.is_stdout_lost() {
@@ -56,7 +56,7 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
         }
         tokio::select! {
             () = session.hear() => {}
-            line = lines.recv(), if session.under_way() < MAX_UNDER_WAY => {
+            line = lines.recv(), if session.has_room() => {
                 let Some(line) = line else { return Ok(()) };
                 if let Err(cause) = send_line(session, line, number).await {
                     break cause;
