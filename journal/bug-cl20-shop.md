@@ -27,4 +27,4 @@ A cancelled order must be billed again under a new name.
 
 ## Review
 
-An independent review ran the shop with a copy of its key, which charges again. That is open, as [CL30](bug-cl30-a-copy-of-the-shops-key.md).
+An independent review ran the shop with a copy of its key, which charged again. That became [CL30](bug-cl30-a-copy-of-the-shops-key.md).

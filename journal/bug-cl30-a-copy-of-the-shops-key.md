@@ -1,21 +1,29 @@
-# CL30. The example shop charges again from a copy of its key
+# CL30. The example shop charged again from a copy of its key
 
 ## How it showed
 
 The shop sold `tea`. Its key was copied to another folder, without `shop.db`, and the same order was run with the copy. The customer was charged twice.
-This is open.
 
 ## Cause
 
-The shop's books are its only record of which nonce an order has. A copy without them takes the order for a new one.
+The shop's books were its only record of which nonce an order has. A copy without them took the order for a new one.
 
-## What was tried
+## Fix
 
-[CL20](bug-cl20-shop.md) put the books beside the key, so that the current folder no longer matters.
+An order that is not in the books is first looked for in the customer's statement, by the rule of `kedge pay --file`: it gets a nonce only after every order below that nonce
+has been seen, and none has paid its reference. Of two copies, the one with the higher nonce has then seen the other's charge, also if they run at once.
+If some of those orders are pruned, or came before a restore, the shop says that it cannot tell, and charges nothing.
 
-Not yet tried: keeping no books, and searching the customer's statement for the reference before each charge, as `kedge pay --file` does.
-That must refuse once the statement is pruned, and the example would no longer show how to save a nonce before sending it.
+The search is the client's `transfer_for`. The books stay, because a cancellation has no reference, and so only they can tell which order it gave up.
+
+## Cost
+
+Each new order reads the customer's whole statement. Once any order of a customer is no longer kept, the example takes no new orders from that customer.
+A copy without the books does not know of a cancellation, and charges that order once.
 
 ## Tests
 
-`test_a_copy_of_the_key_in_another_folder_does_not_charge_again`, which is expected to fail
+- `test_a_copy_of_the_key_in_another_folder_does_not_charge_again`
+- `test_copies_of_the_key_that_sell_the_same_orders_at_once_charge_each_once`
+- `test_an_order_that_came_back_or_was_declined_is_not_taken_for_paid`
+- `test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole`

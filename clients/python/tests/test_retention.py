@@ -25,6 +25,8 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
             eventually(is_pruned_everywhere)
             with pytest.raises(kedge.NotKept):
                 client.submit(client.sign(bank.key, old))
+            with pytest.raises(kedge.NotKept):
+                client.transfer_for(old)
             assert bank.balances(payer) == [93]
             assert client.cancel(bank.key, payer, 0).state == "not_kept"
             with pytest.raises(kedge.ReadFailed, match="not_kept"):

@@ -1,5 +1,6 @@
 """The example shop is killed before each line that it runs."""
 
+import copy
 import itertools
 import signal
 import subprocess
@@ -119,11 +120,34 @@ def test_an_order_whose_nonce_was_cancelled_is_never_charged(shop, bank):
     assert (shop.shipped(), bank.balances(shop.customer)) == ([], [1000])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each copy has books of its own")
 def test_a_copy_of_the_key_in_another_folder_does_not_charge_again(shop, bank, tmp_path_factory):
     if shop.sell("tea", 5) != 0:
         pytest.fail("the first sale did not go through")
     shop.folder = tmp_path_factory.mktemp("copy")
     bank.key.save(shop.folder / "key")
     shop.sell("tea", 5)
+    assert bank.balances(shop.till) == [5]
+
+
+def test_copies_of_the_key_that_sell_the_same_orders_at_once_charge_each_once(shop, bank, tmp_path):
+    copies = [copy.copy(shop) for _ in range(3)]
+    for number, it in enumerate(copies):
+        it.folder = tmp_path / str(number)
+        it.folder.mkdir()
+        bank.key.save(it.folder / "key")
+    orders = ["jam", "tea"]
+    with ThreadPoolExecutor(6) as pool:
+        sales = [pool.submit(it.sell, order, 5) for it in copies for order in orders]
+    assert {it.result() for it in sales} == {0}
+    assert shop.credited() == orders
+    assert shop.sell("tea", 9) == 1 and bank.balances(shop.till) == [10]
+
+
+def test_an_order_that_came_back_or_was_declined_is_not_taken_for_paid(shop, bank):
+    wallet = bank.wallet(shop.customer)
+    for payee, amount in (999_998, 5), (999_999, 5), (shop.till, 1001):
+        with pytest.raises(kedge.NotPaid):
+            wallet.pay(payee, amount, "tea")
+    bank.client.cancel(bank.key, shop.customer, 3)
+    assert shop.sell("tea", 5) == 0
     assert bank.balances(shop.till) == [5]

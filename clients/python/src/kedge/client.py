@@ -210,6 +210,36 @@ class Client:
         """What has taken a nonce. `unused` is not a no, because an order may be on its way."""
         return self._read(Call(f"payments/{payer}/{nonce}"), Payment, timeout)
 
+    def transfer_for(self, bill: Transfer) -> Transfer:
+        """The transfer to `sign` and `submit`, so that a payer pays one reference only once.
+
+        It is the one in the payer's statement that has paid the reference, whatever its terms, or
+        else `bill` with the payer's next nonce. Every order below that nonce has been seen, so of
+        two callers, the one with the higher nonce has seen the other's. Ask again on `Conflict`.
+
+        It reads the whole statement, with the client's `timeout` for each page. If some orders are
+        pruned, or came before a restore, and the rest have not paid it, it raises `NotKept`.
+        """
+        nonce = self.account(bill.payer).nonce
+        seen, paid = set(), []
+        for record in self._kept_records(bill.payer):
+            order = record.transfer or record
+            if order.payer != bill.payer:
+                continue
+            if record.kind in ("paid", "sent", "declined", "cancelled"):
+                seen.add(order.nonce)
+            if record.transfer and record.transfer.reference == bill.reference:
+                if record.kind in ("paid", "sent"):
+                    paid.append(record.transfer)
+                elif record.repays_payer and record.transfer in paid:
+                    paid.remove(record.transfer)
+        if paid:
+            return paid[0]
+        if not all(it in seen for it in range(nonce)):
+            detail = f"an order of account {bill.payer} that is no longer kept may have paid it"
+            raise NotKept("not_kept", detail)
+        return bill.model_copy(update={"nonce": nonce})
+
     def evidence(self, payer: int, nonce: int, *, timeout: float | None = None) -> bytes:
         """Bytes for `kedge verify` that show what took a nonce, once that is final."""
         call = Call(f"payments/{payer}/{nonce}/evidence")
@@ -231,6 +261,16 @@ class Client:
     ) -> Iterator[model.FeedPage]:
         """All of a shard's records, in the manner of `statement`."""
         return self._pages(f"shards/{shard}/feed", model.FeedPage, cursor, limit, follow)
+
+    def _kept_records(self, account: int) -> Iterator[model.Record]:
+        cursor = BEGINNING
+        while True:
+            try:
+                for page in self.statement(account, cursor):
+                    yield from (line.record for line in page.lines)
+                return
+            except Pruned as pruned:
+                cursor = pruned.cursor
 
     def _pages(
         self, path: str, kind: type[P], cursor: str, limit: int, follow: bool
