@@ -4,8 +4,8 @@ use std::{iter, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Anchor, Block, BucketId, BucketMap, Format, Height, MainHeight, OrderId, Record, Residents,
-    Signature, Snapshot, Stamp, formats,
+    Anchor, Block, BucketId, BucketMap, Format, Height, MainHeight, Record, Residents, SaltedBatch,
+    Snapshot, Stamp, formats,
 };
 
 /// A final block: the first part of a record of the archive. The [others](Block::parts) follow it.
@@ -68,8 +68,8 @@ pub struct View {
     pub open_records: Vec<Record>,
     /// The open block's times.
     pub open_stamps: Vec<Stamp>,
-    /// The order and the signature of each of the open block's salted batches.
-    pub open_salted: Vec<(OrderId, Signature)>,
+    /// The open block's salted batches.
+    pub open_salted: Vec<SaltedBatch>,
     /// The map, with the open block.
     pub open_map: BucketMap,
     /// The buckets that the open block has adopted, as they came.

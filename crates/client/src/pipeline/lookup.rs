@@ -54,7 +54,7 @@ impl Lookup {
         let height = recorded.place.height;
         Ok(Some(if holds(Query::Included { height, signature }).await? {
             Message::LookedUp(self.id, answer)
-        } else if holds(Query::Salted { height, order }).await? {
+        } else if holds(Query::Salted { height, order, salt: None }).await? {
             Message::LookedUp(self.id, Answer::Conflict(recorded))
         } else {
             Message::Lookalike(self.id, recorded)

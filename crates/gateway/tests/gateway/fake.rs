@@ -296,11 +296,13 @@ impl World {
             }
             Query::Included { height, signature } => {
                 let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
-                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.1 == signature))
+                Reply::Included(
+                    pieces.flat_map(Piece::salted_batches).any(|it| it.signature == signature),
+                )
             }
-            Query::Salted { height, order } => {
+            Query::Salted { height, order, salt: None } => {
                 let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
-                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.0 == order))
+                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.order == order))
             }
             Query::BalanceInclusion { height, account } => {
                 Reply::BalanceInclusion(at(height).prove_balance(account).map(Box::new))

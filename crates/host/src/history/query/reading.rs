@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use kedge_ledger::{
-    AccountId, BucketId, Bundle, Evidence, Height, Place, Sequence, ShardId, Snapshot, Standing,
+    AccountId, BucketId, Bundle, Evidence, Height, Place, SaltedBatch, Sequence, ShardId, Snapshot,
+    Standing,
 };
 use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::View;
@@ -64,11 +65,12 @@ impl Reading {
             }
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
             Query::Included { height, signature } => {
-                let is_it = |(_, it)| it == signature;
+                let is_it = |it: SaltedBatch| it.signature == signature;
                 Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
             }
-            Query::Salted { height, order } => {
-                let is_it = |(it, _)| it == order;
+            Query::Salted { height, order, salt } => {
+                let is_it =
+                    |it: SaltedBatch| it.order == order && salt.is_none_or(|salt| it.salt == salt);
                 Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
             }
             Query::RecordEvidence(place) => {
