@@ -131,6 +131,7 @@ impl Followed {
         let replay = match outcome {
             _ if !self.replayed => "",
             Outcome::Declined(_) => "; it had already been declined",
+            Outcome::Cancelled => "; it had already been cancelled",
             _ => "; it had already been made",
         };
         ("acknowledged", format!("{outcome}; in block {}{replay}", recorded.place.height), unpaid)
