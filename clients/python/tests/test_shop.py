@@ -8,7 +8,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from ledger import PATIENCE, ROOT, eventually
+from conftest import Bank
+from ledger import KEDGE, PATIENCE, ROOT, Ledger, eventually
 
 import kedge
 
@@ -151,3 +152,25 @@ def test_an_order_that_came_back_or_was_declined_is_not_taken_for_paid(shop, ban
     bank.client.cancel(bank.key, shop.customer, 3)
     assert shop.sell("tea", 5) == 0
     assert bank.balances(shop.till) == [5]
+
+
+def test_books_from_before_a_restore_do_not_charge_what_has_been_signed_again(tmp_path):
+    old, new = tmp_path / "old", tmp_path / "new"
+    with Ledger.run(old) as ledger, (bank := Bank(ledger)).client:
+        shop = Shop(bank, tmp_path)
+        bank.wallet(shop.customer).pay(shop.customer, 1, wait_for="final")
+        eventually(lambda: bank.client.balances(shop.till).standings[0].exists)
+        ledger.kedge("backup", tmp_path / "backup")
+        assert [shop.sell("yacht", 1001), shop.sell("tea", 5)] == [1, 0]
+    operator = old / "operator"
+    restore = [KEDGE, "restore", tmp_path / "backup", operator / "topology.toml", "--dir", new]
+    keys = ["--genesis", operator / "genesis.bin", "--accounts-seed", operator / "accounts.seed"]
+    subprocess.run([*restore, *keys], check=True)
+    (new / "dev.pid").touch()
+
+    with Ledger.run(new) as ledger, (restored := Bank(ledger)).client:
+        shop.bank, restored.key = restored, bank.key
+        # The runbook leaves out what was declined, so the tea gets an earlier nonce than it had.
+        restored.wallet(shop.customer).pay(shop.till, 5, "tea")
+        shop.sell("tea", 5)
+        assert restored.balances(shop.till) == [5]
