@@ -7,6 +7,7 @@ use raft::eraftpb::{self, ConfState, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::translate::{raft_entry, raft_id};
+use crate::checksum::Checksum;
 use crate::log::{Entry, LogIndex, Position};
 
 /// What an entry counts for in an append, beside its payload.
@@ -14,7 +15,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 16;
 
 pub(super) struct MemoryLog {
     base: Position,
-    entries: VecDeque<Entry>,
+    entries: VecDeque<(Entry, Checksum)>,
 }
 
 impl MemoryLog {
@@ -24,7 +25,12 @@ impl MemoryLog {
         let follows = |entry: &Entry| {
             entry.position.follows(std::mem::replace(&mut previous, entry.position))
         };
-        MemoryLog { base, entries: entries.into_iter().take_while(follows).collect() }
+        let with_checksum = |entry: Entry| {
+            let checksum = Checksum::of(&entry.payload);
+            (entry, checksum)
+        };
+        let entries = entries.into_iter().take_while(follows).map(with_checksum).collect();
+        MemoryLog { base, entries }
     }
 
     pub(super) fn base(&self) -> Position {
@@ -32,15 +38,20 @@ impl MemoryLog {
     }
 
     pub(super) fn last(&self) -> Position {
-        self.entries.back().map_or(self.base, |entry| entry.position)
+        self.entries.back().map_or(self.base, |(entry, _)| entry.position)
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter()
+        self.entries.iter().map(|(entry, _)| entry)
     }
 
-    pub(super) fn get(&self, index: LogIndex) -> Option<&Entry> {
-        self.entries.get(self.offset(index.0)?)
+    fn get(&self, index: LogIndex) -> Option<&Entry> {
+        Some(&self.entries.get(self.offset(index.0)?)?.0)
+    }
+
+    /// An entry that is about to be used or passed on.
+    pub(super) fn checked(&self, index: LogIndex) -> Option<(Entry, Checksum)> {
+        self.entries.get(self.offset(index.0)?).map(checked)
     }
 
     /// What the entries from `index` on count for in an append. Counting stops at `enough`.
@@ -54,16 +65,16 @@ impl MemoryLog {
         bytes
     }
 
-    /// Replaces everything from the first of `entries` on.
-    pub(super) fn splice(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first() else { return };
+    /// Replaces everything from the first of `entries` on. They are checked, as the disk is next.
+    pub(super) fn splice(&mut self, entries: &[(Entry, Checksum)]) {
+        let Some((first, _)) = entries.first() else { return };
         let kept = self.offset(first.position.index.0).expect("only new entries are replaced");
         self.entries.truncate(kept);
-        self.entries.extend(entries.iter().cloned());
+        self.entries.extend(entries.iter().map(checked));
     }
 
     pub(super) fn forget_through(&mut self, index: LogIndex) {
-        while let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= index) {
+        while let Some((entry, _)) = self.entries.pop_front_if(|it| it.0.position.index <= index) {
             self.base = entry.position;
         }
     }
@@ -71,6 +82,11 @@ impl MemoryLog {
     fn offset(&self, index: u64) -> Option<usize> {
         usize::try_from(index.checked_sub(self.base.index.next().0)?).ok()
     }
+}
+
+fn checked((entry, checksum): &(Entry, Checksum)) -> (Entry, Checksum) {
+    checksum.assert_matches(&entry.payload);
+    (entry.clone(), *checksum)
 }
 
 impl Storage for MemoryLog {
@@ -89,13 +105,13 @@ impl Storage for MemoryLog {
         let start = self.offset(low).ok_or(StorageError::Compacted)?;
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
         let mut bytes = 0;
-        let fits = |entry: &&Entry| {
+        let fits = |(entry, _): &&(Entry, Checksum)| {
             let is_first = bytes == 0;
             bytes += entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
             is_first || bytes <= max_bytes
         };
         let wanted = self.entries.range(start..).take((high - low) as usize);
-        Ok(wanted.take_while(fits).cloned().map(raft_entry).collect())
+        Ok(wanted.take_while(fits).map(checked).map(raft_entry).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -103,7 +119,7 @@ impl Storage for MemoryLog {
             return Ok(self.base.term.0);
         }
         let offset = self.offset(index).ok_or(StorageError::Compacted)?;
-        let entry = self.entries.get(offset).ok_or(StorageError::Unavailable)?;
+        let (entry, _) = self.entries.get(offset).ok_or(StorageError::Unavailable)?;
         Ok(entry.position.term.0)
     }
 
@@ -118,5 +134,32 @@ impl Storage for MemoryLog {
     /// Checkpoints travel outside Raft, so it never gets a snapshot to send.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::log::Term;
+
+    #[test]
+    fn an_entry_that_has_changed_in_memory_is_not_executed_sent_or_written() {
+        let position = Position { term: Term(1), index: LogIndex(1) };
+        let uses: [fn(&mut MemoryLog); 3] = [
+            |log| drop(log.checked(LogIndex(1))),
+            |log| drop(log.entries(1, 2, None, GetEntriesContext::empty(false))),
+            |log| log.splice(&[log.entries[0].clone()]),
+        ];
+        for using in uses {
+            let entry = Entry { position, payload: Bytes::from_static(b"pay 1") };
+            let mut log = MemoryLog::new(Position::default(), vec![entry]);
+            using(&mut log);
+            log.entries[0].0.payload = Bytes::from_static(b"pay 9");
+            assert!(catch_unwind(AssertUnwindSafe(|| using(&mut log))).is_err());
+        }
     }
 }

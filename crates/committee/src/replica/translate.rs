@@ -5,6 +5,7 @@ use kedge_ledger::Seat;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
 
+use crate::checksum::Checksum;
 use crate::log::{Entry, LogIndex, Position, Term};
 use crate::message::RaftBody;
 
@@ -17,14 +18,15 @@ pub(super) fn seat_of(id: u64) -> Option<Seat> {
     Seat::new(id.checked_sub(1)?).ok()
 }
 
-pub(super) fn raft_entry(entry: Entry) -> eraftpb::Entry {
-    let Entry { position: Position { term, index }, payload } = entry;
-    eraftpb::Entry { term: term.0, index: index.0, data: payload, ..Default::default() }
+pub(super) fn raft_entry((entry, checksum): (Entry, Checksum)) -> eraftpb::Entry {
+    let Entry { position: Position { term, index }, payload: data } = entry;
+    let context = checksum.to_context();
+    eraftpb::Entry { term: term.0, index: index.0, data, context, ..Default::default() }
 }
 
-pub(super) fn own_entry(entry: &eraftpb::Entry) -> Entry {
+pub(super) fn own_entry(entry: &eraftpb::Entry) -> (Entry, Checksum) {
     let position = Position { term: Term(entry.term), index: LogIndex(entry.index) };
-    Entry { position, payload: entry.data.clone() }
+    (Entry { position, payload: entry.data.clone() }, Checksum::from_context(&entry.context))
 }
 
 pub(super) fn bare(msg_type: MessageType) -> eraftpb::Message {
@@ -43,8 +45,9 @@ pub(super) fn raft_message(from: Seat, term: Term, body: RaftBody) -> eraftpb::M
     let message = match body {
         RaftBody::Append { previous, entries, committed } => {
             let numbered = entries.into_iter().zip(previous.index.next().0..);
-            let entries = numbered.map(|((term, payload), index)| {
-                raft_entry(Entry { position: Position { term, index: LogIndex(index) }, payload })
+            let entries = numbered.map(|((term, payload, checksum), index)| {
+                let position = Position { term, index: LogIndex(index) };
+                raft_entry((Entry { position, payload }, checksum))
             });
             Message { entries: entries.collect(), commit: committed.0, ..at(MsgAppend, previous) }
         }
@@ -83,7 +86,8 @@ pub(super) fn own_message(message: eraftpb::Message) -> (Seat, Term, RaftBody) {
     let (committed, granted) = (LogIndex(message.commit), !message.reject);
     let body = match message.msg_type {
         MsgAppend => {
-            let entries = message.entries.into_iter().map(|entry| (Term(entry.term), entry.data));
+            let entries = message.entries.iter().map(own_entry);
+            let entries = entries.map(|(it, checksum)| (it.position.term, it.payload, checksum));
             RaftBody::Append { previous: position, entries: entries.collect(), committed }
         }
         MsgAppendResponse if granted => RaftBody::Appended { through: position.index },

@@ -97,6 +97,7 @@ fn one_colleague_cannot_give_a_block_a_later_anchored_height() -> Check {
 /// piece's time. Gives what the leader says then, and what the follower says if it answers.
 fn answers_after_a_false_entry(
     offset: isize,
+    is_accident: bool,
     question: fn(Recorded) -> Request,
 ) -> Check<(String, Option<String>)> {
     let mut plan = Plan::quiet(1);
@@ -105,6 +106,7 @@ fn answers_after_a_false_entry(
     let high_half = ((run.pay(2, 3)?.time.0 >> 32) as u32).to_le_bytes();
     let (leader, [node, ..]) = run.leader_and_followers(committee(0))?;
     run.run_for(millis(50))?;
+    run.world.liars.misleads_by_accident = is_accident;
     (run.world.liars.mislead, run.world.liars.mislead_at) =
         (Some(node), Some((high_half, offset - 4)));
     let request = question(run.pay(0, 1)?);
@@ -121,8 +123,33 @@ fn answers_after_a_false_entry(
 
 #[test]
 fn a_member_gives_no_balance_after_an_illegible_entry_in_its_log() -> Check {
-    let (truth, told) = answers_after_a_false_entry(8, |_| Request::Account(account(1)))?;
+    let (truth, told) = answers_after_a_false_entry(8, false, |_| Request::Account(account(1)))?;
     assert!(told.as_ref().is_none_or(|it| *it == truth), "it says {told:?}");
+    Ok(())
+}
+
+#[test]
+fn a_member_gives_no_outcome_from_an_entry_that_faulty_memory_has_spoiled() -> Check {
+    let outcome = |it: Recorded| Request::Order(it.record.order().expect("it is a payment").id());
+    let (truth, told) = answers_after_a_false_entry(0, true, outcome)?;
+    assert!(told.as_ref().is_none_or(|it| *it == truth), "it says {told:?}");
+    Ok(())
+}
+
+/// Had it kept the entry, it could come to lead, and pass that on in place of the true one.
+#[test]
+fn a_member_takes_no_entry_that_faulty_memory_has_spoiled_and_is_sent_it_again() -> Check {
+    for stricken in [committee(0), Committee::Main] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (_, [node, ..]) = run.leader_and_followers(stricken)?;
+        (run.world.liars.mislead, run.world.liars.misleads_by_accident) = (Some(node), true);
+        run.pay(0, 1)?;
+        run.run_for(seconds(3))?;
+        assert_eq!(run.world.liars.mislead, None, "no entry was spoiled");
+        assert_eq!(run.seen(crate::sim::coverage::Path::FalseEntriesSynced), 0);
+        assert_eq!(run.count(kedge_service::Counter::MessagesNonsense), 1);
+        run.finish()?;
+    }
     Ok(())
 }
 
@@ -130,6 +157,6 @@ fn a_member_gives_no_balance_after_an_illegible_entry_in_its_log() -> Check {
 #[should_panic(expected = "it answers from the false entry")]
 fn a_member_gives_no_outcome_from_a_false_entry_that_is_well_formed() {
     let outcome = |it: Recorded| Request::Order(it.record.order().expect("it is a payment").id());
-    let (truth, told) = answers_after_a_false_entry(0, outcome).unwrap();
+    let (truth, told) = answers_after_a_false_entry(0, false, outcome).unwrap();
     assert!(told.is_none_or(|it| it == truth), "it answers from the false entry");
 }
