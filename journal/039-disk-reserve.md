@@ -40,5 +40,5 @@ such interval, and 0.3 s, after it becomes short. The price is that new work is 
 
 ## Left
 
-- There is [no hysteresis](bug-st15-reserve-without-hysteresis.md). A disk whose free space hovers at the reserve stops and starts new work as often as it crosses.
+- There was no hysteresis, until [ST15](bug-st15-reserve-without-hysteresis.md) was mended.
 - A source does not know that a destination is short, so a bucket can be sent there, and is frozen until there is room.

@@ -131,6 +131,14 @@ impl Checkpoints {
         }
     }
 
+    /// The room on `disk` that is taken by drafts, and by all but the newest `kept` checkpoints.
+    pub fn passing_bytes(disk: &dyn Disk, kept: usize) -> io::Result<u64> {
+        let names = disk.list()?;
+        let drafts = names.iter().filter(|name| name.starts_with(DRAFT_PREFIX));
+        let older = names.iter().filter(|name| parse_name(name).is_some()).rev().skip(kept);
+        drafts.chain(older).map(|name| disk.open(name)?.size_bytes()).sum()
+    }
+
     /// Durably removes a checkpoint, if it is there. A read that has begun carries on.
     pub fn remove(&self, position: Position) -> Result<()> {
         let name = name_of(position);

@@ -6,6 +6,7 @@ use kedge_ledger::{
     testing::{Setup, account},
 };
 use kedge_service::{Counter, Overload, Readiness, Refusal, Request};
+use kedge_store::Disk;
 
 use super::{
     Check, Committee, Mode, Plan, Run, Stop, committee, disks::leave_room, in_both_modes, refusal,
@@ -360,7 +361,6 @@ fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history(mod
 }
 
 #[test]
-#[should_panic(expected = "work has stopped and started")]
 fn work_does_not_stop_and_start_while_the_free_space_hovers_at_the_reserve() {
     let mut run = Run::started(Plan::quiet(1)).unwrap();
     let (members, mut states) = (committee(0).members(), Vec::new());
@@ -371,6 +371,35 @@ fn work_does_not_stop_and_start_while_the_free_space_hovers_at_the_reserve() {
     }
     states.dedup();
     assert!(states.len() <= 2, "work has stopped and started: {states:?}");
+}
+
+#[test]
+fn the_least_room_above_the_reserve_lets_a_shard_go_on() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let members = committee(0).members();
+    run.make_short(&members)?;
+    leave_room(&mut run, &members, RESERVE_BYTES + 1000);
+    run.run_for(seconds(12))?;
+    assert_eq!(run.overload(0)?, None);
+    run.finish()
+}
+
+/// The simulator writes a checkpoint in an instant, so here a draft is laid on the disk by hand.
+#[test]
+fn a_checkpoint_that_is_being_written_stops_no_work_until_it_takes_half_of_the_reserve() -> Check {
+    for (tenths, expected) in [(4, None), (7, Some(Overload::Disk))] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let members = committee(0).members();
+        leave_room(&mut run, &members, RESERVE_BYTES + 1000);
+        for node in members {
+            let draft = run.world.machine(node).disk.create("checkpoint-draft-999").unwrap();
+            draft.write_at(0, &vec![1; (RESERVE_BYTES / 10 * tenths) as usize]).unwrap();
+        }
+        run.run_for(seconds(3))?;
+        assert_eq!(run.overload(0)?, expected);
+        run.finish()?;
+    }
+    Ok(())
 }
 
 in_both_modes!(
