@@ -18,7 +18,7 @@ match it. The digest also hashes the prior root and the inputs, which decide the
 128 bits, and a collision is no use.
 
 A main record is checked against the root in its main block, with the newest headers from the records before it. Its pointers are
-worked out again, and not believed. After a main record that nobody has, later ones may be stored unchecked. A cut is still
+worked out again, and not believed. After a main record that nobody has, later ones may be stored unchecked, [until there are 64](bug-st14-main-archive-never-pruned.md). A cut is still
 checked whenever it is made, so it is then true or refused.
 
 ## Cost

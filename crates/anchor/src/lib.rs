@@ -27,6 +27,6 @@ mod verifier;
 pub use chain::{Chain, Entry};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use member::{Action, Member};
-pub use round::{ArchivedRound, Lineage, cut_from_archive};
+pub use round::{ArchivedRound, Lineage, REPEAT_BLOCKS, cut_from_archive};
 pub use tips::Misfit;
 pub use verifier::{Judged, Verifier};

@@ -13,6 +13,8 @@ use crate::tips::{Tip, Tips};
 
 /// The most headers that one main block anchors. Main block 0 anchors one of every shard.
 pub(crate) const MAX_HEADERS: usize = MAX_SHARDS;
+/// The archive repeats an idle shard's header once in so many records, so no cut needs older ones.
+pub const REPEAT_BLOCKS: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Round {
@@ -113,13 +115,14 @@ impl Round {
             main: self.certified(signatures),
             anchored: self.anchored.clone(),
             anchored_at: self.tips.0.iter().map(|tip| tip.anchored_at).collect(),
+            repeated: repeated_at(self.height(), &self.tips.0),
             amendment: self.amendment.clone(),
         }
     }
 }
 
 /// One record of the main shard's archive. It points at the other shards' tips instead of repeating
-/// them, which would make the archive grow with the square of the number of shards.
+/// them all, which would make the archive grow with the square of the number of shards.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchivedRound {
     /// The main block.
@@ -130,11 +133,38 @@ pub struct ArchivedRound {
     /// For each shard, the main block that anchored its newest header.
     #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub anchored_at: Vec<MainHeight>,
+    /// The newest headers that were anchored a multiple of [`REPEAT_BLOCKS`] main blocks before.
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    pub repeated: Vec<Header>,
     /// The amendment that it made, with the operator's signature.
     pub amendment: Option<Signed<Amendment>>,
 }
 
-formats!(ArchivedRound = "archived-round");
+formats!(ArchivedRound = "archived-round" version 2);
+
+impl ArchivedRound {
+    /// The oldest record that is needed for the cut at this height, or at any later one.
+    pub fn oldest_needed(&self) -> MainHeight {
+        let height = self.main.block.height;
+        self.anchored_at.iter().map(|&at| last_listed(at, height)).fold(height, MainHeight::min)
+    }
+
+    fn newest_header(&self, shard: ShardId) -> Option<&Header> {
+        self.repeated.iter().chain(&self.anchored).rfind(|header| header.shard() == shard)
+    }
+}
+
+/// The last record up to `height` that has a header which is its shard's newest since `anchored_at`.
+fn last_listed(anchored_at: MainHeight, height: MainHeight) -> MainHeight {
+    let since_listed = height.0.saturating_sub(anchored_at.0) % REPEAT_BLOCKS;
+    MainHeight(height.0.saturating_sub(since_listed))
+}
+
+fn repeated_at(height: MainHeight, tips: &[Tip]) -> Vec<Header> {
+    let is_due =
+        |tip: &&Tip| tip.anchored_at < height && last_listed(tip.anchored_at, height) == height;
+    tips.iter().filter(is_due).map(|tip| tip.header).collect()
+}
 
 /// Every shard's newest header at `height`, anchored there. It is `None` if `read` lacks a record,
 /// or the records do not hash to the main block. No record is read twice.
@@ -149,13 +179,15 @@ pub fn cut_from_archive(
     while let Some((at, shards)) = unread.pop_last() {
         let record = if at == height { round.clone() } else { read(at)? };
         for shard in shards {
-            if let Some(header) = record.anchored.iter().rfind(|header| header.shard() == shard) {
+            if let Some(header) = record.newest_header(shard) {
                 tips.insert(shard, *header);
                 continue;
             }
             // A pointer that came in a colleague's checkpoint may fall short, and leads to an earlier one.
-            let earlier =
-                *record.anchored_at.get(shard.index()).filter(|&&earlier| earlier < at)?;
+            let earlier = last_listed(*record.anchored_at.get(shard.index())?, at);
+            if earlier == at {
+                return None;
+            }
             unread.entry(earlier).or_default().push(shard);
         }
     }
@@ -180,7 +212,7 @@ impl Lineage {
     }
 
     /// Takes the next record, if it has the headers that its main block anchored. No signature
-    /// covers its pointers, so they are replaced with those that follow from the records before.
+    /// covers its pointers or repeats, so they are replaced with those that follow from the records before.
     pub fn admit(&mut self, round: ArchivedRound) -> Option<ArchivedRound> {
         let mut tips = self.0.clone();
         for &header in &round.anchored {
@@ -197,6 +229,7 @@ impl Lineage {
         self.0 = tips;
         Some(ArchivedRound {
             anchored_at: self.0.iter().map(|tip| tip.anchored_at).collect(),
+            repeated: repeated_at(round.main.block.height, &self.0),
             ..round
         })
     }

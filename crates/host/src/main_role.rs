@@ -37,6 +37,7 @@ pub(crate) struct MainRole {
     reads: Reads<Read>,
     queries: Queries,
     next_pass_over: Moment,
+    retention_blocks: u64,
 }
 
 impl MainRole {
@@ -61,6 +62,7 @@ impl MainRole {
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
             next_pass_over: Moment::default(),
+            retention_blocks: settings.disk.retention_blocks,
         })
     }
 
@@ -77,10 +79,20 @@ impl MainRole {
                     self.replica.checkpoint(Checkpoint::Main(Box::new(checkpoint)));
                 }
             }
-            // The main shard has no retention to apply.
-            Notice::Upkeep => {}
+            Notice::Upkeep => self.apply_retention(),
             Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
             Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
+        }
+    }
+
+    /// Each shard's blocks can cause as many main blocks, so the retention counts once for each shard.
+    /// The main shard's history then reaches as far back as a busy shard's.
+    fn apply_retention(&mut self) {
+        let shards = self.replica.lookout.roster.shards().count() as u64;
+        if let kept @ 1.. = self.retention_blocks.saturating_mul(shards)
+            && let Some(newest) = self.member.chain().certified()
+        {
+            self.replica.release(newest.0.saturating_sub(kept));
         }
     }
 

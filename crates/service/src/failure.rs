@@ -62,7 +62,8 @@ pub enum Refusal {
     #[error("that nonce is used, and its outcome is no longer kept")]
     NotKept,
     /// The answer needs blocks that are pruned. A statement or a feed can go on from this cursor.
-    #[error("that part of the history is no longer kept; what is left begins at {0}")]
+    /// For a cut it is the default, since the main shard has no cursors.
+    #[error("that part of the history is no longer kept{}", what_is_left(*.0))]
     Pruned(Cursor),
     /// The signature is bad, or something else that needs no state.
     #[error(transparent)]
@@ -91,6 +92,14 @@ pub enum Refusal {
     /// The request is for another kind of node.
     #[error("this kind of node does not answer that")]
     WrongRole,
+}
+
+fn what_is_left(from: Cursor) -> String {
+    if from == Cursor::default() {
+        String::new()
+    } else {
+        format!("; what is left begins at {from}")
+    }
 }
 
 impl Refusal {

@@ -22,6 +22,8 @@ pub(super) struct Holes {
     pub(super) skipped: Heights,
     /// All four colleagues lacked these when they were last asked.
     lost: Heights,
+    /// The main shard's records that came while those before them were missing, so had no check.
+    unchecked: Heights,
     /// The next record to try again, of those that the device failed to read.
     retry_from: u64,
 }
@@ -53,6 +55,24 @@ impl History {
         if let Some(last) = own.filter(|_| are_lost) {
             holes.lost.insert(*slots.start()..last.saturating_add(1));
         }
+    }
+
+    pub(crate) fn note_unchecked(&self, slot: u64) {
+        self.holes.lock().unchecked.insert(slot..slot.saturating_add(1));
+    }
+
+    /// The records in `slots` should add up to a cut, and do not. If all are there, one is false, so
+    /// those that had no check are discarded. Tells whether there were any.
+    pub(crate) fn discard_unchecked(&self, slots: Range<u64>) -> bool {
+        if !slots.clone().all(|slot| self.archive.contains(slot)) {
+            return false;
+        }
+        let mut holes = self.holes.lock();
+        let suspects = Vec::from_iter(slots.clone().filter(|&it| holes.unchecked.contains(it)));
+        holes.unchecked.remove(slots);
+        drop(holes);
+        suspects.iter().for_each(|&slot| self.archive.discard(slot));
+        !suspects.is_empty()
     }
 
     /// Reads again what the device failed to read, and looks for skipped blocks that have turned up.

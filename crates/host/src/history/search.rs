@@ -5,7 +5,6 @@
 
 use std::cell::Cell;
 
-use kedge_anchor::cut_from_archive;
 use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Refusal, Reply};
 use kedge_shard::{Recall, View};
@@ -42,11 +41,7 @@ impl Search {
         match self {
             Self::Query(reading) => view.map_or(Ok(None), |view| reading.step(history, view)),
             Self::Recall(recall, archived) => history.recall(recall, *archived),
-            Self::Cut(height) => {
-                let read = |at| history.round(at);
-                let cut = cut_from_archive(*height, read).ok_or(Refusal::HistoryIncomplete)?;
-                Ok(Some(Reply::Cut(cut)))
-            }
+            Self::Cut(height) => Ok(Some(Reply::Cut(history.cut(*height)?))),
         }
     }
 }

@@ -2,11 +2,11 @@
 //! stored, and not the bytes that came.
 
 use bytes::Bytes;
-use kedge_anchor::{ArchivedRound, Lineage};
+use kedge_anchor::{ArchivedRound, Lineage, REPEAT_BLOCKS};
 use kedge_ledger::{Format, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
 
-use super::{Kind, Record};
+use super::{Kind, Record, slot_of};
 use crate::history::History;
 
 /// Checks consecutive records.
@@ -15,18 +15,20 @@ pub(super) struct Checker<'a> {
     history: &'a History,
     /// Where the main shard stood before the next record.
     before: Option<Lineage>,
+    /// Whether records that were stored before have turned out to be false.
+    pub(super) has_discarded: bool,
 }
 
 impl<'a> Checker<'a> {
     pub(super) fn new(kind: &'a Kind, history: &'a History) -> Self {
-        Self { kind, history, before: None }
+        Self { kind, history, before: None, has_discarded: false }
     }
 
     /// The anchored record for `slot`, if that is what `parts` are.
     pub(super) fn check(&mut self, slot: u64, parts: Vec<Bytes>) -> Option<Record> {
         let record = match self.kind.shard {
             Some(shard) => Record::Shard(self.block(shard, parts)?),
-            None => Record::Main(self.round(parts.first()?)?.into()),
+            None => Record::Main(self.round(slot, parts.first()?)?.into()),
         };
         (record.slot() == slot).then_some(record)
     }
@@ -45,10 +47,11 @@ impl<'a> Checker<'a> {
     }
 
     /// A record's headers can be checked only together with the records before it. If some of those
-    /// are lost, it is kept unchecked: a cut is checked against its main block in any case.
-    fn round(&mut self, bytes: &[u8]) -> Option<ArchivedRound> {
+    /// are pruned or lost, it is kept unchecked until there are enough to make a cut of. No false cut
+    /// is given meanwhile, since each is checked against its main block.
+    fn round(&mut self, slot: u64, bytes: &[u8]) -> Option<ArchivedRound> {
         let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
-        round.main.check(genesis).ok()?;
+        round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;
         round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
         if self.before.is_none() {
             self.before = match round.main.block.height.0.checked_sub(1) {
@@ -56,9 +59,15 @@ impl<'a> Checker<'a> {
                 None => Some(Lineage::default()),
             };
         }
-        match &mut self.before {
-            Some(before) => before.admit(round),
-            None => Some(round),
+        if let Some(before) = &mut self.before {
+            return before.admit(round);
         }
+        self.has_discarded =
+            self.history.discard_unchecked(slot.saturating_sub(REPEAT_BLOCKS).max(1)..slot);
+        if self.has_discarded {
+            return None;
+        }
+        self.history.note_unchecked(slot);
+        Some(round)
     }
 }

@@ -1,5 +1,7 @@
 //! Members that prune their archives. A file holds four blocks here.
 
+mod main_shard;
+
 use kedge_ledger::{
     AccountId, Epoch, Height, MAJORITY, NodeId, Place,
     testing::{account, shard},
@@ -179,7 +181,6 @@ fn payments_and_archiving_go_on_while_pruning_makes_upkeep_outlast_its_interval(
 }
 
 #[test]
-#[should_panic(expected = "the main shard has pruned nothing")]
 fn a_retention_prunes_the_main_shards_archive_too() {
     let mut run = Run::pruning(1, 0).unwrap();
     run.age(0, 20).unwrap();

@@ -1,0 +1,125 @@
+//! The main shard's retention. Shard 1 is idle from the start, so its newest header is in the first record.
+
+use kedge_anchor::{ArchivedRound, REPEAT_BLOCKS};
+use kedge_ledger::{Format, MainHeight, NodeId};
+use kedge_service::{Cursor, Refusal, Reply, Request};
+use kedge_store::{Archive, Disk, Spot};
+
+use super::{Check, Plan, RETENTION_BLOCKS, Run, Stop, committee, refusal, seconds, ticket};
+use crate::sim::world::Committee;
+
+const KEPT: u64 = 2 * RETENTION_BLOCKS;
+
+impl Run {
+    /// The oracle checks each cut that is given.
+    fn assert_keeps_the_newest_cuts(&mut self, node: NodeId) -> Check {
+        let newest = self.world.oracle.main_height().0;
+        for height in 0..=newest {
+            match self.call(node, Request::Cut(Some(MainHeight(height))))? {
+                Some(Ok(Reply::Cut(cut))) => assert_eq!(cut.len(), 2),
+                other => {
+                    assert_eq!(refusal(&other), Some(Refusal::Pruned(Cursor::default())));
+                    assert!(height + KEPT < newest, "{node} lacks cut {height} of {newest}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn archive_files(&mut self, node: NodeId) -> Vec<String> {
+        let names = self.world.machine(node).disk.list().unwrap().into_iter();
+        names.filter(|name| name.starts_with("archive")).collect()
+    }
+}
+
+#[test]
+fn an_idle_shard_neither_stops_the_main_shards_pruning_nor_loses_its_place_in_a_cut() -> Check {
+    let mut run = Run::pruning(2, 0)?;
+    let node = run.leader(Committee::Main)?;
+    for _ in 0..20 {
+        run.age(0, 11)?;
+        run.assert_keeps_the_newest_cuts(node)?;
+        assert!(run.archive_files(node).len() as u64 <= (KEPT + REPEAT_BLOCKS) / 4 + 2);
+    }
+    assert!(run.pruned(node) >= 3 * REPEAT_BLOCKS);
+    let sent = ticket(run.pay(1, 0)?);
+    run.await_arrival(sent)?;
+    run.audit_the_present()
+}
+
+#[test]
+fn main_members_that_restart_or_lose_files_or_disks_get_back_all_that_is_kept() -> Check {
+    for retention_blocks in [RETENTION_BLOCKS, 0] {
+        let mut run = Run::pruning(2, 0)?;
+        run.age(0, REPEAT_BLOCKS + 30)?;
+        let (leader, [emptied, robbed, restarted, _]) =
+            run.leader_and_followers(Committee::Main)?;
+        assert_eq!(run.pruned(leader), REPEAT_BLOCKS);
+
+        run.world.settings.disk.retention_blocks = retention_blocks;
+        run.restart_empty(emptied)?;
+        run.world.stop(robbed, Stop::Crash)?;
+        let first = run.archive_files(robbed).remove(0);
+        run.world.machine(robbed).disk.remove(&first).unwrap();
+        run.cut_power(&[restarted])?;
+        run.calm()?;
+        run.run_for(seconds(3))?;
+        for node in [emptied, robbed, restarted] {
+            assert_eq!(run.pruned(node), run.pruned(leader));
+            run.assert_keeps_the_newest_cuts(node)?;
+        }
+    }
+    Ok(())
+}
+
+/// Its anchors come from the main shard's state, and not from the archive.
+#[test]
+fn a_shard_that_returns_after_its_last_main_block_was_pruned_goes_on() -> Check {
+    let mut run = Run::pruning(2, 0)?;
+    let sent = ticket(run.pay(1, 0)?);
+    run.await_cue(super::Cue::Anchor, &Committee::Main.members())?;
+    run.cut_power(&committee(1).members())?;
+    run.age(0, 2 * REPEAT_BLOCKS)?;
+    let main = run.leader(Committee::Main)?;
+    assert!(run.pruned(main) >= REPEAT_BLOCKS);
+    run.calm()?;
+    run.await_arrival(sent)?;
+    run.audit_the_present()
+}
+
+/// The first records after the pruned ones cannot be checked as they come. Each colleague lies in turn.
+#[test]
+fn one_colleague_cannot_give_a_main_member_a_false_start_to_a_pruned_archive() -> Check {
+    for liar in 1..4 {
+        let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+        plan.settings.disk.retention_blocks = REPEAT_BLOCKS / 2;
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        run.age(0, 2 * REPEAT_BLOCKS + 30)?;
+        let (_, followers) = run.leader_and_followers(Committee::Main)?;
+        let (victim, liar) = (followers[0], followers[liar]);
+        let newest = run.world.oracle.main_height().0;
+
+        run.world.stop(liar, Stop::Crash)?;
+        let disk = run.world.machine(liar).disk.shared();
+        let archive = Archive::open(disk, &run.world.settings.store).unwrap();
+        assert_eq!(archive.pruned(), REPEAT_BLOCKS);
+        for slot in archive.pruned() + 1..=archive.last().unwrap() {
+            let bytes = archive.get(Spot::start_of(slot)).unwrap().unwrap().bytes;
+            let mut round = ArchivedRound::decode(&bytes).unwrap();
+            round.repeated.clear();
+            archive.discard(slot);
+            archive.put(slot, [round.encode()]).unwrap();
+        }
+        archive.sync().unwrap();
+        run.world.start(liar)?;
+        run.calm()?;
+        run.restart_empty(victim)?;
+        run.calm()?;
+        for height in newest - REPEAT_BLOCKS..=newest {
+            let cut = run.call(victim, Request::Cut(Some(MainHeight(height))))?;
+            assert!(matches!(cut, Some(Ok(_))), "at {height} it says {cut:?}");
+        }
+    }
+    Ok(())
+}
