@@ -5,6 +5,7 @@ use kedge_ledger::{
     Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, Parcel, ShardId, Shift,
 };
 use kedge_service::{Cursor, Refusal, Reply};
+use kedge_store::Heights;
 
 use super::{Past, Result};
 
@@ -20,7 +21,9 @@ pub(super) struct Stay {
     pub(super) end: Option<(Height, ShardId)>,
 }
 
-type Shifts = (Vec<(Height, Shift)>, Option<Height>);
+/// With the blocks that the index had skipped at that instant. It can be built again at any time, so
+/// a second look need not agree with the first.
+type Shifts = (Vec<(Height, Shift)>, Heights);
 
 impl Past<'_> {
     pub(super) fn map(&self, height: Option<Height>) -> Result<Reply> {
@@ -40,12 +43,12 @@ impl Past<'_> {
         let start = match adoption {
             Some(&(height, _)) => height,
             None if epoch == Epoch(0) => Height(0),
-            None if skipped.is_none() => Height(0),
             None => {
                 let before = end.map_or(Height(u64::MAX), |it| it.0);
-                self.history.look_up(Height(0), |index| Ok(index.last_skipped_before(before)))?
+                Height(skipped.from(1).take_while(|&it| it < before.0).last().unwrap_or(0))
             }
         };
+        let skipped = skipped.last().map(Height);
         let is_start_lost = adoption.is_none() && start > Height(0);
         let until = |end| Stay { start, is_start_lost, end };
         match end {
@@ -102,13 +105,11 @@ impl Past<'_> {
         bucket: Option<BucketId>,
         height: Height,
     ) -> Result<Vec<(Height, Shift)>> {
-        match self.known_shifts(bucket, height)? {
-            (_, Some(skipped)) => Err(self.history.refusal_for(skipped)),
-            (shifts, None) => Ok(shifts),
-        }
+        let (shifts, skipped) = self.known_shifts(bucket, height)?;
+        skipped.last().map_or(Ok(shifts), |last| Err(self.history.refusal_for(Height(last))))
     }
 
-    /// The same as far as it is known, and the last block that was skipped and may have done more.
+    /// The same as far as it is known, and the blocks that were skipped and may have done more.
     fn known_shifts(&self, bucket: Option<BucketId>, height: Height) -> Result<Shifts> {
         let (view, archived) = (self.view, self.view.archived);
         let lines = match bucket {
@@ -142,3 +143,7 @@ impl Past<'_> {
         Ok((shifts, skipped))
     }
 }
+
+#[cfg(test)]
+#[path = "moves_tests.rs"]
+mod tests;
