@@ -12,17 +12,18 @@ Nobody sends the roster to a node that is not in it, and `revoke` waited for eve
 
 `revoke` waits only for the nodes of the roster.
 
-**Half of this is open.** A prepared node still gives its own status and metrics to a revoked token, until it is admitted. It gives none of the ledger's data,
-because the nodes that it forwards to refuse. Not yet tried: having such a node take only a token that can operate.
+A node that is not in its own roster asks the main shard for the roster before it answers a question, with the caller's own token. So the main shard refuses
+a revoked token for it, the operator's too, and a good token brings it every revocation. Taking only tokens that can operate would have left a revoked operator in.
 
 ## Cost
 
-None.
+Each status or scrape of such a node is also two calls to the main shard. It gives neither while it cannot reach that, and says why.
 
 ## Tests
 
 - `a_revocation_succeeds_while_a_prepared_node_waits_to_be_admitted`
-- `a_prepared_node_refuses_a_revoked_token`, which is expected to fail
+- `a_prepared_node_refuses_a_revoked_token`
+- `a_prepared_node_refuses_a_revoked_operators_token_and_takes_a_good_readers`
 
 ## Review
 

@@ -2,22 +2,29 @@
 
 ## How it showed
 
-This bug is open. An independent review of [ED2](bug-ed2-one-wrong-clock.md) set a node's clock a year past its certificate's end, and it accepted a peer whose
-certificate had ended at the same time. Certificates [cannot be revoked](bug-se19-certificates-cannot-be-revoked.md), so a stolen one outlives its expiry at such a node.
+An independent review of [ED2](bug-ed2-one-wrong-clock.md) set a node's clock a year past its certificate's end, and it accepted a peer whose
+certificate had ended at the same time. So a stolen one outlived its expiry at such a node.
 
 ## Cause
 
-It came with the fix of ED2. A node whose own certificate is invalid by its clock goes by when that certificate was issued. It cannot tell a true expiry from a clock that is ahead.
+It came with the fix of ED2. A node whose own certificate was invalid by its clock went by when that certificate was issued. Alone, it cannot tell a true expiry from a clock that is ahead.
 
-## What was tried
+## Fix
 
-Before that fix such a node refused everybody, and one wrong clock kept a whole committee down. That takes no attacker, so it is the worse bug, and the fix stays.
-Certificates that had expired before the node's own was issued are refused. To do better, a node would need the time from somebody that it trusts.
+Such a node now believes its clock, unless two colleagues outvote it. [ED2](bug-ed2-one-wrong-clock.md) has the rule. A thief has one vote at most, and none once a later
+certificate of that seat has been seen.
+
+**A little of this is open.** A node whose clock is behind, and that has not heard two colleagues with sound clocks, accepts a certificate that has expired since its own was issued.
+Nothing that it has seen shows a later time. To refuse everybody instead would keep a committee down whose five clocks had all gone back to 1970.
+A clock that is behind by less than the age of the node's own certificate is not put forward either, because a colleague's vote may be stale, and must not make a sound node refuse.
 
 ## Cost
 
-It takes a stolen certificate, and a node that has missed its renewal or whose clock is years out. That node raises an alarm, and nodes with valid certificates and sound clocks refuse the thief.
+Nodes whose certificates have all expired no longer link to each other. `kedge renew` mends that, with no restart.
 
 ## Tests
 
-`a_node_whose_certificate_has_expired_turns_away_a_peer_whose_certificate_has_too` is expected to fail.
+- `a_node_whose_certificate_has_expired_turns_away_a_peer_whose_certificate_has_too`
+- `a_node_that_has_expired_turns_away_a_thief_who_says_that_the_time_is_earlier`
+- `the_certificates_that_colleagues_had_before_a_renewal_do_not_speak_for_them`
+- `a_node_that_is_decades_behind_and_hears_no_colleague_turns_an_expired_peer_away` is expected to fail.

@@ -13,6 +13,9 @@
 //! accounts = 1000
 //! custodial = false
 //!
+//! [retired]                      # optional: certificates of earlier generations are revoked
+//! shard-0-0 = 1799147266000
+//!
 //! [nodes]
 //! main-0 = "10.0.0.1:7100"
 //! shard-0-0 = "ledger-7.example.com:7100"
@@ -30,7 +33,7 @@ use std::{
 };
 
 use kedge_api::{Token, TokenKey};
-use kedge_ledger::{AccountId, Charter, Edition, Format, Genesis, NodeId, SecretKey};
+use kedge_ledger::{AccountId, Charter, Edition, Format, Generation, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 
 /// A ledger as a client knows it.
@@ -44,6 +47,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeId, String>,
     /// Addresses from later editions of the roster take the place of those.
     pub edition: Edition,
+    /// For each node that has been replaced, the least generation that its certificate must have.
+    pub retired: BTreeMap<NodeId, Generation>,
     /// What is shown to the nodes.
     pub token: Token,
     /// What signs instructions to nodes, for a holder who has not got the operator's key.
@@ -98,6 +103,9 @@ pub struct ClusterFile {
     pub operator_key: Option<PathBuf>,
     /// The seeded accounts.
     pub trial: Option<TrialFile>,
+    /// For each node that has been replaced, the least generation that its certificate must have.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retired: BTreeMap<NodeId, Generation>,
     /// The `host:port` at which each node serves clients.
     pub nodes: BTreeMap<NodeId, String>,
 }
@@ -139,6 +147,7 @@ impl Cluster {
             authority: with_file(&beside(&file.authority), |path| fs::read_to_string(path))?,
             nodes: file.nodes,
             edition: file.edition,
+            retired: file.retired,
             token: file.token,
             token_key: file.token_key,
             operator: operator.map(SecretKey::from_seed),

@@ -30,6 +30,7 @@ mod pages;
 mod pipeline;
 mod race;
 mod roster;
+mod trust;
 mod wallet;
 
 pub use anchored::{Attested, BadEvidence, Cut};
@@ -41,4 +42,5 @@ pub use member::Member;
 pub use network::{ConnectError, Network};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
+pub use trust::{REVOKED, certified_generation};
 pub use wallet::{PayError, Payment, Wallet};

@@ -16,6 +16,7 @@ fn a_cluster_file_is_read_with_the_files_beside_it() {
         authority: "authority.pem".into(),
         token: Token::issue(ledger.genesis.id(), &ledger.keys.operator(), grant),
         token_key: None,
+        retired: Default::default(),
         operator_key: None,
         trial: Some(TrialFile { seed: "seed".into(), accounts: 9, custodial: true }),
         nodes: [(NodeId::Main(Seat::ALL[0]), "localhost:7100".into())].into(),

@@ -158,6 +158,7 @@ async fn start_gateways(ledger: &Fixture) -> Cluster {
     let token = Token::issue(genesis.id(), &ledger.keys.operator(), grant);
     Cluster {
         edition: Default::default(),
+        retired: Default::default(),
         genesis,
         authority: authority.pem(),
         nodes,

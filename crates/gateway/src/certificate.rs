@@ -24,12 +24,18 @@ impl Certificate {
         let certificate =
             CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unreadable)?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unreadable)?;
-        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate)
-            .map_err(|_| CertificateError::BadEncoding)?;
-        let expiry_s = parsed.validity().not_after.timestamp().max(0) as u64;
+        let expiry = Self::expiry_of(&certificate)?;
         let pair = CertifiedKey::new(vec![certificate], any_supported_type(&key)?);
         pair.keys_match()?;
-        Ok(Self(RwLock::new((Arc::new(pair), Timestamp(expiry_s.saturating_mul(1_000_000))))))
+        Ok(Self(RwLock::new((Arc::new(pair), expiry))))
+    }
+
+    /// When any certificate expires.
+    pub fn expiry_of(certificate: &CertificateDer<'_>) -> Result<Timestamp, Error> {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
+            .map_err(|_| CertificateError::BadEncoding)?;
+        let expiry_s = parsed.validity().not_after.timestamp().max(0) as u64;
+        Ok(Timestamp(expiry_s.saturating_mul(1_000_000)))
     }
 
     /// Shows `renewed` from the next handshake on. Connections that are open stay so.

@@ -265,6 +265,7 @@ impl Shape {
         Assignment::new("links.standby_shards", 0).apply(&mut settings);
         Topology {
             edition: Edition(0),
+            retired: Default::default(),
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
             verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],

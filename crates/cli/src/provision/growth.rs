@@ -66,6 +66,7 @@ impl Topology {
         for (node, location) in roster.locations_since(self.edition) {
             amended.address_mut(node)?.move_to(location.peers.to_string().parse()?);
         }
+        roster.retirements().into_iter().for_each(|(node, least)| amended.retire(node, least));
         amended.edition = self.edition.max(roster.edition());
         Ok(amended)
     }

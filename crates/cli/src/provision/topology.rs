@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
-    AccountId, Amount, Edition, Limits, Location, MAX_SHARDS, NodeId, SEATS, Seat, ShardId,
-    VerifierId,
+    AccountId, Amount, Edition, Generation, Limits, Location, MAX_SHARDS, NodeId, SEATS, Seat,
+    ShardId, VerifierId,
 };
 use kedge_node::{Listen, Settings};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,10 @@ pub(crate) struct Topology {
     pub(crate) trial: TrialAccounts,
     #[serde(default)]
     pub(crate) limits: Limits,
+    /// For each node that has been replaced, the least generation that its certificate must have.
+    /// The operator's copy keeps it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) retired: BTreeMap<NodeId, Generation>,
     /// For every node.
     #[serde(default)]
     pub(crate) settings: toml::Table,
@@ -118,6 +122,16 @@ impl Topology {
     pub(crate) fn address_mut(&mut self, node: NodeId) -> Result<&mut Address> {
         let found = self.nodes_mut().find(|(name, _)| *name == node);
         Ok(found.with_context(|| format!("this ledger has no {node}"))?.1)
+    }
+
+    /// The least generation that the certificate of `node` must have.
+    pub(crate) fn least_generation(&self, node: NodeId) -> Generation {
+        self.retired.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Notes that the certificates of `node` before generation `least` are revoked.
+    pub(crate) fn retire(&mut self, node: NodeId, least: Generation) {
+        self.retired.insert(node, least.max(self.least_generation(node)));
     }
 
     pub(crate) fn relocate(&mut self, node: NodeId, address: Address) -> Result<()> {

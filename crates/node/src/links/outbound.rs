@@ -12,7 +12,7 @@ use std::{
 
 use futures_util::future::select_all;
 use kedge_host::Event;
-use kedge_ledger::NodeId;
+use kedge_ledger::{Generation, NodeId};
 use kedge_wire::{Message, Rope, Traffic};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -34,7 +34,6 @@ use super::{
     },
     error::LinkError,
 };
-use crate::pki;
 
 /// The pause between dials starts here, and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -238,7 +237,7 @@ impl Link {
     /// Succeeds when the link has fallen idle and need not stand, or the core has dropped it.
     async fn connect_and_send(&mut self) -> Result<(), LinkError> {
         let dialled = self.dial().await;
-        let (stream, hello) =
+        let (stream, hello, certified) =
             dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
         self.queue.drop_older_than(self.endpoint.settings.stall());
         let socket = stream.get_ref().0;
@@ -262,12 +261,14 @@ impl Link {
             biased;
             Err(error) = hang_up(reader) => Err(error),
             error = endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
+            error = endpoint.revocation(self.peer, certified) => Err(error),
             () = restart(&mut self.caller, hello.instance) => Err(LinkError::Restarted),
             result = write => result,
         }
     }
 
-    async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Hello), LinkError> {
+    /// Also gives the generation in the peer's certificate.
+    async fn dial(&mut self) -> Result<(TlsStream<TcpStream>, Hello, Generation), LinkError> {
         self.caller.mark_unchanged();
         let addresses = self.resolve().await?;
 
@@ -292,11 +293,8 @@ impl Link {
             let own = Hello::of(&self.endpoint, self.peer, self.traffic);
             let hello = own.exchange(&mut stream).await?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-            if hello.generation > certificate.map(pki::certified_generation).unwrap_or_default() {
-                return Err(LinkError::Uncertified(hello.generation));
-            }
-            self.endpoint.fence.hear(self.peer, &hello)?;
-            Ok((stream, hello))
+            let certified = self.endpoint.vet(self.peer, certificate, &hello)?;
+            Ok((stream, hello, certified))
         };
         timeout(stall * HANDSHAKE_STALLS, greet).await?
     }

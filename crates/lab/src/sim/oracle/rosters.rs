@@ -89,7 +89,8 @@ impl Rosters {
             match self.made.get(edition).map(|it| &it.clause) {
                 Some(Clause::Committee(_, members)) => registry.committees.push(members.0),
                 Some(Clause::Verifier(_, key, _)) => registry.verifiers.push(*key),
-                Some(Clause::Relocation(..) | Clause::Revocation(_)) | None => {}
+                Some(Clause::Relocation(..) | Clause::Revocation(_) | Clause::Retirement(..))
+                | None => {}
             }
         }
         for (root, shards) in &self.cuts {

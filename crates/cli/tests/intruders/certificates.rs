@@ -1,0 +1,172 @@
+//! Machines that have been replaced, and clocks by which certificates have expired.
+
+use std::process::{Command, Stdio};
+
+use kedge_api::proto::{self, ledger_client::LedgerClient, node_client::NodeClient};
+use kedge_service::Request;
+use rustix::process::Signal;
+
+use crate::{
+    common::{Process, eventually, kedge, refuse},
+    nodes::{Impostor, replace_with_fence},
+    *,
+};
+
+/// Kills `node`, has it replaced, and listens at its address with its old certificate.
+fn replace_and_steal(dev: &Dev, node: &str, replace: impl FnOnce()) -> (Impostor, Runtime) {
+    let mut thief = Impostor::default();
+    thief.status = Some(status(dev, node).unwrap());
+    dev.node(node).kill();
+    let path = |file| dev.path().join("nodes").join(node).join(file);
+    let read = || ["certificate.pem", "tls.key"].map(|it| (path(it), fs::read(path(it)).unwrap()));
+    let write = |files: [_; 2]| files.map(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let stolen = read();
+    replace();
+    let new = read();
+    write(stolen);
+    let running = thief.listen_as(dev, node);
+    write(new);
+    (thief, running)
+}
+
+fn replace_dead(dev: &Dev, node: &str) -> String {
+    eventually("it can be replaced", || {
+        let mut replace = kedge(["replace", "--old-machine-is-off", "--node", node, "--dir"]);
+        let output = replace.arg(dev.path()).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stderr).unwrap())
+    })
+}
+
+/// Runs `kedge revoke NODE` until that node alone has not confirmed.
+fn revoke_everywhere(dev: &Dev, node: &str) {
+    eventually("every other node has heard", || {
+        let output = dev.kedge(&["revoke", node, "--timeout", "2", "--json"]).output().unwrap();
+        let said: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+        (said["unconfirmed"] == serde_json::json!([node])).then_some(())
+    });
+}
+
+/// The console's overview has a door ask every node.
+fn overview_at(dev: &Dev, door: &str) -> String {
+    let cluster = dev.cluster();
+    let mut socket = std::net::TcpStream::connect(&cluster.nodes[&door.parse().unwrap()]).unwrap();
+    let headers = format!("authorization: Bearer {}\r\nconnection: close", cluster.token);
+    let request = format!("GET /console/overview HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n\r\n");
+    std::io::Write::write_all(&mut socket, request.as_bytes()).unwrap();
+    std::io::read_to_string(socket).unwrap()
+}
+
+#[test]
+fn a_front_door_shows_no_token_to_a_replaced_member_or_verifier() {
+    let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
+    let mut successors = Vec::new();
+    for node in ["shard-0-4", "verifier-5"] {
+        let (thief, running) = replace_and_steal(&dev, node, || drop(replace_dead(&dev, node)));
+        revoke_everywhere(&dev, node);
+        thief.shown.lock().unwrap().clear();
+        assert!(soon(|| overview_at(&dev, "main-0").contains("certificate was revoked")));
+        assert!(thief.shown.lock().unwrap().is_empty());
+
+        drop(running);
+        let mut new = kedge(["node", "--config"]);
+        new.arg(dev.path().join("nodes").join(node)).arg("--data").arg(dev.path().join(node));
+        successors.push(Process(new.stderr(Stdio::null()).spawn().unwrap()));
+        succeed(&mut dev.command_line(&format!("wait {node}")));
+        succeed(&mut dev.command_line(&format!("revoke {node}")));
+    }
+}
+
+#[test]
+fn a_machine_is_replaced_while_the_main_shard_is_down_and_revoked_once_that_is_back() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let (before, main) = (dev.cluster(), ["main-0", "main-1", "main-2"].map(|it| dev.node(it)));
+    refuse(&mut dev.kedge(&["revoke", node]), "run `kedge replace`");
+    main.iter().for_each(|it| it.kill());
+    let replace = || assert!(replace_dead(&dev, node).contains("have not been told"));
+    let _thief = replace_and_steal(&dev, node, replace);
+    assert!(status(&dev, node).unwrap_err().to_string().contains("certificate was revoked"));
+
+    // This client's file is from before. It has a connection to the thief when it hears.
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&before) }).unwrap();
+    let ask = || runtime.block_on(client.node(node.parse().unwrap()).status());
+    eventually("the thief is believed", || ask().ok());
+    let _main = main.each_ref().map(|it| it.restart());
+    revoke_everywhere(&dev, node);
+    eventually("it has the roster", || runtime.block_on(client.roster()).ok());
+    assert!(ask().is_err());
+}
+
+#[test]
+fn a_replaced_machine_that_wakes_is_not_heard_by_other_committees() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    dev.node(node).signal(Signal::STOP);
+    replace_with_fence(&dev, node);
+    revoke_everywhere(&dev, node);
+    dev.node(node).signal(Signal::CONT);
+    let log = || fs::read_to_string(dev.path().join("logs/main-0.log")).unwrap();
+    assert!(soon(|| log().contains("certificate was revoked")), "{}", log());
+}
+
+/// A known issue. Such a client knows nothing of generations.
+#[test]
+#[should_panic(expected = "plain TLS believes a machine that has been replaced")]
+fn a_client_with_plain_tls_does_not_believe_a_replaced_machine() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let _thief = replace_and_steal(&dev, node, || _ = replace_with_fence(&dev, node));
+    let question = authorized(&dev, proto::Question::try_from(&Request::Status).unwrap());
+    let asked = async { NodeClient::new(channel(&dev, node)).ask(question).await };
+    let answer = Runtime::new().unwrap().block_on(asked);
+    assert!(answer.is_err(), "plain TLS believes a machine that has been replaced");
+}
+
+/// A known issue. Evidence is checked against the genesis alone, so a seat keeps its key.
+#[test]
+#[should_panic(expected = "the old machine's key still signs for the seat")]
+fn the_signing_key_of_a_replaced_machine_is_good_for_nothing() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let seed = kedge_client::read_seed(&dev.path().join("nodes").join(node).join("node.key"));
+    let stolen = kedge_ledger::SecretKey::from_seed(seed.unwrap()).public();
+    dev.node(node).kill();
+    replace_with_fence(&dev, node);
+    let evidence = as_holder(&dev, &dev.cluster().token, async |it| it.roster().await.unwrap());
+    let listed = evidence.roster.key(node.parse().unwrap());
+    assert!(listed != Some(stolen), "the old machine's key still signs for the seat");
+}
+
+/// Puts the wall clock of the process that loads it three years ahead.
+const WRONG_CLOCK: &str = r#"
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <time.h>
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        static int (*real)(clockid_t, struct timespec *);
+        if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+        int result = real(clock, time);
+        if (clock == CLOCK_REALTIME) time->tv_sec += 3 * 365 * 86400;
+        return result;
+    }
+"#;
+
+#[test]
+fn a_front_door_whose_clock_is_years_ahead_forwards_calls() {
+    let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
+    let (source, library) = (dev.path().join("clock.c"), dev.path().join("clock.so"));
+    fs::write(&source, WRONG_CLOCK).unwrap();
+    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]));
+    let runtime = Runtime::new().unwrap();
+    for door in ["verifier-5", "main-0"] {
+        dev.node(door).kill();
+        let mut command = dev.node(door).command();
+        let _door =
+            Process(command.env("LD_PRELOAD", &library).stderr(Stdio::null()).spawn().unwrap());
+        let read = || {
+            let request = authorized(&dev, proto::AccountRequest { account: 4 });
+            runtime.block_on(async {
+                LedgerClient::new(channel(&dev, door)).get_account(request).await
+            })
+        };
+        eventually("it forwards a read", || read().ok());
+        assert!(status(&dev, door).unwrap().alarms.concat().contains("its clock is 109"));
+    }
+}

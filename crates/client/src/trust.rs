@@ -1,0 +1,108 @@
+//! Which certificates a client believes: the authority's, unless they have expired or been revoked.
+
+use std::sync::{Arc, OnceLock};
+
+use kedge_ledger::Generation;
+use rustls::{
+    DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    client::{
+        WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::ring,
+    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
+    time_provider::TimeProvider,
+};
+use tokio::sync::watch;
+
+/// What is said of a certificate whose generation is too early.
+pub const REVOKED: &str = "its certificate was revoked when its machine was replaced. If that \
+                           machine should have the seat after all, run `kedge renew` for it";
+
+/// The latest generation that a certificate's holder may claim. It is in the serial number.
+pub fn certified_generation(certificate: &CertificateDer<'_>) -> Generation {
+    let read = |it: webpki::EndEntityCert| match it.serial() {
+        [1, rest @ ..] if rest.len() == 16 => rest.first_chunk().copied(),
+        _ => None,
+    };
+    let bytes = webpki::EndEntityCert::try_from(certificate).ok().and_then(read);
+    Generation(bytes.map_or(0, u64::from_be_bytes))
+}
+
+/// What the checks of all nodes' certificates share.
+#[derive(Debug)]
+pub(crate) struct Trust {
+    /// An unusable authority fails every call, and says so then.
+    authority: Result<Arc<WebPkiServerVerifier>, Error>,
+    /// What tells the time, if the machine's clock does not.
+    pub(crate) clock: OnceLock<Arc<dyn TimeProvider>>,
+}
+
+impl Trust {
+    /// Trusts the authority whose certificate this is, in PEM.
+    pub(crate) fn new(authority: &str) -> Arc<Self> {
+        let mut roots = RootCertStore::empty();
+        let certificates = CertificateDer::pem_slice_iter(authority.as_bytes());
+        roots.add_parsable_certificates(certificates.map_while(Result::ok));
+        #[allow(deprecated, reason = "it only checks signatures, and exchanges no keys")]
+        let provider = Arc::new(ring::default_provider());
+        let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
+        let unusable = |_| Error::General("the authority's certificate is unusable".into());
+        Arc::new(Self { authority: authority.map_err(unusable), clock: OnceLock::new() })
+    }
+
+    fn authority(&self) -> Result<&WebPkiServerVerifier, Error> {
+        self.authority.as_deref().map_err(Clone::clone)
+    }
+}
+
+/// Checks the certificate of one node.
+#[derive(Debug)]
+pub(crate) struct Verifier {
+    pub(crate) trust: Arc<Trust>,
+    /// The node's certificates of earlier generations are revoked.
+    pub(crate) least: watch::Receiver<Generation>,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let now = self.trust.clock.get().and_then(|clock| clock.current_time()).unwrap_or(now);
+        let authority = self.trust.authority()?;
+        let verified = authority.verify_server_cert(certificate, chain, name, ocsp, now)?;
+        if certified_generation(certificate) < *self.least.borrow() {
+            return Err(Error::General(REVOKED.into()));
+        }
+        Ok(verified)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.trust.authority()?.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.trust.authority()?.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        // Without any, the handshake would fail before it could say why.
+        let usual = |_| vec![SignatureScheme::ECDSA_NISTP256_SHA256];
+        self.trust.authority().map_or_else(usual, |it| it.supported_verify_schemes())
+    }
+}

@@ -1,0 +1,139 @@
+//! The time by which a node judges whether a certificate has expired.
+//!
+//! One clock cannot tell an expiry from being wrong itself. So each hello carries its speaker's
+//! clock, and a node goes by its own unless most of the clocks that it has heard outvote it. Only
+//! its witnesses count: its colleagues, or for a verifier the main shard. A stolen certificate that has
+//! expired can vote too. So it takes two witnesses to outvote a clock by which the node's own
+//! certificate is invalid, and three to outvote any other.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use kedge_gateway::Certificate;
+use kedge_ledger::{MAJORITY, NodeId, SEATS};
+use parking_lot::Mutex;
+use rustls::{
+    pki_types::{CertificateDer, UnixTime},
+    time_provider::TimeProvider,
+};
+
+use crate::pki::{DAY, issued_at};
+
+/// The year 2000. Every certificate was valid then, and no sound clock reads less.
+pub(crate) const LONG_AGO: Duration = Duration::from_secs(946_684_800);
+/// Clocks that are within this of each other are taken to agree.
+const LEEWAY: Duration = DAY;
+
+/// All times are since 1970.
+#[derive(Debug)]
+pub(crate) struct Clock {
+    node: NodeId,
+    certificate: Arc<Certificate>,
+    witnesses: Mutex<[Witness; SEATS]>,
+    /// How many seconds are added to the machine's clock.
+    #[cfg(test)]
+    pub(crate) skew_s: Mutex<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Witness {
+    /// When the newest certificate that it has shown was issued. Older ones no longer speak for it.
+    issued: Duration,
+    /// What its clock read in its last hello, and when that came.
+    vote: Option<(Duration, Instant)>,
+}
+
+impl Clock {
+    pub(crate) fn new(node: NodeId, certificate: Arc<Certificate>) -> Self {
+        Self {
+            node,
+            certificate,
+            witnesses: Mutex::default(),
+            #[cfg(test)]
+            skew_s: Mutex::default(),
+        }
+    }
+
+    /// What this machine's clock reads.
+    pub(crate) fn own(&self) -> Duration {
+        let own = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        #[cfg(test)]
+        let own = Duration::from_secs(own.as_secs().saturating_add_signed(*self.skew_s.lock()));
+        own
+    }
+
+    /// Notes what the clock of `peer` reads. One that reads less than when the peer's `certificate`
+    /// was issued is wrong for certain, and has no vote.
+    pub(crate) fn hear(&self, peer: NodeId, certificate: &CertificateDer<'_>, time: Duration) {
+        let seat = match (self.node, peer) {
+            (NodeId::Verifier(_), NodeId::Main(seat)) => Some(seat),
+            _ => self.node.seat_of(peer),
+        };
+        let Some(seat) = seat else { return };
+        let (witness, issued) = (&mut self.witnesses.lock()[seat.index()], issued_at(certificate));
+        if issued >= witness.issued {
+            let vote = Some((time, Instant::now())).filter(|_| !is_before(time, certificate));
+            *witness = Witness { issued, vote };
+        }
+    }
+
+    /// The time to go by, when this machine's clock reads `own`.
+    pub(crate) fn read(&self, own: Duration) -> UnixTime {
+        let by_now = |(time, at): (Duration, Instant)| time.saturating_add(at.elapsed());
+        let heard = self.witnesses.lock().map(|it| it.vote.map(by_now));
+        let mut votes = Vec::from_iter(heard.into_iter().flatten());
+        let certificate = self.certificate.der();
+        let is_behind = is_before(own, &certificate);
+        let is_doubtful = is_behind || own > Duration::from_micros(self.certificate.expiry().0);
+        if votes.len() < if is_doubtful { 2 } else { MAJORITY } {
+            let time = if own < LONG_AGO { issued_at(&certificate).max(LONG_AGO) } else { own };
+            return UnixTime::since_unix_epoch(time);
+        }
+        votes.extend((!is_behind).then_some(own));
+        votes.sort();
+        let median = votes[votes.len() / 2];
+        // A vote stands until the next hello, long after its clock may have been set. So votes put
+        // only a clock forward that is behind for certain, and can never make a sound one refuse.
+        UnixTime::since_unix_epoch(if is_behind { median } else { median.min(own) })
+    }
+
+    /// The time to go by now.
+    pub(crate) fn now(&self) -> Duration {
+        Duration::from_secs(self.read(self.own()).as_secs())
+    }
+
+    /// What to tell the operator, if this machine's clock is outvoted.
+    pub(crate) fn alarm(&self) -> Option<String> {
+        let own = self.own();
+        let gap = own.abs_diff(Duration::from_secs(self.read(own).as_secs()));
+        let days = gap.as_secs() / DAY.as_secs();
+        (gap > LEEWAY && own >= LONG_AGO)
+            .then(|| format!("its clock is {days} days from those of its peers; set it"))
+    }
+}
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.read(self.own()))
+    }
+}
+
+/// The time for a handshake between nodes, which comes before the hello: when this node's certificate
+/// was issued. It lets in all that may still be valid, and the link then judges by the [`Clock`].
+#[derive(Debug)]
+pub(crate) struct HandshakeTime(pub(crate) Arc<Clock>);
+
+impl TimeProvider for HandshakeTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        // The operator's clock may have been ahead.
+        let time = issued_at(&self.0.certificate.der()).min(self.0.now());
+        Some(UnixTime::since_unix_epoch(time.max(LONG_AGO)))
+    }
+}
+
+/// Whether `time` is clearly before `certificate` was issued.
+fn is_before(time: Duration, certificate: &CertificateDer<'_>) -> bool {
+    time < issued_at(certificate).saturating_sub(LEEWAY).max(LONG_AGO)
+}
