@@ -55,7 +55,10 @@ impl World {
         for slot in known.checked + 1..=newest {
             let holders = known.holders.remove(&slot).unwrap_or_default();
             let counts = |it: &&NodeId| {
-                holders.contains(it) || self.machines[it].soundness != Soundness::Sound
+                // A traitor's is one of the two disks that may be lost, whatever it says it has synced.
+                holders.contains(it)
+                    || self.traitor == Some(**it)
+                    || self.machines[it].soundness != Soundness::Sound
             };
             let copies = members.iter().filter(counts).count();
             require!(
