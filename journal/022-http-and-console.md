@@ -16,7 +16,7 @@ read from `/proc/PID/task/*/schedstat`, and not of waits. Where an option has no
 | the client port, with tonic's TLS | nothing to write | it offers only HTTP/2, which most Python and many proxies do not speak |
 | **the client port, with our own handshake** | one address and one limit on connections | a hundred lines |
 
-Connections that choose HTTP/2 still go to tonic's server, so payments over gRPC take the same path as before.
+Connections that chose HTTP/2 still went to tonic's server, so payments over gRPC took the same path as before. [The gateway now serves those itself](bug-se24-unread-streams-pass-the-budget.md).
 
 A browser warns of our authority, and does not warn of plain HTTP on loopback. So the same port takes
 that too, told apart by its first byte. It is off but for `kedge dev`, because a TCP proxy on the same

@@ -16,8 +16,8 @@ every other shard's large proofs from a verifier.
 
 ## Cost
 
-A link slower than 64 KiB a second cannot carry such a frame. One frame of 640 MiB is part of the protocol, so a colleague can still make a node hold that
-much, and so can a shard's member at a verifier. Each certificate can hold up to 160 MiB more.
+A link slower than 64 KiB a second cannot carry such a frame. One frame of 640 MiB is part of the protocol, so a shard's member can still make a verifier hold that
+much. Each certificate can hold up to 160 MiB more.
 
 ## Tests
 
@@ -27,4 +27,4 @@ much, and so can a shard's member at a verifier. Each certificate can hold up to
 
 ## Review
 
-An independent review read the fix, and ran one frame of a colleague against a member's budget, which it passes. That is open, as [SE25](bug-se25-one-frame-passes-the-budget.md).
+An independent review read the fix, and ran one frame of a colleague against a member's budget, which it passes. That is [SE25](bug-se25-one-frame-passes-the-budget.md).

@@ -22,4 +22,4 @@ Each relay costs a handshake, and one of the leader's connections. Clients relay
 
 ## Review
 
-An independent review read the fix, and found nothing. A relay is a stream, so [SE24](bug-se24-unread-streams-pass-the-budget.md) applies to it.
+An independent review read the fix, and found nothing. A relay is a stream, so [SE24](bug-se24-unread-streams-pass-the-budget.md) applied to it.

@@ -26,7 +26,7 @@ A request that is refused is dropped before its refusal waits.
 ## Cost
 
 One more copy of each such request, whose time was not measured. A message that is too large is refused when it ends or passes 1 MiB, and no longer at its first bytes.
-By arithmetic, a waiting question for 4,096 balances still costs four times its one page. Streams are not covered: see [SE24](bug-se24-unread-streams-pass-the-budget.md).
+[Questions for many balances](bug-se27-questions-for-many-balances.md) and [streams](bug-se24-unread-streams-pass-the-budget.md) were mended later.
 
 ## Review
 

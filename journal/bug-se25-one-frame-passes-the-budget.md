@@ -1,24 +1,52 @@
 # SE25. One frame from a peer can be larger than a member's whole budget
 
-**This bug is open.**
+**This bug is open,** at verifiers. It is mended at a shard's members.
 
 ## How it showed
 
-A program with a colleague's certificate announced a frame of 640 MiB, and sent 480 MiB of it. The member grew by 498 MiB, where its budget is 400 MB.
-Each colleague can do so at once, and so can each member of any shard at a verifier.
+A program had a member's certificate. A member's budget is 400 MB.
+
+| it sent | the node grew by | and now grows by |
+|---|--:|--:|
+| a colleague 480 MiB of a frame of 640 | 500 MiB | 0 |
+| a colleague whole segments of up to 250 MiB, for a block that was never made | 785 MiB | 221 MiB |
+| a verifier three whole proofs of 250 MiB | 533 MiB | 282 MiB |
+| a verifier 480 MiB of a frame of 640 | about 500 MiB | 498 MiB |
 
 ## Cause
 
-A message is read whole before it is decoded, and the protocol allows 640 MiB for the largest proofs.
+A message is read whole before it is decoded, and the protocol allows 640 MiB for the largest proofs. Every link for bulk was allowed that much. A gatherer kept 256 MiB of segments,
+whatever its blocks were. A verifier copied each proof, and read its sender's next one while it still held the last.
+
+## Fix
+
+- Only a proof for a verifier may be longer than 96 MiB, which is enough for the largest block of the archive. A longer frame from a colleague is read and thrown away.
+- Beyond 32 MiB, a gatherer keeps only as much of segments as the blocks that it has sealed can need: 2,560 bytes for each operation.
+- A proof of over 32 MiB is not copied, and keeps its sender's turn until it has been judged or dropped.
 
 ## What was tried
 
-[SE11's fix](bug-se11-half-sent-frames.md) cut this from 1.4 GB for any node's certificate to one such frame for each peer that has a use for it. One turn for all peers was
-taken out again, because a slow peer then held up every other's proofs. A smaller frame would leave the largest valid blocks unproved. Proofs would have to travel and be
-checked in parts, and that was not built.
+What is left is that each stolen member can make a verifier hold one proof of 640 MiB, and what that decodes to. The main shard's members are verifiers too.
+An honest proof can be that long, and a verifier has no state from which to know that this one is not. These were weighed, and not built:
 
-The memory comes back when the link closes, which it does if 256 KiB take over 4 s. Guard the nodes' folders, and open the peers' port to other nodes only.
+- Asking for an endorsed header first. Every member has those, and a header does not say how large its block is. The depth of its records does not either, since a void order looks at an account and leaves no record.
+- Putting the size in the header. That changes all evidence, and a liar could still show the header of any large block that its shard has ever made.
+- One turn for all peers, which [was taken out](bug-se11-half-sent-frames.md) because a slow peer then held up every other's proofs.
+
+Proofs would have to travel and be checked in parts. Until then, give verifiers room for the largest proof, guard the nodes' folders, and open the peers' port to other nodes only.
+
+## Cost
+
+A segment of over 96 MiB never reaches its gatherer, so its block is proved whole after two timeouts. A verifier takes a member's large proofs one at a time.
+`disk.answer_bytes` has no effect above 8 MiB.
 
 ## Tests
 
-`a_half_sent_frame_of_a_colleague_holds_less_than_a_members_budget` is expected to fail.
+- `a_half_sent_frame_of_a_colleague_holds_less_than_a_members_budget`
+- `whole_segments_of_a_colleague_hold_less_than_a_members_budget`
+- `a_gatherer_keeps_long_segments_only_for_blocks_that_can_need_them`
+- `a_verifier_holds_one_large_proof_of_a_member_at_a_time`
+- `a_segment_that_is_too_long_is_passed_over_and_costs_no_other_message`
+
+`a_verifier_gets_one_proof_after_another_that_is_too_long_for_a_colleague` and `the_largest_block_reaches_a_colleague_behind_a_full_answer_from_the_archive` guard the largest blocks against the fix.
+`a_verifier_holds_no_more_of_a_proof_than_its_block_can_need` is expected to fail.

@@ -17,7 +17,7 @@ An HTTP body that finds no room is now refused with a time to retry. It was call
 
 ## Cost
 
-One token can have 12,288 calls open at a node. A stream of payments counts as one, and its requests [are still not charged](bug-se24-unread-streams-pass-the-budget.md).
+One token can have 12,288 calls open at a node. A stream of payments counts as one, and its requests [are charged too](bug-se24-unread-streams-pass-the-budget.md).
 The time that the metering takes was not measured.
 
 ## Tests
@@ -29,5 +29,5 @@ The time that the metering takes was not measured.
 
 ## Review
 
-An independent review got past the pages in six ways, which are mended ([SE23](bug-se23-requests-dearer-than-their-pages.md)), and by streams, which is open (SE24).
+An independent review got past the pages in six ways, which are mended ([SE23](bug-se23-requests-dearer-than-their-pages.md)), and by streams, which is mended too (SE24).
 It added the last test, and saw it fail without each of the two changes that it defends.

@@ -39,7 +39,7 @@ pub use cluster::*;
 pub use homes::Holdings;
 pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError, TokenKey};
 pub use member::Member;
-pub use network::{ConnectError, Network};
+pub use network::{ConnectError, Network, RELAY_WINDOW_BYTES};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
 pub use trust::{REVOKED, certified_generation};

@@ -55,7 +55,7 @@ pub struct Responder {
     /// The request's share of the node's limit, given back with the answer.
     room: Option<Lease>,
     /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
-    turn: Option<OwnedSemaphorePermit>,
+    turn: Option<Arc<OwnedSemaphorePermit>>,
     echo: Option<Arc<Echo>>,
     is_of_reader: bool,
 }
@@ -96,8 +96,8 @@ impl Responder {
         self
     }
 
-    pub(crate) fn in_turn(mut self, turn: OwnedSemaphorePermit) -> Self {
-        self.turn = Some(turn);
+    pub(crate) fn in_turn(mut self, turn: impl Into<Arc<OwnedSemaphorePermit>>) -> Self {
+        self.turn = Some(turn.into());
         self
     }
 

@@ -3,7 +3,7 @@
 //! One task both reads and writes, so a client that stops reading is no longer read. Nor is one whose
 //! refusals are yet to be paid for, so sending again at once gains it nothing and costs the node little.
 
-use std::{cell::LazyCell, mem, pin::pin, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, mem, pin::pin, time::Duration};
 
 use futures_util::{
     FutureExt,
@@ -23,11 +23,12 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
-use tonic::Streaming;
 
 use crate::{
     Answered, Call, Gateway, Responder,
-    limits::{Breakoff, CROWDED, FULL, Outlet},
+    inlet::Inlet,
+    limits::{CROWDED, FULL},
+    outlet::{Breakoff, Outlet},
     tokens::Caller,
 };
 
@@ -42,14 +43,16 @@ const FAULT_COST: Duration = Duration::from_micros(25);
 const EXCUSES: (usize, usize) = (3, 65_536);
 /// The most answers in one message.
 const MESSAGE_ANSWERS: usize = 2048;
+/// What the answer about one order or receipt takes while it waits to be encoded.
+const ANSWER_BYTES: usize = 256;
 
 pub(crate) struct Exchange<'a> {
     gateway: &'a Gateway,
     caller: &'a Caller,
     way_back: mpsc::UnboundedSender<Answered>,
-    /// The requests that are with the checker or the backend, by tag. Tags are used again.
-    open: Vec<Open>,
-    free_tags: Vec<usize>,
+    /// The requests that are with the checker or the backend, by tag.
+    open: BTreeMap<u64, Open>,
+    next_tag: u64,
     orders: usize,
     deliveries: usize,
     /// The cost of its refusals that it has not begun to pay.
@@ -73,7 +76,7 @@ impl<'a> Exchange<'a> {
     pub(crate) async fn run(
         gateway: &'a Gateway,
         caller: &'a Caller,
-        mut asks: Streaming<proto::Asks>,
+        asks: Inlet,
         outlet: &Outlet<proto::Answers>,
     ) -> Result<(), Breakoff> {
         let (way_back, mut answers) = mpsc::unbounded_channel();
@@ -89,6 +92,9 @@ impl<'a> Exchange<'a> {
             if mem::take(&mut is_due) || is_awaited || !this.items.is_empty() {
                 told = current.height;
                 let (items, anchored_height) = (mem::take(&mut this.items), current.main_height.0);
+                // Answers pile up while this waits, and their requests' room is free by then.
+                let owed = if outlet.is_full() { this.orders + this.deliveries } else { 0 };
+                let _pages = outlet.charge(owed * ANSWER_BYTES)?;
                 outlet
                     .send(proto::Answers { items, final_height: told.0, anchored_height })
                     .await?;
@@ -114,7 +120,7 @@ impl<'a> Exchange<'a> {
                     }
                 }
                 _ = answers.recv_many(&mut answered, MESSAGE_ANSWERS) => {
-                    answered.drain(..).for_each(|answer| this.answer(answer));
+                    mem::take(&mut answered).into_iter().for_each(|answer| this.answer(answer));
                 }
                 () = &mut paying => {}
                 Ok(()) = finality.changed(), if awaits_finality => {}
@@ -132,8 +138,8 @@ impl<'a> Exchange<'a> {
             gateway,
             caller,
             way_back,
-            open: Vec::new(),
-            free_tags: Vec::new(),
+            open: BTreeMap::new(),
+            next_tag: 0,
             orders: 0,
             deliveries: 0,
             debt: Duration::ZERO,
@@ -223,17 +229,13 @@ impl<'a> Exchange<'a> {
     fn responder(&mut self, open: Open) -> Responder {
         self.orders += open.orders;
         self.deliveries += open.deliveries;
-        let tag = self.free_tags.pop().unwrap_or_else(|| {
-            self.open.push(open);
-            self.open.len() - 1
-        });
-        self.open[tag] = open;
-        Responder::new(tag as u64, self.way_back.clone())
+        self.next_tag = self.next_tag.wrapping_add(1);
+        self.open.insert(self.next_tag, open);
+        Responder::new(self.next_tag, self.way_back.clone())
     }
 
     fn answer(&mut self, (tag, answer): Answered) {
-        let open = self.open[tag as usize];
-        self.free_tags.push(tag as usize);
+        let open = self.open.remove(&tag).expect("a responder answers once");
         self.orders -= open.orders;
         self.deliveries -= open.deliveries;
         self.debt += fault_cost(&mut self.excuses, &answer, open.orders);

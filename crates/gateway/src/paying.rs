@@ -18,10 +18,10 @@ use kedge_api::{
 use kedge_client::{Client, Fate, Progress};
 use kedge_ledger::{Flaw, Order, Orders, ShardId, Signed};
 use kedge_service::Refusal;
-use tonic::Streaming;
 
 use crate::{
-    limits::{Breakoff, Outlet},
+    inlet::Inlet,
+    outlet::{Breakoff, Outlet},
     shares::{Awaited, Stake, Stakes, Tally},
     tokens::Caller,
 };
@@ -51,18 +51,18 @@ pub(crate) fn start_payment(
     let client = caller.client.with_timeout(timeout);
     let fates = submit_within_shares(&client, orders, stage, Stakes::new(stakes))?;
 
-    // A task of its own keeps the lease for as long as the work lasts, even if the caller goes.
+    // A task of its own keeps the lease for as long as the work lasts, even if the caller goes. The fates
+    // then keep it until they are taken, which a stream that is not read leaves undone.
     let caller = caller.clone();
     let fates = tokio::spawn(async move {
-        let _lease = lease;
         tokio::select! {
             biased;
-            fates = fates => Some(fates),
+            fates = fates => Some((fates, lease)),
             _ = caller.until_revoked() => None,
         }
     });
     Ok(async move {
-        let fates = fates.await.ok().flatten().ok_or(Error::Unknown)?;
+        let (fates, _lease) = fates.await.ok().flatten().ok_or(Error::Unknown)?;
         if fates.iter().all(|fate| *fate == Fate::Unknown) {
             return Err(Error::Unknown);
         }
@@ -140,7 +140,7 @@ pub(crate) fn bare(state: State) -> proto::Payment {
 /// A stream that has its fill of orders is not read until some are answered.
 pub(crate) async fn pay_stream(
     caller: &Arc<Caller>,
-    mut requests: Streaming<proto::PayRequest>,
+    requests: Inlet,
     outlet: &Outlet<proto::PayResponse>,
 ) -> Result<(), Breakoff> {
     let limit = caller.limits.settings.orders_per_stream as usize;
@@ -152,7 +152,7 @@ pub(crate) async fn pay_stream(
     let (mut waits, mut is_reading) = (FuturesUnordered::new(), true);
     loop {
         let (tag, result) = tokio::select! {
-            request = requests.message(), if is_reading && orders.load(Relaxed) < limit => {
+            request = requests.message::<proto::PayRequest>(), if is_reading && orders.load(Relaxed) < limit => {
                 let Some(request) = request? else {
                     is_reading = false;
                     continue;

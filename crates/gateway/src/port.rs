@@ -3,7 +3,7 @@
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
-use futures_util::{Stream, StreamExt};
+use futures_util::StreamExt;
 use hyper::{
     Request,
     server::conn::http1,
@@ -20,15 +20,14 @@ use rustls::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
-    sync::mpsc,
     time::timeout,
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
-use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Certificate, Settings,
     connections::{self, Connection, Place},
+    http2,
 };
 
 /// How long a new connection may take over TLS.
@@ -49,36 +48,32 @@ pub(crate) fn tls(certificate: Arc<Certificate>) -> Result<ServerConfig, rustls:
     Ok(builder.with_no_client_auth().with_cert_resolver(certificate))
 }
 
-/// Serves HTTP/1.1 with `routes`, and gives the connections that chose HTTP/2 to the caller.
-/// It accepts for as long as those are wanted.
-pub(crate) fn open(
-    listener: TcpListener,
-    mut tls: ServerConfig,
-    settings: Settings,
-    routes: Router,
-) -> impl Stream<Item = io::Result<TlsStream<Connection>>> {
-    tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec()];
-    // The limit on connections bounds this queue.
-    let (http_2, chosen) = mpsc::unbounded_channel();
-    let port = Arc::new(Port { acceptor: Arc::new(tls).into(), settings, routes, http_2 });
-    tokio::spawn(async move {
-        let accepted = connections::accept(listener, settings.connections);
-        let mut accepted = pin!(accepted.take_until(port.http_2.closed()));
-        while let Some(connection) = accepted.next().await {
-            tokio::spawn(port.clone().serve(connection));
-        }
-    });
-    UnboundedReceiverStream::new(chosen).map(Ok)
-}
-
-struct Port {
+pub(crate) struct Port {
     acceptor: TlsAcceptor,
     settings: Settings,
-    routes: Router,
-    http_2: mpsc::UnboundedSender<TlsStream<Connection>>,
+    http_1: Router,
+    http_2: Router,
 }
 
 impl Port {
+    pub(crate) fn new(
+        mut tls: ServerConfig,
+        settings: Settings,
+        http_1: Router,
+        http_2: Router,
+    ) -> Arc<Self> {
+        tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec()];
+        Arc::new(Self { acceptor: Arc::new(tls).into(), settings, http_1, http_2 })
+    }
+
+    /// Accepts connections until this is dropped.
+    pub(crate) async fn open(self: Arc<Self>, listener: TcpListener) {
+        let mut accepted = pin!(connections::accept(listener, self.settings.connections));
+        while let Some(connection) = accepted.next().await {
+            tokio::spawn(self.clone().serve(connection));
+        }
+    }
+
     /// An error here is the client's own, and concerns nobody else.
     async fn serve(self: Arc<Self>, connection: Connection) -> io::Result<()> {
         let place = connection.place.clone();
@@ -98,7 +93,9 @@ impl Port {
         let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(connection)).await??;
         let (connection, session) = stream.get_ref();
         if session.alpn_protocol() == Some(HTTP_2) {
-            return self.http_2.send(stream).map_err(|_| io::ErrorKind::BrokenPipe.into());
+            return http2::serve(stream, place, self.http_2.clone())
+                .await
+                .map_err(io::Error::other);
         }
         connection.close_if_unread_for(unread)?;
         self.serve_http_1(stream, place).await
@@ -109,7 +106,7 @@ impl Port {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         place: Arc<Place>,
     ) -> io::Result<()> {
-        let service = TowerToHyperService::new(self.routes.clone());
+        let service = TowerToHyperService::new(self.http_1.clone());
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(place.clone());
             service.call(request)

@@ -1,12 +1,12 @@
-//! The longest proof that any block can need fits in a message.
+//! The longest proof that any block can need fits in a message, and so does the block itself.
 
 use kedge_ledger::{
-    BUCKETS, BucketId, BucketWitness, Hash, Limits, MAX_OPERATIONS, MAX_SHARDS, Sealed, ShardId,
-    encoded_length,
+    BUCKETS, BucketId, BucketWitness, Change, Hash, Limits, MAX_OPERATIONS, MAX_SHARDS, Record,
+    Sealed, ShardId, Stamp, encoded_length,
     testing::{Setup, shard, transfer},
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment};
-use kedge_wire::Traffic;
+use kedge_wire::{MAX_ANSWER_BYTES, MAX_COLLEAGUE_BYTES, Traffic};
 
 /// An upper bound, in which no two accounts share a hash. A real block of that size would take
 /// minutes to build, and the bound holds however it is cut.
@@ -40,4 +40,13 @@ fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
     let longest = encoded_length(&frame) + accounts + Limits::MAX.block_bytes;
     let envelope = 1 << 20;
     assert!(longest + envelope <= Traffic::Bulk.max_message_bytes() as u64, "{longest} bytes");
+}
+
+/// No item is longer on the wire than in memory, but for the mark before a record.
+#[test]
+fn the_largest_block_reaches_a_colleague_behind_a_full_answer_from_the_archive() {
+    let operation = 1 + size_of::<Record>() + size_of::<Stamp>() + 2 * size_of::<Change>();
+    let block = Limits::MAX.block_bytes + (MAX_OPERATIONS * operation) as u64;
+    let (longest, buckets_and_envelope) = (MAX_ANSWER_BYTES + block, 1 << 20);
+    assert!(longest + buckets_and_envelope <= MAX_COLLEAGUE_BYTES as u64, "{longest} bytes");
 }

@@ -15,6 +15,8 @@ use crate::{wire::*, *};
 const NODE: &str = "shard-0-0";
 const ASK: &str = "/kedge.v1.Node/Ask";
 const EXCHANGE: &str = "/kedge.v1.Node/Exchange";
+const RELAY: &str = "/kedge.v1.Node/Relay";
+const PAY_STREAM: &str = "/kedge.v1.Ledger/PayStream";
 /// The pages of one set of limits.
 const PAGES_MIB: u64 = 256;
 /// The most that the memory budget allows a whole member at the target.
@@ -157,10 +159,9 @@ fn calls_that_were_let_in_are_told_the_truth_when_their_token_has_no_page_left()
     assert_eq!(line, "HTTP/1.1 429 Too Many Requests");
 }
 
-/// A node does not read a stream whose answers are not taken, so its frames stay in the buffers
+/// A node does not read a stream whose answers are not taken, so its frames would stay in the buffers
 /// that they came in.
 #[test]
-#[should_panic(expected = "and may grow by 400")]
 fn the_streams_of_one_token_hold_less_than_a_members_budget() {
     let dev = Dev::start(&["--shards", "1", "--set", "gateway.unread_ms=600000"]);
     let token = issue(&dev, "pay", 7);
@@ -175,5 +176,91 @@ fn the_streams_of_one_token_hold_less_than_a_members_budget() {
             wire
         };
         Vec::from_iter((0..24).map(hold))
+    });
+}
+
+/// Nearly as many streams as a token may have, each with its answers unread and its window full.
+#[test]
+fn streams_that_are_held_back_are_charged_for_their_requests_and_their_answers() {
+    let settings = ["--set", "gateway.unread_ms=600000", "--set", "gateway.refusal_percent=10000"];
+    let dev = Dev::start(&[&["--shards", "1"], &settings[..]].concat());
+    let token = issue(&dev, "pay", 7);
+    let (refused, filler) = (framed(&bytes(1, &[]).repeat(4096)), framed(&bytes(15, &[0; 10_000])));
+    let requests = [refused.repeat(4), filler.repeat(95)].concat();
+    assert_grows_by_less(&dev, NODE, BUDGET_MIB, || {
+        let hold = |_| {
+            let mut wire = Wire::to(&dev, NODE);
+            let call = wire.open(EXCHANGE, Some(&token));
+            let _ = wire.send(call, &requests) && wire.settle();
+            wire
+        };
+        Vec::from_iter((0..700).map(hold))
+    });
+}
+
+#[test]
+fn a_stream_keeps_no_buffer_for_the_longest_message_that_it_has_had() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unread_ms=600000"]);
+    let long = framed(&bytes(15, &vec![0; MAX_REQUEST_BYTES - 16]));
+    for (id, path) in [(7, EXCHANGE), (8, PAY_STREAM)] {
+        let (token, mut wire) = (issue(&dev, "pay", id), Wire::to(&dev, NODE));
+        assert_grows_by_less(&dev, NODE, 128, || {
+            for _ in 0..500 {
+                let call = wire.open(path, Some(&token));
+                assert!(wire.send(call, &long), "a stream that is read is not broken off");
+            }
+            wire.settle();
+        });
+    }
+}
+
+/// What a relay passes on is encoded again, into a buffer that stays.
+#[test]
+fn a_relay_is_charged_for_the_buffers_of_its_connection_to_the_leader() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unread_ms=600000"]);
+    let ((_, follower), token) = (leader_and_follower(&dev), issue(&dev, "pay", 7));
+    let long = framed(&bytes(4, &bytes(2, &vec![0; MAX_REQUEST_BYTES - 16])));
+    let mut wire = Wire::to(&dev, follower);
+    assert_grows_by_less(&dev, follower, BUDGET_MIB, || {
+        for _ in 0..700 {
+            let call = wire.open(RELAY, Some(&token));
+            wire.send(call, &long);
+        }
+        wire.settle();
+    });
+}
+
+/// Asks `count` times for 4,096 balances. Each number is one byte on the wire, and eight in memory.
+fn ask_for_balances(dev: &Dev, token: &Token, count: usize) -> Wire {
+    let (mut wire, question) = (Wire::to(dev, NODE), framed(&bytes(7, &bytes(2, &[1; 4096]))));
+    for _ in 0..count {
+        let call = wire.open(ASK, Some(token));
+        if wire.send(call, &question) {
+            wire.end(call);
+        }
+    }
+    wire.settle();
+    wire
+}
+
+/// The pace is at its slowest, so nearly all of them wait.
+#[test]
+fn a_question_for_many_balances_is_charged_for_its_size_in_memory() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.read_percent=1"]);
+    let token = issue(&dev, "read", 7);
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        Vec::from_iter((0..12).map(|_| ask_for_balances(&dev, &token, 1000)))
+    });
+}
+
+/// A reply is paid for behind all the questions that came before it was made.
+#[test]
+fn long_replies_do_not_pile_up_while_they_wait_for_their_turn() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.read_percent=3"]);
+    let token = issue(&dev, "read", 7);
+    assert_grows_by_less(&dev, NODE, PAGES_MIB, || {
+        let held = Vec::from_iter((0..2).map(|_| ask_for_balances(&dev, &token, 1000)));
+        thread::sleep(Duration::from_secs(8));
+        held
     });
 }

@@ -21,7 +21,7 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{Method, StatusCode, header::CONTENT_TYPE},
     middleware::{Next, from_fn, from_fn_with_state, map_response},
     response::Response,
     routing::get,
@@ -111,8 +111,11 @@ async fn guard(
     let guest = Guest { gateway, caller, call };
     let body = guest.read(body).await?;
     head.extensions.insert(guest.clone());
+    let is_read = guest.caller.is_reader() || head.method == Method::GET;
     let response = next.run(Request::from_parts(head, body.into())).await;
-    guest.pay_for(response.body().size_hint().lower() as usize).await;
+    let paid = guest.pay_for_reply(response.body().size_hint().lower() as usize).await;
+    // A payment may have been made by now, so a want of pages is then no refusal.
+    paid.map_err(|error| if is_read { error } else { Error::Unknown })?;
     Ok(response)
 }
 
@@ -157,6 +160,13 @@ impl Guest {
             }
         };
         Err(Problem::from(error).with_status(status))
+    }
+
+    /// A reply is charged for its memory while it waits for its turn.
+    async fn pay_for_reply(&self, length_bytes: usize) -> Result<(), Error> {
+        let _pages = self.caller.charge(length_bytes)?;
+        self.pay_for(length_bytes).await;
+        Ok(())
     }
 
     /// JSON is read and written on the thread that carries payments, so it is paced like reads.

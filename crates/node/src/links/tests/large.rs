@@ -1,0 +1,31 @@
+//! Frames that are longer than any ordinary one.
+
+use kedge_proof::Span;
+use kedge_wire::MAX_COLLEAGUE_BYTES;
+
+use super::*;
+
+#[test]
+fn a_verifier_gets_one_proof_after_another_that_is_too_long_for_a_colleague() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    let proof = bulk(MAX_COLLEAGUE_BYTES + 1);
+    for _ in 0..2 {
+        eventually(|| sender.links.send(name("main-0"), proof.clone()).then_some(()));
+        receiver.expect_message("shard-0-0", &proof);
+    }
+}
+
+#[test]
+fn a_segment_that_is_too_long_is_passed_over_and_costs_no_other_message() {
+    let mut network = Network::new();
+    network.settings.send_queue_bytes = NonZeroU32::MAX;
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("shard-0-1"));
+    let segment = |length_bytes| {
+        let (span, bytes) = (Span { start: 0, end: 1 }, vec![0; length_bytes].into());
+        Message::from(ToShard::Segment { height: Height(1), span, bytes })
+    };
+    sender.send("shard-0-1", segment(MAX_COLLEAGUE_BYTES));
+    sender.send("shard-0-1", segment(1));
+    receiver.expect_message("shard-0-0", &segment(1));
+}
