@@ -11,7 +11,7 @@ The mend of [CO24](bug-co22-co24-the-last-true-copy.md) refuses the checkpoint o
 
 ## Fix
 
-It remembers the sender's seat too.
+It was made to remember the sender's seat too. It now remembers nothing, since a checkpoint is judged by itself ([CO40](bug-co40-a-forgotten-refusal.md)).
 
 ## Cost
 

@@ -51,7 +51,13 @@ fn appends(label: &str, settings: &Settings, with_checkpoints: bool) -> Result<(
     let append = |log: &mut Log, index, bytes: &[u8]| {
         let position = Position { term: Term(1), index: LogIndex(index) };
         let entries = vec![Entry { position, payload: bytes.to_vec().into() }];
-        log.append(&[Write { id: WriteId(index), reset: None, entries, ballot: None }])
+        log.append(&[Write {
+            id: WriteId(index),
+            reset: None,
+            entries,
+            ballot: None,
+            committed: Position::default(),
+        }])
     };
     // Opening prepares the first segment whatever the settings, so nearly fill it.
     append(&mut log, 1, &state[..settings.log_segment_bytes as usize - APPEND_BYTES])?;

@@ -52,7 +52,7 @@ pub(super) fn raft_message(from: Seat, term: Term, body: RaftBody) -> eraftpb::M
             Message { entries: entries.collect(), commit: committed.0, ..at(MsgAppend, previous) }
         }
         // To a log that reaches that far after all, this is an append of nothing.
-        RaftBody::Compacted { through } => {
+        RaftBody::Compacted { through, .. } => {
             Message { commit: through.index.0, ..at(MsgAppend, through) }
         }
         RaftBody::Appended { through } => Message { index: through.0, ..bare(MsgAppendResponse) },

@@ -78,6 +78,7 @@ impl Log {
 
         let replay = Replay::run(&*disk, &names, base)?;
         let mark = replay.has_lost_its_start.then_some(Ballot { vote: None, ..replay.tip.ballot });
+        let committed = replay.entries.as_ref().map(|_| replay.committed).unwrap_or_default();
         let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } = replay;
         for name in names.iter().filter(|name| segments.iter().all(|kept| kept.name != **name)) {
             disk.remove(name).about(name)?;
@@ -98,11 +99,11 @@ impl Log {
             Self { disk, spares, segment_bytes, segments, file, offset, tip, poisoned: false };
         let recovery = Recovery { damage, reset: entries.is_none() };
         if recovery.reset {
-            let id = WriteId::default();
-            log.append(&[Write { id, reset: Some(base), entries: Vec::new(), ballot: mark }])?;
+            let (id, entries) = (WriteId::default(), Vec::new());
+            log.append(&[Write { id, reset: Some(base), entries, ballot: mark, committed }])?;
         }
-        let durable =
-            Durable { ballot: log.tip.ballot, base, entries: entries.unwrap_or_default() };
+        let (ballot, entries) = (log.tip.ballot, entries.unwrap_or_default());
+        let durable = Durable { ballot, base, entries, committed };
         Ok((log, durable, recovery))
     }
 

@@ -70,7 +70,12 @@ impl State {
     fn seen_from(&self, base: Position) -> Durable {
         let holds = self.start == base || self.entries.iter().any(|entry| entry.position == base);
         let after = self.entries.iter().filter(|entry| holds && entry.position.index > base.index);
-        Durable { ballot: self.ballot, base, entries: after.cloned().collect() }
+        Durable {
+            ballot: self.ballot,
+            base,
+            entries: after.cloned().collect(),
+            ..Durable::default()
+        }
     }
 }
 
@@ -161,7 +166,7 @@ impl Member {
         if recovery.reset {
             assert_eq!(durable.entries, []);
         }
-        let Durable { ballot, base: start, entries } = durable;
+        let Durable { ballot, base: start, entries, .. } = durable;
         self.history.push(State { ballot, start, entries });
         (self.log, self.acknowledged) = (log, self.history.len() - 1);
         Ok(())

@@ -55,6 +55,8 @@ pub(super) struct Replay {
     pub(super) tip: Tip,
     /// The entries after the base, if the log holds the base.
     pub(super) entries: Option<Vec<Entry>>,
+    /// As the last record gave it.
+    pub(super) committed: Position,
     /// Whether the log begins after the base. Only damage does that, to the log or to a checkpoint.
     pub(super) has_lost_its_start: bool,
     pub(super) damage: Vec<Damage>,
@@ -68,6 +70,7 @@ impl Replay {
             newest_bytes: Vec::new(),
             tip: Tip::default(),
             entries: (base == Position::default()).then(Vec::new),
+            committed: Position::default(),
             has_lost_its_start: false,
             damage: Vec::new(),
         };
@@ -147,6 +150,7 @@ impl Replay {
     fn play_record(&mut self, frame: &Frame<'_>) -> Option<()> {
         let write = format::read_record(frame.payload)?;
         self.tip = Tip { chain: frame.checksum, ..self.tip.after(&write)? };
+        self.committed = write.committed;
 
         if let Some(reset) = write.reset {
             self.entries = (reset == self.base).then(Vec::new);

@@ -11,7 +11,7 @@ const GENESIS: Position = Position { term: Term(0), index: LogIndex(0) };
 
 /// Three writes of one entry fill a segment.
 pub(super) fn settings() -> Settings {
-    Settings { log_segment_bytes: 220, ..Settings::tiny() }
+    Settings { log_segment_bytes: 268, ..Settings::tiny() }
 }
 
 fn open(disk: &MemoryDisk, base: Position) -> (Log, Durable, Recovery) {
@@ -24,7 +24,7 @@ pub(super) fn entries(term: u64, indexes: RangeInclusive<u64>) -> Vec<Entry> {
 }
 
 pub(super) fn write(entries: Vec<Entry>) -> Write {
-    Write { id: WriteId(0), reset: None, entries, ballot: None }
+    Write { id: WriteId(0), reset: None, entries, ballot: None, committed: GENESIS }
 }
 
 fn ballot(term: u64) -> Ballot {
@@ -55,7 +55,7 @@ fn keeps_what_was_written(disk: Arc<dyn Disk>) {
 
     let (_, durable, recovery) = open(at(1, 6));
     let entries = [entries(1, 7..=7), entries(2, 8..=30)].concat();
-    assert_eq!(durable, Durable { ballot: ballot(2), base: at(1, 6), entries });
+    assert_eq!(durable, Durable { ballot: ballot(2), base: at(1, 6), entries, committed: GENESIS });
     assert_eq!(recovery, Recovery::default());
 }
 
@@ -64,6 +64,19 @@ fn entries_and_the_ballot_outlive_overwrites_discards_and_a_restart() {
     let folder = tempfile::tempdir().unwrap();
     keeps_what_was_written(Arc::new(FolderDisk::open(&folder, "test").unwrap()));
     keeps_what_was_written(MemoryDisk::new().shared());
+}
+
+#[test]
+fn a_start_finds_what_the_last_write_gave_as_committed() {
+    let disk = MemoryDisk::new();
+    let mut log = open(&disk, GENESIS).0;
+    for index in 2..=12 {
+        let first = if index == 2 { 1 } else { index };
+        let committed = at(1, index - 1);
+        log.append(&[Write { committed, ..write(entries(1, first..=index)) }]).unwrap();
+    }
+    log.discard_through(LogIndex(6)).unwrap();
+    assert_eq!(open(&disk, at(1, 6)).1.committed, at(1, 11));
 }
 
 #[test]
@@ -89,11 +102,14 @@ fn a_base_that_the_log_does_not_hold_resets_it_and_only_a_lost_start_marks_it_as
 
         let (mut log, durable, recovery) = open(&disk, base);
         let ballot = Ballot { vote: ballot(3).vote.filter(|_| keeps_vote), ..ballot(3) };
-        assert_eq!(durable, Durable { ballot, base, entries: Vec::new() });
+        assert_eq!(durable, Durable { ballot, base, entries: Vec::new(), committed: GENESIS });
         assert!(recovery.reset);
         let next = entries(3, base.index.0 + 1..=base.index.0 + 1);
         log.append(&[write(next.clone())]).unwrap();
-        assert_eq!(open(&disk, base).1, Durable { ballot, base, entries: next });
+        assert_eq!(
+            open(&disk, base).1,
+            Durable { ballot, base, entries: next, committed: GENESIS }
+        );
     }
 }
 
@@ -232,17 +248,19 @@ fn a_segment_has_its_pinned_bytes() {
     let disk = MemoryDisk::new();
     let mut log = open(&disk, GENESIS).0;
     let entry = Entry { position: at(2, 8), payload: b"pay"[..].into() };
-    let write = Write { reset: Some(at(1, 7)), ballot: Some(ballot(2)), ..write(vec![entry]) };
+    let (reset, committed) = (Some(at(1, 7)), at(1, 7));
+    let write = Write { reset, ballot: Some(ballot(2)), committed, ..write(vec![entry]) };
     log.append(&[write]).unwrap();
     let bytes = &contents(&disk, "log-000001")[..log.offset as usize + frame::OVERHEAD_BYTES];
     let pinned = concat!(
         "8811fe0e250000000000000000000000", // a header, and its sequence number
         "0000000000000000000000000000000000000000000000000000000000", // where it starts
-        "40fd942f37000000",                 // a record
+        "6555278c47000000",                 // a record
         "0101000000000000000700000000000000", // its reset
         "010000000200000000000000080000000000000003000000706179", // its entries
         "0102000000000000000102",           // its ballot
-        "1daa708c00000000",                 // the end mark
+        "01000000000000000700000000000000", // what had committed
+        "bbdf7be200000000",                 // the end mark
     );
     assert_eq!(hex::encode(bytes), pinned);
 }

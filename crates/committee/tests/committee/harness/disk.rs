@@ -1,15 +1,17 @@
 //! A disk that holds a checkpoint, a log and a ballot.
 
-use kedge_committee::{Ballot, Durable, Entry, Position, Write};
+use kedge_committee::{Ballot, Durable, Entry, Lineage, Position, Write};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
     pub(crate) checkpoint: Position,
+    pub(crate) lineage: Lineage,
     pub(crate) ballot: Ballot,
     /// Whether a member has ever been ready on it. Only the harness knows this.
     pub(crate) has_joined: bool,
     log_starts_after: Position,
     entries: Vec<Entry>,
+    committed: Position,
 }
 
 impl Disk {
@@ -26,6 +28,7 @@ impl Disk {
             self.entries.push(entry);
         }
         self.ballot = write.ballot.unwrap_or(self.ballot);
+        self.committed = write.committed;
     }
 
     /// Reads the disk as a start does, dropping a log that does not lead on from the checkpoint.
@@ -36,15 +39,20 @@ impl Disk {
         }
         self.entries.retain(|entry| entry.position.index > base.index);
         self.log_starts_after = base;
-        Durable { ballot: self.ballot, base, entries: self.entries.clone() }
+        Durable {
+            ballot: self.ballot,
+            base,
+            entries: self.entries.clone(),
+            committed: self.committed,
+        }
     }
 
     /// What a start makes of a disk whose newer checkpoints are damaged: the log no longer leads
     /// on from this one's, so its entries are dropped, but the ballot of the `latest` is kept.
     /// The store would also mark it as wiped, which no promise may depend on within the limit.
     pub(crate) fn without_entries(&self, latest: &Disk) -> Disk {
-        let checkpoint = self.checkpoint;
-        Disk { checkpoint, log_starts_after: checkpoint, entries: Vec::new(), ..*latest }
+        let (checkpoint, lineage) = (self.checkpoint, latest.lineage.clone());
+        Disk { checkpoint, lineage, log_starts_after: checkpoint, entries: Vec::new(), ..*latest }
     }
 
     /// Whether the committed entry at `position` is here, in the log or in the checkpoint.

@@ -1,10 +1,10 @@
 //! With three damaged seats, a committee can go on from a log that lacks committed entries. It must
 //! then not overwrite the true copies that are left (rule 12).
 
-use kedge_committee::Position;
+use kedge_committee::{MessageKind, Position};
 use kedge_ledger::Seat;
 
-use crate::harness::{ALL, Cluster, among, any, ms};
+use crate::harness::{ALL, Cluster, Disk, Letter, among, any, ms};
 
 const OLD: &[usize; 3] = &[0, 1, 2];
 
@@ -55,14 +55,44 @@ fn a_member_that_has_refused_a_leaders_entries_does_not_take_its_checkpoint() {
     assert!(cluster.status(4).is_contradicted);
 }
 
+#[test]
+fn false_entries_from_a_follower_do_not_make_a_member_take_a_checkpoint_that_it_must_refuse() {
+    let (mut cluster, _) = with_three_old_disks(|_| {});
+    cluster.restart(4);
+    let is_append = |letter: &Letter| letter.to == 4 && letter.is(MessageKind::Append);
+    let mut appends = Vec::new();
+    for _ in 0..60 {
+        cluster.wait(ALL, ms(50), |letter| !is_append(letter));
+        appends.extend(cluster.wire.iter().filter(|letter| is_append(letter)).cloned());
+        cluster.hop(is_append);
+    }
+    assert!(cluster.status(4).is_contradicted);
+    let leader = cluster.leader().expect("the old disks have elected one");
+    (0..50).for_each(|_| _ = cluster.propose(leader));
+    cluster.deliver(any);
+    cluster.checkpoint(leader);
+
+    // A follower repeats what seat 4 has refused, as its own.
+    appends.into_iter().for_each(|it| cluster.post(Letter { from: (leader + 1) % 3, ..it }));
+    cluster.wire.clear();
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.process(4).needs_checkpoint, None);
+}
+
 /// Seat 0 commits an entry on seats 0 to 2. The disks of 0 and 1 then go back, and seat 2, which has
 /// the only copy, is named as switched off.
 fn with_the_only_copy_left_out() -> (Cluster, Position) {
+    with_the_only_copy_left_out_after(|_| {})
+}
+
+/// The same, but `then` happens before the power fails.
+fn with_the_only_copy_left_out_after(then: fn(&mut Cluster)) -> (Cluster, Position) {
     let mut cluster = Cluster::led_by_0(0);
     let (old, committed) = ([0, 1].map(|at| cluster.copy_disk(at)), cluster.record.committed.len());
     let entry = cluster.propose(0).expect("seat 0 leads");
     cluster.deliver(among(OLD));
     assert!(cluster.is_committed(entry));
+    then(&mut cluster);
 
     ALL.iter().for_each(|&at| cluster.crash(at));
     cluster.wire.clear();
@@ -156,6 +186,19 @@ fn a_leader_that_alone_is_halted_can_hand_over() {
 }
 
 #[test]
+fn a_leader_that_alone_is_halted_hands_over_again_when_the_first_try_is_lost() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.call(0, |member, now| {
+        member.set_halted(true);
+        member.hand_over(now);
+    });
+    cluster.wire.clear();
+    cluster.wait(ALL, ms(3000), any);
+    assert!(cluster.leader().is_some_and(|at| at != 0), "the halted member still leads");
+    cluster.settle();
+}
+
+#[test]
 fn a_restarted_member_keeps_what_its_application_recalls_as_committed() {
     for is_compacted in [false, true] {
         let (mut cluster, entry) = with_the_only_copy_left_out();
@@ -174,6 +217,59 @@ fn a_restarted_member_keeps_what_its_application_recalls_as_committed() {
     }
 }
 
+/// Seat 2 writes another entry, when it knows that the first has committed.
+fn write_once_more(cluster: &mut Cluster) {
+    cluster.propose(0);
+    cluster.deliver(among(&[0, 2]));
+}
+
+fn assert_seat_2_keeps(cluster: &mut Cluster, entry: Position) {
+    cluster.restart(2);
+    cluster.wait(ALL, ms(3000), any);
+    assert!(cluster.copy_disk(2).holds(entry));
+    assert_eq!(cluster.process(2).needs_checkpoint, None);
+    assert!(cluster.status(2).is_contradicted);
+}
+
+/// The four go on, and forget their logs well past the place where seat 2's differs.
+fn go_on_and_compact(cluster: &mut Cluster) {
+    (0..5).for_each(|_| cluster.settle());
+    cluster.running().into_iter().for_each(|at| cluster.checkpoint(at));
+}
+
+#[test]
+fn a_restarted_member_keeps_what_had_committed_by_its_last_write() {
+    let (mut cluster, entry) = with_the_only_copy_left_out_after(write_once_more);
+    assert_seat_2_keeps(&mut cluster, entry);
+}
+
+#[test]
+fn a_member_refuses_a_checkpoint_that_replaces_what_it_knows_to_have_committed() {
+    let (mut cluster, entry) = with_the_only_copy_left_out_after(write_once_more);
+    go_on_and_compact(&mut cluster);
+    assert_seat_2_keeps(&mut cluster, entry);
+}
+
+#[test]
+fn a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces() {
+    for is_emptied in [false, true] {
+        let (mut cluster, entry) = with_the_only_copy_left_out_after(write_once_more);
+        go_on_and_compact(&mut cluster);
+        let heir = if cluster.leader() == Some(3) { 4 } else { 3 };
+        if is_emptied {
+            cluster.restart_with(heir, Disk::default());
+        } else {
+            cluster.restart(heir);
+        }
+        cluster.settle();
+        let leader = cluster.leader().expect("it has settled");
+        cluster.call(leader, |member, now| member.hand_over_among(now, &[Seat::ALL[heir]]));
+        cluster.settle();
+        assert_eq!(cluster.leader(), Some(heir));
+        assert_seat_2_keeps(&mut cluster, entry);
+    }
+}
+
 /// No rule can mend all of this. A member's disk is the same whether or not its newest entry went on
 /// to commit, and if it did not, the member must give it up.
 #[test]
@@ -183,4 +279,21 @@ fn a_restarted_member_keeps_its_newest_committed_entry_from_a_leader_that_lacks_
     cluster.restart(2);
     cluster.wait(ALL, ms(3000), any);
     assert!(cluster.copy_disk(2).holds(entry), "the last true copy was overwritten");
+}
+
+/// Old disks have forgotten an election too, and hold it again. A position then names two entries.
+#[test]
+#[should_panic(expected = "it follows another history")]
+fn a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries() {
+    let (mut cluster, last) = with_three_old_disks(|cluster| {
+        [1, 0, 1].into_iter().for_each(|at| cluster.elect(at, ALL, any));
+        cluster.settle();
+        cluster.checkpoint(4);
+        cluster.record.leaders.clear();
+    });
+    assert_eq!(cluster.status(0).term, last.term);
+    (0..last.index.0).for_each(|_| cluster.settle());
+    cluster.restart(4);
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.status(4).last, last, "it follows another history");
 }

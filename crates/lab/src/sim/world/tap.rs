@@ -40,13 +40,13 @@ impl Tap {
 
 /// The entries in a run of frames, each of which is a checksum, a length and that many bytes.
 fn entries_in(mut bytes: &[u8]) -> Vec<Entry> {
-    type Record = (Option<Position>, Vec<(Position, Vec<u8>)>, Option<Ballot>);
+    type Record = (Option<Position>, Vec<(Position, Vec<u8>)>, Option<Ballot>, Position);
     let mut entries = Vec::new();
     while let Ok((_checksum, length @ 1..)) =
         <(u32, u32) as borsh::BorshDeserialize>::deserialize(&mut bytes)
         && let Some(frame) = bytes.split_off(..length as usize)
     {
-        let (_, written, _) = borsh::from_slice::<Record>(frame).unwrap_or_default();
+        let (_, written, ..) = borsh::from_slice::<Record>(frame).unwrap_or_default();
         let entry = |(position, payload): (_, Vec<u8>)| Entry { position, payload: payload.into() };
         entries.extend(written.into_iter().map(entry));
     }
