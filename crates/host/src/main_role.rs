@@ -208,8 +208,8 @@ impl Role for MainRole {
         self.replica.advance(outlet, self.member.chain())
     }
 
-    fn is_halted(&self) -> bool {
-        self.replica.rollback.is_halted()
+    fn is_serving(&self) -> bool {
+        self.replica.is_serving()
     }
 
     fn is_safe_to_stop(&self) -> bool {

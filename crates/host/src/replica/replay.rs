@@ -19,6 +19,11 @@ impl Replay {
         Self { end: Some(committee.last()), applied: committee.committed(), bytes }
     }
 
+    /// Waits again for all that is in the log now.
+    pub(super) fn begin_again(&mut self, committee: &Committee) {
+        self.end = Some(committee.last());
+    }
+
     pub(super) fn is_over(&self) -> bool {
         self.end.is_none()
     }

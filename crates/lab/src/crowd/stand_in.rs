@@ -176,9 +176,9 @@ impl StandIn {
             Event::Message { message: Message::Shard(ToShard::Anchors(anchors)), .. } => {
                 anchors.iter().try_for_each(|anchor| self.handle_anchor(start, anchor))?;
             }
-            Event::Message { from, message: Message::NewestAnchor(NewestAnchor::Request) } => {
+            Event::Message { from, message: Message::NewestAnchor(NewestAnchor::Request(it)) } => {
                 let leader = NodeId::Shard(self.shard, Seat::ALL[0]);
-                self.board.send(leader, from, NewestAnchor::Response(None));
+                self.board.send(leader, from, NewestAnchor::Response(it, None));
             }
             Event::LinkDown(node) => {
                 let Some(verifier) = node.verifier() else { return Ok(()) };

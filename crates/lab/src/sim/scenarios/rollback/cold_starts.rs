@@ -1,4 +1,4 @@
-//! A committee in which nobody serves waits for those that could show its disks to be old. No other does.
+//! A committee in which nobody serves waits for those that could show its disks to be old.
 
 use kedge_ledger::NodeId;
 use kedge_service::{Counter, Reply, Request};
@@ -9,17 +9,17 @@ use crate::sim::{
 };
 
 impl Run {
-    fn start_each(&mut self, nodes: &[NodeId]) -> Check {
+    pub(super) fn start_each(&mut self, nodes: &[NodeId]) -> Check {
         nodes.iter().try_for_each(|&node| self.world.start(node))
     }
 
-    fn tell_to_stop_waiting(&mut self, nodes: &[NodeId]) -> Check {
+    pub(super) fn tell_to_stop_waiting(&mut self, nodes: &[NodeId]) -> Check {
         nodes.iter().try_for_each(|&node| self.call(node, Request::StopWaiting).map(drop))
     }
 }
 
 /// A ledger of three shards that has been in use, and whose last shard has lost power.
-fn without_shard_2(mode: Mode) -> Check<Run> {
+pub(super) fn without_shard_2(mode: Mode) -> Check<Run> {
     let mut run = Run::started(mode.quiet(3))?;
     run.run_loaded(seconds(2))?;
     run.calm()?;
@@ -87,39 +87,11 @@ fn the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down(mode
     run.finish()
 }
 
-fn a_main_shard_of_which_any_one_member_stays_up_waits_for_no_shard(mode: Mode) -> Check {
-    let mut run = without_shard_2(mode)?;
-    // After the first round, none of the five has heard from that shard since it started.
-    for kept in Committee::Main.members() {
-        let others = Vec::from_iter(Committee::Main.members().into_iter().filter(|it| *it != kept));
-        run.cut_power(&others)?;
-        run.start_each(&others)?;
-        let sent = ticket(run.pay(0, 1)?);
-        run.await_arrival(sent)?;
-        run.run_for(seconds(3))?;
-    }
-    run.finish()
-}
-
-fn a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard(mode: Mode) -> Check {
-    for kept in committee(0).members() {
-        let mut run = Run::started(mode.quiet(1))?;
-        let others = Vec::from_iter(committee(0).members().into_iter().filter(|it| *it != kept));
-        run.cut_power(&[&Committee::Main.members()[..], &others].concat())?;
-        run.start_each(&others)?;
-        run.pay(0, 1)?;
-        run.finish()?;
-    }
-    Ok(())
-}
-
 in_both_modes!(
     a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on,
     a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another,
     a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves,
     the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down,
-    a_main_shard_of_which_any_one_member_stays_up_waits_for_no_shard,
-    a_shard_of_which_any_one_member_stays_up_does_not_wait_for_the_main_shard,
 );
 
 /// By the old disks, that shard has never made a block, so it looks like one that is yet to be started.
@@ -298,9 +270,8 @@ fn five_equally_old_disks_lose_no_payment_that_was_not_yet_anchored() {
     });
 }
 
-/// The member that stayed up still serves, so the four take it that their disks have been checked.
+/// That the member which stayed up still serves does not show that the four disks have been checked.
 #[test]
-#[should_panic(expected = "P3 is broken")]
 fn four_old_disks_beside_a_member_that_was_cut_off_deny_no_final_payment() {
     keep_promises(|| {
         let mut run = Run::started(Plan::quiet(1))?;
