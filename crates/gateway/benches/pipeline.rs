@@ -115,6 +115,7 @@ impl Rhythm {
             called: Vec::new(),
             awaited: Vec::new(),
             damaged: false,
+            has_run_before: None,
             awaited_committees: Vec::new(),
             last_entry: (0, 0),
             safe_to_stop: false,

@@ -1,4 +1,4 @@
-//! A node's folder: who it is, its secrets and its settings. A node never writes there.
+//! A node's folder: who it is, its secrets and its settings. A node writes only to `state` in it.
 
 use std::{
     error::Error,
@@ -35,6 +35,10 @@ pub mod file {
     pub const PEERS: &str = "peers.toml";
     /// The accounts that a member's shard starts from.
     pub const ACCOUNTS: &str = "accounts.bin";
+    /// The only folder in it to which the node writes.
+    pub const STATE: &str = "state";
+    /// The mark that a member leaves when it first takes part in its committee.
+    pub const HAS_RUN: &str = "state/has-run";
 }
 
 /// `node.toml`, as it is written.

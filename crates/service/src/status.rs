@@ -55,6 +55,10 @@ pub struct Status {
     /// Whether it started with an empty log, and has yet to get that back. No other damage shows.
     #[serde(default)]
     pub damaged: bool,
+    /// Whether it had taken part in its committee before this start, by a mark outside its data
+    /// folder. It is absent if the node can keep no such mark.
+    #[serde(default)]
+    pub has_run_before: Option<bool>,
     /// The term and the index of the last entry in its log. The greater pair is the better log.
     #[serde(default)]
     pub last_entry: (u64, u64),
