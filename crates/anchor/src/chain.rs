@@ -8,8 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::{LogIndex, Position, Seating};
 use kedge_ledger::{
-    Amendment, Anchor, Candidate, Certified, Edition, Genesis, Height, MainHeight, Quorum,
-    RosterEvidence, ShardId, Signed, at_most, formats,
+    Amendment, Anchor, Candidate, Certified, Edition, Genesis, Height, MainBlock, MainHeight,
+    Quorum, RosterEvidence, ShardId, Signed, at_most, formats,
 };
 use kedge_wire::ANCHORS_KEPT;
 
@@ -108,10 +108,17 @@ impl Chain {
     }
 
     /// Whether the main blocks that are made reach as far as `anchor`, and so does its shard in them.
+    /// Another block at its height does not count, though it list the same header.
     pub fn has_reached(&self, anchor: &Anchor) -> bool {
         let newest = self.newest();
         newest.height() >= anchor.main_height()
             && newest.tips.height(anchor.header.shard()) >= Some(anchor.header.height())
+            && !self.differs_from(&anchor.main.block)
+    }
+
+    /// Whether it has made another block at the height of `block`. Those that it no longer holds were certified.
+    pub fn differs_from(&self, block: &MainBlock) -> bool {
+        self.rounds.iter().any(|(round, _)| round.height() == block.height && round.block != *block)
     }
 
     pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {

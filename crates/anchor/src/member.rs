@@ -207,7 +207,8 @@ impl Member {
             self.leader = Some(Leader::new(&self.chain));
             self.signing = Signing::default();
         }
-        self.sign(committee.leader());
+        // Until its log has been checked, a block in it may not be the one that is final at that height.
+        self.sign(committee.leader().filter(|_| self.may_lead));
         self.lead(committee);
         self.answer_cuts();
         self.petitions.answer(self.now, &self.chain, &mut self.actions);

@@ -222,7 +222,7 @@ impl Role for MainRole {
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {
         self.replica.lookout.roster = evidence.roster.clone();
-        self.replica.rollback.handle_edition(evidence.roster.edition());
+        self.replica.rollback.handle_edition(evidence);
     }
 
     fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
@@ -261,7 +261,9 @@ impl Applied for Chain {
     fn presence(&self, landmark: &Landmark) -> Presence {
         let is_present = match landmark {
             Landmark::Anchor(anchor) => self.has_reached(anchor),
-            Landmark::Edition(edition) => *edition <= self.edition(),
+            Landmark::Edition(edition, block) => {
+                *edition <= self.edition() && !self.differs_from(block)
+            }
         };
         if is_present { Presence::Present } else { Presence::Absent }
     }

@@ -1,12 +1,14 @@
 //! Members that stayed up are no proof that the disks of three which restarted together are current.
 
-use kedge_ledger::{NodeId, Seat};
+use kedge_committee::MessageKind;
+use kedge_ledger::{Height, NodeId, Seat, testing::shard};
 use kedge_service::{Counter, Reply, Request};
 use kedge_store::MemoryDisk;
 
 use crate::sim::{
-    agenda::{Time, seconds},
+    agenda::{Time, millis, seconds},
     scenarios::{Check, Committee, Mode, Plan, Run, committee, in_both_modes, ticket},
+    world::{Cue, Notice},
 };
 
 impl Run {
@@ -64,12 +66,12 @@ fn go_back_beside(of: Committee, count: usize, has_leader: bool, absence: Absenc
     run.start_each(&rest)?;
     run.run_for(seconds(3))?;
     run.world.network.heal();
-    // The oracle judges every answer, from the first moment in which the committee has a majority.
-    run.run_loaded(seconds(15))?;
-    for &node in &hermits {
+    for &node in hermits.iter().cycle().take(50) {
+        run.run_for(millis(100))?;
         let answer = run.call(node, Request::Order(payment))?;
         assert!(!matches!(answer, Some(Ok(Reply::Record(None)))), "it is denied: {absence:?}");
     }
+    run.run_loaded(seconds(10))?;
     run.assert_waits(of, name)?;
 
     run.start_each(&other.members())?;
@@ -250,4 +252,30 @@ fn the_word_to_stop_waiting_ends_one_wait_and_no_later_one() -> Check {
         run.pay(0, 1)?;
     }
     run.finish()
+}
+
+/// The old leader's block lists the same header at the same height, and is another block all the same.
+#[test]
+fn a_main_block_that_never_committed_does_not_pass_for_the_one_that_is_final() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+    let old = run.copy_disks(Committee::Main);
+    run.pay(0, 1)?;
+    run.await_cue(Cue::Candidate, &committee(0).members())?;
+    run.world.network.separate(&[leader], &followers, Time::MAX);
+    // The oracle takes one term for one log, so the true log skips those that the old disks will use.
+    run.world.meddling.lost = Some(MessageKind::Vote);
+    run.run_for(seconds(8))?;
+    run.world.meddling.lost = None;
+    run.run_for(seconds(10))?;
+    assert!(run.world.oracle.final_height(shard(0)) > Height(0));
+
+    run.cut_power(&followers)?;
+    run.put_back(&followers, &old);
+    run.world.network.heal();
+    run.start_each(&followers)?;
+    let is_signed = |notice: &Notice| matches!(notice, Notice::Cue(Cue::MainSignature, _));
+    let signed = run.run_until(run.world.now + seconds(10), is_signed)?;
+    assert!(signed.is_none(), "a second block is signed at that height");
+    run.assert_stopped(Committee::Main, "this committee's log lacks it")
 }
