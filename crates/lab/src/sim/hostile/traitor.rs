@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use kedge_committee::{LogIndex, Position, Term};
+use kedge_committee::{BootId, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSummary, Edition, Epoch, Finding,
     Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, NodeId, Parcel, PublicKey, Seat,
@@ -15,8 +15,8 @@ use kedge_ledger::{
 };
 use kedge_proof::Span;
 use kedge_wire::{
-    CatchUp, Gossip, MAX_ITEMS, Message, Moving, NewestAnchor, Probe, ProofTask, Pull, Pulse, Rank,
-    Reach, Receipts, Report, ToMain, ToShard, ToVerifier,
+    CatchUp, Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, Probe, ProofTask, Pull,
+    Pulse, Rank, Reach, Receipts, Report, ToMain, ToShard, ToVerifier,
 };
 use strum::VariantArray;
 
@@ -132,10 +132,10 @@ impl<'a> Traitor<'a> {
                 Probe::Reply { sent_at_us: self.choices.around(world.now.as_micros() as u64) }
                     .into()
             }
-            Kind::WantNewestAnchor => NewestAnchor::Request.into(),
-            Kind::NewestAnchor => NewestAnchor::Response(self.anchor(world)).into(),
+            Kind::WantNewestAnchor => NewestAnchor::Request(inquiry(world)).into(),
+            Kind::NewestAnchor => NewestAnchor::Response(inquiry(world), self.anchor(world)).into(),
             Kind::ProvisionalAnchor => NewestAnchor::Provisional(self.anchor(world)?).into(),
-            Kind::AnchorFromNew => NewestAnchor::FromNew(self.anchor(world)).into(),
+            Kind::AnchorFromNew => NewestAnchor::FromNew(inquiry(world), self.anchor(world)).into(),
             Kind::WantCheckpoint => CatchUp::WantCheckpoint(self.position().index).into(),
             Kind::WantChunk => {
                 CatchUp::WantChunk { position: self.position(), index: self.choices.around(0) }
@@ -308,4 +308,12 @@ impl<'a> Traitor<'a> {
 
 fn moving(message: Moving) -> Message {
     ToShard::Moving(message).into()
+}
+
+/// The last that it has overheard, so that a false answer can count.
+fn inquiry(world: &World) -> Inquiry {
+    match world.overheard.get(&Kind::WantNewestAnchor) {
+        Some(Message::NewestAnchor(NewestAnchor::Request(inquiry))) => *inquiry,
+        _ => Inquiry { boot: BootId(0), doubts: 0 },
+    }
 }
