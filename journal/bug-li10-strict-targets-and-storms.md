@@ -13,7 +13,11 @@ Which of those held the memory was not measured.
 ## What was tried
 
 An independent review ran `follower-death --quick` once. It missed three targets, but its calm run was slower still, for want of cores.
-The storm was not run again, and no fix was tried for either.
+No fix was tried for either.
+
+After the fix of [PR1](bug-pr1-memory-over-budget.md), two storms were run on six busy cores, and neither passed the budget. Beside 625,000 accounts, a client that offered 60,000 payments a second
+took members to 286 MB, where they reported a budget of 429. In `kedge-lab scenario storm` the largest held 545 MB, with 1,745,001 accounts, for which the budget is at least 578.
+The shard carried only about 6,000 payments a second in both, so they do not rule out what a faster machine would let pile up.
 
 ## Cost
 

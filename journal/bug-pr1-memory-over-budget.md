@@ -1,31 +1,49 @@
-# PR1. A member passes its memory budget while proofs lag
+# PR1. A member passed its memory budget while proofs lagged
 
-**This bug is open.**
+**This bug is open** in one part: members now stay within the budget for half an hour, but no run has shown that their growth ends.
 
 ## How it showed
 
 With 625,000 accounts, 3,125 payments a second and proofs of 4 s, the largest of five members [reached 379 MB](../docs/results/memory.jsonl)
-in half an hour, where the budget is 354. An independent review saw up to 396 MB. `kedge-lab scenario dear-proofs` misses its target of
-level memory.
+in half an hour, where the budget is 354. An independent review saw up to 396 MB, with a live heap of 140 to 160 MB, and found no leak.
+`kedge-lab scenario dear-proofs` missed its target of level memory.
 
 ## Cause
 
-It is not known in full. The review ran members with an allocator that counts what is live. The live heap peaked in the seventh minute, and
-was then 140 to 160 MB. Resident memory was level from the eighth minute to the end of the run, at the seventeenth. So it found no leak:
-over half of what is resident is earlier peaks, what the allocator keeps, and the unused parts of huge pages. The budget allows too little
-for those.
+Nothing bounded two things that the allocator held. It asked for huge pages, and one that holds a single object is resident whole.
+And it kept empty pages for seconds, so each peak began on top of the last. Members of one ledger were given different settings, and these were their peaks, in MB:
+
+| | with it | without it |
+|---|--:|--:|
+| huge pages, after seven minutes | 342 | 303 to 312 |
+| keeping empty pages, after two minutes and with no huge pages | 274 | 239 |
+
+## Fix
+
+The allocator is built without huge pages, and gives each page back as soon as it is empty (`crates/cli/src/allocator.rs`). The budget is unchanged.
+
+The same run, on six cores of a busy machine, is the second line of [the record](../docs/results/memory.jsonl). Provers were short of time, so blocks were larger than before, and so was
+the budget that the members reported. Even so, none reached the 354 MB of a quiet machine.
+
+| minutes | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|--:|--:|--:|--:|--:|--:|
+| the leader's peak so far | 278 | 295 | 311 | 312 | 328 | 345 |
+| the largest follower's | 265 | 276 | 294 | 298 | 317 | 317 |
+| the budget that the leader reported | 392 | 392 | 427 | 412 | 424 | 420 |
 
 ## What was tried
 
-Those measurements, and the ones in [journal 051](051-memory.md). Nothing bounds what the allocator keeps. A larger term in the budget would
-only restate the figure, and no run of hours has shown which term would hold, so the budget is unchanged.
+Delays of 1 or 25 ms before a page is given back, and other ways for threads to share pages, gave no clear gain.
+
+The peaks were still rising after half an hour, and so were the blocks' sizes, so the run cannot tell the two apart. That takes hours on quiet cores.
+`dear-proofs` was not run again at its full size, which needs 32 cores. With one shard at the same load, its halves were 180 and 196 MB before, and 126 and 134 after. Both meet the target.
 
 ## Cost
 
-Give each member a fifth more memory than its budget.
+Giving pages back took a follower from about 14 to 15 s of CPU outside proofs, over two minutes, with three times the page faults.
+The cost of small pages was not measured, nor was a shard's capacity, which is likely to be lower.
 
 ## Tests
 
-`the_budget_covers_what_members_held_under_proofs_of_four_seconds` is expected to fail. **It is a reminder, and measures nothing.** It compares
-the budget's formula with the figure in the recorded run, and starts no member, since a member takes many minutes to grow so far. So it would
-not notice members that took more, or less. Only `kedge-lab scenario dear-proofs`, or a new record, shows that.
+`what_stays_resident_after_a_burst_is_near_what_is_still_in_use` measures its own process, and fails without either setting. It replaces an expected failure that only compared
+the budget with a recorded figure. Growth over hours has no test.

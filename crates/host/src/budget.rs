@@ -11,7 +11,7 @@ const ACCOUNT_BYTES: u64 = 130 + 60;
 const OPERATION_BYTES: u64 = 1500;
 /// The tables that have a line for each bucket.
 const TABLE_BYTES: u64 = 8 << 20;
-/// Code, stacks, the buffers of connections, and the unused parts of huge pages.
+/// Code, stacks, the buffers of connections, and the pages that each thread has begun to fill.
 const PROCESS_BYTES: u64 = 56 << 20;
 /// What the allocator may keep beyond what is in use.
 const ALLOCATOR_PERCENT: u64 = 25;
@@ -57,20 +57,5 @@ mod tests {
         let operations = 3125 * 13 / 10 * u64::from(longest_ms) / 1000;
         let budget = process_budget(&settings, Footprint { accounts: 625_000, operations });
         assert!(budget <= 400_000_000, "{budget}");
-    }
-
-    /// A member takes many minutes to get there, so this goes by the record of a run of half an hour.
-    #[test]
-    #[should_panic(expected = "MB were resident, of a budget of")]
-    fn the_budget_covers_what_members_held_under_proofs_of_four_seconds() {
-        let record = include_str!("../../../docs/results/memory.jsonl");
-        let (_, last) = record.rsplit_once(r#""peak_mb": ["#).unwrap();
-        let peaks = last.split_once(']').unwrap().0.split(", ");
-        let peak_mb = peaks.map(|it| it.parse::<u64>().unwrap()).max().unwrap();
-
-        // A block is in memory for its interval, its proof and its anchoring: 5.5 s at most.
-        let footprint = Footprint { accounts: 625_000, operations: 3125 * 13 / 10 * 55 / 10 };
-        let budget_mb = process_budget(&Settings::default(), footprint) / 1_000_000;
-        assert!(peak_mb <= budget_mb, "{peak_mb} MB were resident, of a budget of {budget_mb}");
     }
 }
