@@ -22,6 +22,8 @@ None. Two other tests also hang on their draws, and are left as they were. With 
   Its prover has almost no time to spare, and took 13 s to make that up.
 - `one_slow_prover_is_not_taken_for_a_shortage_of_cpu` failed in nine, by at most 43 ms. An interval and an even share on the slowest prover already come to its 1.2 s (by arithmetic, not traced).
 
+Their causes have since been found: [LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) and [SI11](bug-si11-a-bound-that-no-leader-could-keep.md).
+
 ## Tests
 
 The two `a_member_that_has_the_log_and_has_not_executed_it_…`, unchanged. They now pass with all 25 sets of dice.

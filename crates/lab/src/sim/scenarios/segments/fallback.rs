@@ -11,7 +11,7 @@ use kedge_wire::{ProofTask, ToShard};
 use super::{Check, Mode, Plan, SEGMENTED_WAIT, Steady, WHOLE_WAIT, committee, millis, seconds};
 use crate::sim::{
     liars::{Forgery, Lie},
-    world::Committee,
+    world::{Committee, Stop},
 };
 
 /// To the leader, a prover whose proofs are dearer than it thinks looks just like a slow one.
@@ -101,6 +101,25 @@ fn one_slow_prover_is_not_taken_for_a_shortage_of_cpu() -> Check {
         steady.finish()?;
     }
     Ok(())
+}
+
+/// Two followers and a slow leader have no time to spare, so only a smaller share makes up a lag.
+#[test]
+fn a_prover_whose_tasks_queue_up_is_given_less_until_it_has_caught_up() -> Check {
+    let mut steady = Steady::new()?;
+    for node in committee(0).members() {
+        steady.run.world.machine(node).proof_percent = 105;
+    }
+    for &node in &steady.followers[..2] {
+        steady.run.world.stop(node, Stop::Crash)?;
+    }
+    steady.load(seconds(3))?;
+    steady.run.world.machine(steady.leader).proof_percent = 150;
+    steady.load(seconds(3))?;
+    let stretch = steady.load(seconds(5))?;
+    println!("{stretch:?}");
+    assert!(stretch.is_all_cut() && stretch.longest < millis(1200), "{stretch:?}");
+    steady.finish()
 }
 
 /// A proof in segments is larger, and takes longer to verify.
