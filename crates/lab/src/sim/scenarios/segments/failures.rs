@@ -6,7 +6,7 @@ use kedge_ledger::NodeId;
 use kedge_service::Counter;
 
 use super::{Check, Steady, Stop, Time, WHOLE_WAIT, committee, millis, seconds};
-use crate::sim::world::Cue;
+use crate::sim::world::{Committee, Cue};
 
 /// A block's segments are proved in about 362 ms, and are anchored some 20 ms later.
 const MOMENTS_MS: [u64; 12] = [2, 60, 150, 250, 340, 360, 364, 368, 372, 378, 385, 450];
@@ -152,6 +152,23 @@ fn a_follower_whose_segments_never_arrive_sits_out_while_the_others_go_on_cuttin
         assert!(onset.longest < millis(2400), "{victim}: {onset:?}");
         let later = steady.load(seconds(5))?;
         assert!(later.longest < millis(1100), "{victim}: {later:?}");
+    }
+    Ok(())
+}
+
+/// Five blocks in a row begin with different verifiers, so one of them meets both that are dead.
+#[test]
+fn a_block_that_lost_a_segment_does_not_wait_for_dead_verifiers_in_turn() -> Check {
+    for (nth, blocks) in (0..4).flat_map(|nth| (0..5).map(move |blocks| (nth, blocks))) {
+        let mut steady = Steady::new()?;
+        let (_, [one, other, ..]) = steady.run.leader_and_followers(Committee::Main)?;
+        steady.load(millis(500) * blocks)?;
+        steady.await_burn()?;
+        steady.load(millis(300))?;
+        steady.run.cut_power(&[steady.followers[nth], one, other])?;
+        let stretch = steady.load(millis(1500))?;
+        println!("{nth}, {blocks}: {stretch:?}");
+        assert!(stretch.longest < millis(1500), "{nth}, {blocks}: {stretch:?}");
     }
     Ok(())
 }
