@@ -172,3 +172,24 @@ fn a_block_that_lost_a_segment_does_not_wait_for_dead_verifiers_in_turn() -> Che
     }
     Ok(())
 }
+
+/// A rolling restart stops the next member as soon as this one is healthy, which would leave three provers.
+#[test]
+fn a_member_that_is_healthy_again_proves_a_part_of_the_very_next_block() -> Check {
+    for nth in 0..4 {
+        let mut steady = Steady::new()?;
+        let node = steady.followers[nth];
+        steady.await_burn()?;
+        steady.run.world.stop(node, Stop::Crash)?;
+        steady.load(millis(800))?;
+        steady.run.world.start(node)?;
+        while !steady.run.world.is_healthy(node) {
+            steady.load(millis(5))?;
+        }
+        let next = steady.await_burn()?;
+        steady.load(millis(50))?;
+        assert!(steady.burns(next).iter().any(|burn| burn.prover == node), "{node}");
+        steady.finish()?;
+    }
+    Ok(())
+}
