@@ -193,3 +193,23 @@ fn a_member_that_is_healthy_again_proves_a_part_of_the_very_next_block() -> Chec
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the seal came late")]
+fn a_leader_that_has_just_replayed_its_log_seals_on_time() {
+    let gap = || {
+        let mut steady = Steady::new()?;
+        let (node, height) = (steady.followers[0], steady.await_burn()?);
+        steady.load(millis(200))?;
+        steady.run.world.stop(node, Stop::Crash)?;
+        steady.run.world.start(node)?;
+        while !steady.run.world.is_healthy(node) {
+            steady.load(millis(5))?;
+        }
+        steady.run.world.ask(node, kedge_service::Request::TakeLead);
+        steady.load(seconds(2))?;
+        Check::Ok(steady.burns(height + 1)[0].began - steady.burns(height)[0].began)
+    };
+    let gap = gap().expect("the ledger goes on");
+    assert!(gap < millis(600), "the seal came late: {gap:?}");
+}
