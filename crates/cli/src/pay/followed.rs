@@ -74,9 +74,18 @@ impl Followed {
     pub(super) fn sending(&mut self, order: Order, salt: Option<[u8; 16]>) -> Option<String> {
         (self.order, self.nonce, self.salt) = (order, order.id().nonce, salt.map(hex::encode));
         let (id, salt) = (order.id(), self.salt.as_ref().filter(|_| self.is_new)?);
-        let line = self.line.map(|line| format!("line {line}: ")).unwrap_or_default();
-        let nonce = id.nonce;
+        let (line, nonce) = (self.prefix(), id.nonce);
         Some(format!("{line}sending {id}; to send it again, add --nonce {nonce} --salt {salt}"))
+    }
+
+    /// Takes back what [`sending`](Self::sending) said, since the payment is to get another nonce.
+    pub(super) fn retraction(&self) -> String {
+        let id = self.order.id();
+        format!("{}another order took {id}, so its nonce and salt no longer count", self.prefix())
+    }
+
+    fn prefix(&self) -> String {
+        self.line.map(|line| format!("line {line}: ")).unwrap_or_default()
     }
 
     pub(super) fn advance(&mut self, event: &EventKind, waited_ms: f64, until: Stage) -> Told {
