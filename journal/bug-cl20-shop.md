@@ -17,7 +17,7 @@ run finds the same cancellation, and charges nothing.
 ## Cost
 
 An existing `shop.db` must be moved beside the key. A copy of the key in another folder is another shop, with books of its own.
-A cancelled order must be billed again under a new name.
+A cancelled order must be billed again under a new name. [CL38](bug-cl38-copies-of-the-shop-disagree.md) made that safe beside a copy of the key.
 
 ## Tests
 

@@ -26,7 +26,7 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
             with pytest.raises(kedge.NotKept):
                 client.submit(client.sign(bank.key, old))
             with pytest.raises(kedge.NotKept):
-                client.transfer_for(old)
+                client.transfer_for(old.model_copy(update={"reference": kedge.reference("rent")}))
             assert bank.balances(payer) == [93]
             assert client.cancel(bank.key, payer, 0).state == "not_kept"
             with pytest.raises(kedge.ReadFailed, match="not_kept"):

@@ -174,3 +174,51 @@ def test_books_from_before_a_restore_do_not_charge_what_has_been_signed_again(tm
         restored.wallet(shop.customer).pay(shop.till, 5, "tea")
         shop.sell("tea", 5)
         assert restored.balances(shop.till) == [5]
+
+
+def other_copy(shop):
+    """The shop in another folder, with the key and no books."""
+    other = copy.copy(shop)
+    other.folder = shop.folder / "copy"
+    other.folder.mkdir()
+    shop.bank.key.save(other.folder / "key")
+    return other
+
+
+def write_down(shop, order, price):
+    """The wrong key has the run refused, after it has written its nonce down."""
+    (shop.folder / "key").rename(shop.folder / "right")
+    kedge.Key.generate().save(shop.folder / "key")
+    assert shop.sell(order, price) == 1
+    (shop.folder / "right").replace(shop.folder / "key")
+
+
+def test_an_order_that_was_called_cancelled_is_not_charged_by_a_copy(shop, bank):
+    write_down(shop, "tea", 5)
+    bank.client.cancel(bank.key, shop.customer, 0)
+    assert [shop.sell("tea", 5), shop.sell("tea-again", 5)] == [1, 0]
+    assert other_copy(shop).sell("tea", 5) == 1
+    assert bank.balances(shop.till) == [5]
+
+
+def test_an_order_that_a_copy_has_charged_is_not_called_cancelled(shop, bank):
+    write_down(shop, "tea", 5)
+    bank.client.cancel(bank.key, shop.customer, 0)
+    assert [other_copy(shop).sell("tea", 5), shop.sell("tea", 5)] == [0, 0]
+    assert bank.balances(shop.till) == [5]
+
+
+def test_an_order_that_a_copy_has_charged_since_its_decline_is_not_called_unpaid(shop, bank):
+    write_down(shop, "yacht", 1001)
+    other = other_copy(shop)
+    assert other.sell("yacht", 1001) == 1
+    bank.ledger.kedge("pay", 0, shop.customer, 1, "--timeout", PATIENCE)
+    assert [other.sell("yacht", 1001), shop.sell("yacht", 1001)] == [0, 0]
+    assert bank.balances(shop.till) == [1001]
+
+
+def test_a_bill_with_no_reference_is_not_taken_for_an_earlier_payment_with_none(shop, bank):
+    bank.wallet(shop.customer).pay(shop.till, 5)
+    bill = kedge.Transfer(payer=shop.customer, nonce=0, payee=shop.till, amount=5)
+    with pytest.raises(kedge.InvalidArgument):
+        bank.client.transfer_for(bill)

@@ -14,6 +14,7 @@ from . import model
 from .errors import (
     Conflict,
     Declined,
+    InvalidArgument,
     KedgeError,
     Lookalike,
     NotKept,
@@ -220,6 +221,8 @@ class Client:
         It reads the whole statement, with the client's `timeout` for each page. If some orders are
         pruned, or came before a restore, and the rest have not paid it, it raises `NotKept`.
         """
+        if not any(bill.reference):
+            raise InvalidArgument("a bill needs a reference, to be known by")
         nonce = self.account(bill.payer).nonce
         seen, paid = set(), []
         for record in self._kept_records(bill.payer):
