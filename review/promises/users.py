@@ -83,26 +83,35 @@ class Users:
         done = self.kedge(log, payer, *words)
         nonces = re.findall(r"^\d+/(\d+)", done.stdout, re.M)
         steps = [f"exit {done.returncode}"]
-        paid = self.obey(
-            done.returncode, words, nonces[-1] if nonces else None, steps, log, pause_s
-        )
+        nonce = nonces[-1] if nonces else None
+        # Without the salt, a twin's payment would count as this one.
+        is_careless = client == "pay" and random.random() < 0.3
+        paid = self.obey(done.returncode, words, nonce, steps, log, pause_s, is_careless)
         self.believe(client, payer, reference, paid, steps, "".join(log[:1] + log[1:][-1:]))
 
-    def obey(self, code, words, nonce, steps, log, pause_s=0.5):
-        """What the user believes in the end, after a payment that ended with this exit code."""
-        payer = words[1]
-        again = [*words, "--nonce", nonce]
+    def obey(self, code, words, nonce, steps, log, pause_s=0.5, is_careless=False):
+        """What the user believes in the end, after a payment that ended with this exit code.
+
+        A careless one leaves the salt out of its first resend. Nobody else sends a payment with no
+        salt, so any other user learns nothing from exit 9, and the judge counts that.
+        """
+        payer, has_gone_bare = words[1], False
+        again = bare = [*words, "--nonce", nonce]
         # The command names its salt on a line about this order or in its JSON.
         if salts := re.findall(rf"(?:\b{payer}/{nonce}\b.*--salt |'salt': ')(\w{{32}})", log[0]):
-            again += ["--salt", salts[-1]]
+            again = [*bare, "--salt", salts[-1]]
         while code == 6:  # "send the same again with --nonce, or `kedge cancel PAYER NONCE`"
             time.sleep(random.uniform(0, pause_s))
             is_resend = random.random() < 0.6
-            done = self.kedge(log, payer, *(again if is_resend else ["cancel", payer, nonce]))
+            resend = bare if is_careless and not has_gone_bare else again
+            has_gone_bare |= is_resend and is_careless
+            done = self.kedge(log, payer, *(resend if is_resend else ["cancel", payer, nonce]))
             steps.append(f"{'--nonce' if is_resend else 'cancel'} exit {done.returncode}")
             if gap := re.search(r"order (\d+)/(\d+) has not arrived", done.stdout + done.stderr):
                 self.kedge(log, payer, "cancel", *gap.groups())
-            if is_resend and done.returncode != 1:
+            if done.returncode == 9 and has_gone_bare and again != bare:
+                again = bare  # "the same without --salt tells how it ended"
+            elif is_resend and done.returncode != 1:
                 code = done.returncode
             elif done.returncode in (0, 7):
                 code = done.returncode or 4
@@ -218,6 +227,10 @@ class Users:
                     said = f"{type(error).__name__}: {error}"
                     if isinstance(error, kedge.Refused | kedge.NotPaid | kedge.NotKept):
                         paid = None if isinstance(error, kedge.NotKept) else False
+                        break
+                    if isinstance(error, kedge.Lookalike):
+                        # Its reference is new, so it has no like, and the judge counts this.
+                        paid = None
                         break
                     act = partial(client.submit, error.submission, timeout=random.choice([0.3, 2]))
                     if isinstance(error, kedge.Unknown) and random.random() < 0.3:

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
     ACCEPTANCES, Anchor, Format, Genesis, Hash, Header, Height, Input, MAJORITY, MainBlock,
-    MainHeight, NodeId, OrderId, ShardId, Signature,
+    MainHeight, NodeId, Order, OrderId, SaltedBatch, ShardId,
 };
 use kedge_merkle::Tree;
 use kedge_proof::Proof;
@@ -28,8 +28,8 @@ pub(super) struct Anchors {
     headers: BTreeMap<(ShardId, Height), (Header, MainHeight)>,
     main_blocks: BTreeMap<MainHeight, MainBlock>,
     cuts: BTreeMap<MainHeight, Vec<Height>>,
-    /// The signature and the order of each salted batch in each block. No feed shows them.
-    salted: BTreeMap<(ShardId, Height), Vec<(Signature, OrderId)>>,
+    /// The salted batches of each block. No feed shows them.
+    salted: BTreeMap<(ShardId, Height), Vec<SaltedBatch>>,
 }
 
 impl Anchors {
@@ -70,9 +70,13 @@ impl Anchors {
         self.valid.contains(&anchor.hash()) || anchor.check(&self.genesis).is_ok()
     }
 
-    /// The order of the salted batch with `signature`, if that block holds one.
-    pub(super) fn salted(&self, block: (ShardId, Height), signature: Signature) -> Option<OrderId> {
-        self.salted.get(&block)?.iter().find(|it| it.0 == signature).map(|it| it.1)
+    /// The order of a salted batch that passes `is_it`, if that block holds one.
+    pub(super) fn salted(
+        &self,
+        block: (ShardId, Height),
+        is_it: impl Fn(&SaltedBatch) -> bool,
+    ) -> Option<OrderId> {
+        self.salted.get(&block)?.iter().find(|it| is_it(it)).map(|it| it.order)
     }
 
     /// Takes a proof that is made of genuine segments.
@@ -81,8 +85,10 @@ impl Anchors {
         for input in segments.iter().flat_map(|it| &it.pieces).flat_map(|it| &it.inputs) {
             if let Input::Orders(signed) = input
                 && signed.body.is_salted()
+                && let [order, Order::Pay(salt)] = signed.body.0[..]
             {
-                salted.push((signed.signature, signed.body.0[0].id()));
+                let (order, salt) = (order.id(), salt.reference.0);
+                salted.push(SaltedBatch { order, salt, signature: signed.signature });
             }
         }
     }
