@@ -33,3 +33,13 @@ also for a payee that does exist, unless it is a trial account. A stream waits w
 - `a_restored_ledger_does_not_take_it_from_its_topology_that_a_payee_exists`
 
 The tests of backups began with this very payment, and expected exit 0. They now wait for the command to print `final`.
+
+## Review
+
+An independent review read each use of `--wait` in the tests, the checks and the pages, and followed the inquiry through moves, pruning and a payee that is opened late. It found no wrong exit code.
+The tests of backups still demand the same receipts in flight. The test of the stream fails if a line that waits for its payee stops it. The first test above takes its whole timeout of 100 s.
+
+It fed a stream 3,500 lines for a paused shard, and then for a dead one, between as many for a sound shard. Those were all acknowledged within 32 ms. With the dead shard,
+the inquiries kept three of the client's cores busy until the timeout.
+
+The number of trial accounts is believed, like the rest of the cluster file. No command but `init` and `restore` sets it, so do not raise it by hand.

@@ -31,3 +31,12 @@ One state, one exit code and one question. A batch that loses to an identical tr
 - `a_wallets_resend_does_not_call_it_safe_to_pay_again_after_the_bare_transfer_was_paid`
 - `test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt`, over HTTP
 - `test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next`
+
+## Review
+
+An independent review found that `salted` has the scope, the charge and the limits of `included`, and reads the same one block, on the shard that took the nonce. A pruned block gives "not kept".
+The hostile simulator never sent it. It now does, and the oracle judges each answer: 200 seeds passed, and a planted wrong answer failed 10 of 36.
+The users of the promise check now sometimes leave the salt out, and obey exit 9.
+
+Exit 9 said that the payment "has been made" even if it was declined. That is mended, and `a_resend_does_not_say_of_a_declined_payment_with_no_salt_that_it_has_been_made` shows it.
+A resend with a salt that a later one had replaced became [CL37](bug-cl37-a-salt-that-nobody-heard.md). The test of Python's wallet fails without its fix.

@@ -19,7 +19,6 @@ The search is the client's `transfer_for`. The books stay, because a cancellatio
 ## Cost
 
 Each new order reads the customer's whole statement. Once any order of a customer is no longer kept, the example takes no new orders from that customer.
-A copy without the books does not know of a cancellation, and charges that order once.
 
 ## Tests
 
@@ -27,3 +26,8 @@ A copy without the books does not know of a cancellation, and charges that order
 - `test_copies_of_the_key_that_sell_the_same_orders_at_once_charge_each_once`
 - `test_an_order_that_came_back_or_was_declined_is_not_taken_for_paid`
 - `test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole`
+
+## Review
+
+An independent review saw the tests of racing copies and of returned orders fail with the search, and with its rule for returns, taken out. It found that copies disagreed about cancelled and declined orders,
+which became [CL38](bug-cl38-copies-of-the-shop-disagree.md), and that a bill with no reference was taken for paid, which became [CL39](bug-cl39-a-bill-with-no-reference.md).

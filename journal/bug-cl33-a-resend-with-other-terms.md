@@ -22,3 +22,7 @@ Two reads before exit 4. The libraries need none of this, since they resend the 
 ## Tests
 
 `a_resend_that_leaves_the_reference_out_does_not_call_its_own_payment_unpaid`
+
+## Review
+
+An independent review read the fix, and found no way to exit 4 for a payment with the same salt. Only the exit code and stderr tell: the outcome on stdout is still `conflict`.

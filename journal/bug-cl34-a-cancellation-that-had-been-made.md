@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `a_cancellation_that_is_run_again_does_not_say_that_anything_was_made`
+
+## Review
+
+An independent review found the same words in the message of exit 9, and mended them: see [CL29](bug-cl29-resends-with-and-without-the-salt.md).

@@ -21,3 +21,7 @@ After a restore, `shop.db` must be moved away by hand. Books from an earlier ver
 ## Tests
 
 `test_books_from_before_a_restore_do_not_charge_what_has_been_signed_again`
+
+## Review
+
+An independent review read the fix, and found nothing in the shop. The Python client's README still advised signing a saved transfer again without this exception, and now has it.

@@ -21,3 +21,7 @@ A salt has 12 random bytes, and had 16. A restored ledger takes no salt that a u
 ## Tests
 
 `a_resend_from_before_a_restore_does_not_call_unpaid_what_has_been_signed_again`
+
+## Review
+
+An independent review read the fix. Every salt that the command makes is marked, also after a lost race. A bare `--nonce` from before a restore is still signed, as the cost says.

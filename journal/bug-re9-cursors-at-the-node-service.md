@@ -23,3 +23,7 @@ As with RE3, a ledger that was never restored still takes a place that has no ma
 
 - `a_member_of_a_restored_ledger_that_is_asked_directly_refuses_a_cursor_from_before`
 - `a_member_that_is_asked_directly_marks_each_cursor_and_takes_only_its_own_ledgers`
+
+## Review
+
+An independent review read the fix, and found no way round it: `Download` takes neither question, and a wary client weighs the refusals of a feed as before. No test asks a member directly for a pruned page's mark.
