@@ -46,3 +46,6 @@ entry three times, and the leader seven. That was not measured.
 An independent review read the argument, and agrees. A lying leader can give one entry to two followers and another to the other
 two, so that each has a majority. Only four members can tell, and the ledger promises reads with three. Comparing hashes with the
 leader would catch an entry that faulty memory spoils on its way to one follower, but not one that it spoils later. That review came before the checksums.
+
+A second one read those. An append is dropped before Raft sees it, and a member aborts only over a copy that it has itself checked or made, so it found no bytes from outside that can cause that.
+Two tests that garble messages no longer got a changed payload past the checksum: `garbled_messages_stop_no_member`, and the hostile simulator's traitor. Both now redo it, and pass.

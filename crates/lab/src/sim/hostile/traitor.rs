@@ -79,7 +79,11 @@ impl<'a> Traitor<'a> {
         if let Some(field) = bytes[at..].first_chunk_mut().filter(|_| !self.choices.one_in(3)) {
             *field = self.choices.around(u64::from_le_bytes(*field)).to_le_bytes();
         }
-        Message::decode(&bytes).unwrap_or_else(|_| message.clone())
+        let mut message = Message::decode(&bytes).unwrap_or_else(|_| message.clone());
+        if let Message::Committee(it) = &mut message {
+            it.forge_checksums();
+        }
+        message
     }
 
     /// Gives nothing for a kind that it can only [tamper](Self::tamper) with.
