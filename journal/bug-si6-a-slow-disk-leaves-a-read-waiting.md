@@ -26,3 +26,8 @@ The eight steps that the disk has are waited for, however long it takes. A limit
 
 - `a_member_with_a_slow_disk_answers_a_question_about_the_past_in_time`, which was that seed, and is now a scripted story
 - `a_repeated_submission_is_not_refused_though_it_waits_in_vain_for_a_slow_disk`
+
+## Review
+
+An independent review read every question that can join the queue. Only a submission has an effect, and that is never refused there. While long questions make each round take over 5 s, most new
+ones are refused, however short. That ends when the long ones do.

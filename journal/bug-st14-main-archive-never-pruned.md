@@ -28,8 +28,7 @@ Repeating all headers at the start of each file was the earlier plan. Members ca
 
 A new version of the record, with 4 more bytes, and a header in every 64 records for each idle shard. A `retention_blocks` in a main member's settings used to be ignored, and now deletes.
 
-A lying colleague can still spoil, among the first 64 records of a refill, those that no later cut needs. If the member restarts before it has 64, it forgets which were unchecked, and the liar can
-spoil later ones too. The member then refuses those cuts, and never gives a false one.
+A lying colleague can still make a member refuse some of its oldest cuts ([ST26](bug-st26-a-short-hole-filled-falsely.md)).
 
 ## Tests
 
@@ -38,5 +37,14 @@ spoil later ones too. The member then refuses those cuts, and never gives a fals
 - `main_members_that_restart_or_lose_files_or_disks_get_back_all_that_is_kept`
 - `a_shard_that_returns_after_its_last_main_block_was_pruned_goes_on`
 - `one_colleague_cannot_give_a_main_member_a_false_start_to_a_pruned_archive`
+- `a_height_that_the_main_shard_has_pruned_is_refused_and_nothing_else_needs_it`, with real processes
 
 In the simulator's storms, the main shard's seats now prune whenever the shards' do.
+
+## Review
+
+An independent review looked for every reader of the main shard's archive. There are two: a cut at a past height, and a colleague's refill. Shards, verifiers, the roster and a restore read none of it,
+and a payment's evidence comes from its shard. With real processes, a balance, an audit, an export and a backup at a pruned height were each refused by name. Evidence from before was still given and
+still passed, and an emptied main member became healthy.
+
+It found [ST24 and ST25](bug-st24-st25-a-false-start-to-a-refill.md), and made an open bug of what a liar can still do.

@@ -29,3 +29,7 @@ why [the reserve should hold two](../docs/limits.md).
 - `work_does_not_stop_and_start_while_the_free_space_hovers_at_the_reserve`
 - `a_checkpoint_that_is_being_written_stops_no_work_until_it_takes_half_of_the_reserve`
 - `the_least_room_above_the_reserve_lets_a_shard_go_on`, and `a_retention_and_a_rolling_restart_give_a_full_shard_room_again`, against the margin alone
+
+## Review
+
+An independent review read the change, ran its tests, and found nothing to mend. The draft of a fetch that has stalled counts as free too, within the same half of the reserve.

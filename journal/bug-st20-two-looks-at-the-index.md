@@ -20,3 +20,7 @@ None.
 ## Tests
 
 - `a_stay_whose_start_is_lost_does_not_begin_at_genesis_because_the_index_is_built_again`
+
+## Review
+
+An independent review read the change, ran its test, and found nothing to mend.

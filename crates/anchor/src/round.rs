@@ -206,9 +206,15 @@ impl Lineage {
         height: MainHeight,
         read: impl Fn(MainHeight) -> Option<ArchivedRound>,
     ) -> Option<Self> {
-        let (pointers, cut) = (read(height)?.anchored_at, cut_from_archive(height, read)?);
-        let tip = |(anchor, anchored_at): (Anchor, _)| Tip { header: anchor.header, anchored_at };
-        Some(Self(cut.into_iter().zip(pointers).map(tip).collect()))
+        let (round, cut) = (read(height)?, cut_from_archive(height, read)?);
+        // The cut has tried the pointers to earlier records, but not those to headers in this one.
+        let tip = |(anchor, &pointer): (Anchor, &MainHeight)| {
+            let header = anchor.header;
+            let is_here = round.newest_header(header.shard()).is_some();
+            let leads_here = pointer <= height && last_listed(pointer, height) == height;
+            Tip { header, anchored_at: if is_here && !leads_here { height } else { pointer } }
+        };
+        Some(Self(cut.into_iter().zip(&round.anchored_at).map(tip).collect()))
     }
 
     /// Takes the next record, if it has the headers that its main block anchored. No signature

@@ -15,10 +15,14 @@ fn pruning() -> Dev {
 
 /// Makes blocks on the shard of account `payer`, until no member of it has the block `height`.
 fn age_past(dev: &Dev, payer: u64, height: u64) {
+    age_committee_past(dev, &format!("shard-{}", payer % 2), payer, height);
+}
+
+fn age_committee_past(dev: &Dev, committee: &str, payer: u64, height: u64) {
     let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
         file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
     };
-    for member in (0..5).map(|seat| dev.node(&format!("shard-{}-{seat}", payer % 2))) {
+    for member in (0..5).map(|seat| dev.node(&format!("{committee}-{seat}"))) {
         let oldest = || fs::read_dir(&member.data_dir).unwrap().filter_map(first_height).min();
         eventually("old blocks are pruned", || {
             oldest().filter(|&oldest| oldest > height).or_else(|| {
@@ -111,4 +115,37 @@ fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
     // A neighbour that was opened in the second home has lost nothing with the first.
     refuse(&mut dev.command_line("statement 5"), "no longer kept");
     assert_eq!(dev.ask("statement 4101 --limit 1")["lines"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_height_that_the_main_shard_has_pruned_is_refused_and_nothing_else_needs_it() {
+    let dev = pruning();
+    dev.ask("pay 1 3 7 --wait final");
+    let height = dev.ask("balance 1 --anchored")["height"].as_u64().unwrap();
+    dev.ask("evidence payment 1 0 --out early");
+    // Shard 1 makes too few blocks to prune any. Its last header is anchored well after `height`.
+    for payer in [4, 4, 3] {
+        dev.ask(&format!("pay {payer} {payer} 1 --wait final"));
+    }
+    age_committee_past(&dev, "main", 4, height + 1);
+
+    for line in ["balance 1", "audit", "export", "backup old"] {
+        let output = dev.command_line(&format!("{line} --at {height}")).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.trim_end().ends_with("history is no longer kept"), "{line}: {said}");
+        assert!(!output.status.success() && output.stdout.is_empty());
+    }
+    assert!(!dev.path().join("old").exists());
+
+    let node = dev.node("main-2");
+    node.kill();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    let _replacement = node.restart();
+    succeed(&mut dev.command_line("wait"));
+    dev.ask("evidence payment 1 0 --out late");
+    for evidence in ["early", "late"] {
+        succeed(&mut dev.command_line(&format!("verify {evidence}")));
+    }
+    assert_eq!(dev.ask("statement 1")["lines"].as_array().unwrap().len(), 1);
+    assert_eq!(dev.ask("backup backup")["ok"], true);
 }

@@ -4,15 +4,18 @@
 //! whose answer depends on it is refused. If the block turns up after all, the index is built again.
 
 use std::{
+    cell::Cell,
     ops::{Range, RangeInclusive},
     sync::atomic::Ordering,
 };
 
-use kedge_ledger::Height;
+use kedge_anchor::{REPEAT_BLOCKS, cut_from_archive};
+use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Cursor, Refusal};
 use kedge_store::Heights;
 
 use super::History;
+use crate::replica::slot_of;
 
 #[derive(Default)]
 pub(super) struct Holes {
@@ -22,8 +25,6 @@ pub(super) struct Holes {
     pub(super) skipped: Heights,
     /// All four colleagues lacked these when they were last asked.
     lost: Heights,
-    /// The main shard's records that came while those before them were missing, so had no check.
-    unchecked: Heights,
     /// The next record to try again, of those that the device failed to read.
     retry_from: u64,
 }
@@ -57,22 +58,24 @@ impl History {
         }
     }
 
-    pub(crate) fn note_unchecked(&self, slot: u64) {
-        self.holes.lock().unchecked.insert(slot..slot.saturating_add(1));
-    }
-
-    /// The records in `slots` should add up to a cut, and do not. If all are there, one is false, so
-    /// those that had no check are discarded. Tells whether there were any.
-    pub(crate) fn discard_unchecked(&self, slots: Range<u64>) -> bool {
-        if !slots.clone().all(|slot| self.archive.contains(slot)) {
-            return false;
+    /// The cut at `height` needs only the main shard's last [`REPEAT_BLOCKS`] records. If all of those
+    /// can be read and make none, one is false, and they are discarded. Tells whether they were.
+    pub(crate) fn discard_if_false(&self, height: MainHeight) -> bool {
+        let first = MainHeight(slot_of(height).saturating_sub(REPEAT_BLOCKS));
+        let slots = slot_of(first)..=slot_of(height);
+        let has_failed = Cell::new(false);
+        let read = |at| {
+            let round = self.round(at);
+            has_failed.set(round.is_none() && at >= first);
+            round
+        };
+        let is_false = slots.clone().all(|slot| self.archive.contains(slot))
+            && cut_from_archive(height, read).is_none()
+            && !has_failed.get();
+        if is_false {
+            slots.for_each(|slot| self.archive.discard(slot));
         }
-        let mut holes = self.holes.lock();
-        let suspects = Vec::from_iter(slots.clone().filter(|&it| holes.unchecked.contains(it)));
-        holes.unchecked.remove(slots);
-        drop(holes);
-        suspects.iter().for_each(|&slot| self.archive.discard(slot));
-        !suspects.is_empty()
+        is_false
     }
 
     /// Reads again what the device failed to read, and looks for skipped blocks that have turned up.

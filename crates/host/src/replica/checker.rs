@@ -2,7 +2,7 @@
 //! stored, and not the bytes that came.
 
 use bytes::Bytes;
-use kedge_anchor::{ArchivedRound, Lineage, REPEAT_BLOCKS};
+use kedge_anchor::{ArchivedRound, Lineage};
 use kedge_ledger::{Format, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
 
@@ -53,21 +53,17 @@ impl<'a> Checker<'a> {
         let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
         round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;
         round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
+        let last = round.main.block.height.0.checked_sub(1).map(MainHeight);
         if self.before.is_none() {
-            self.before = match round.main.block.height.0.checked_sub(1) {
-                Some(last) => Lineage::after(MainHeight(last), |at| self.history.round(at)),
+            self.before = match last {
+                Some(last) => Lineage::after(last, |at| self.history.round(at)),
                 None => Some(Lineage::default()),
             };
         }
         if let Some(before) = &mut self.before {
             return before.admit(round);
         }
-        self.has_discarded =
-            self.history.discard_unchecked(slot.saturating_sub(REPEAT_BLOCKS).max(1)..slot);
-        if self.has_discarded {
-            return None;
-        }
-        self.history.note_unchecked(slot);
-        Some(round)
+        self.has_discarded = last.is_some_and(|last| self.history.discard_if_false(last));
+        (!self.has_discarded).then_some(round)
     }
 }

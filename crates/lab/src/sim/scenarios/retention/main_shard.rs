@@ -123,3 +123,87 @@ fn one_colleague_cannot_give_a_main_member_a_false_start_to_a_pruned_archive() -
     }
     Ok(())
 }
+
+impl Run {
+    /// The main shard's archives begin with the record that repeats the idle shard's header.
+    fn with_a_pruned_main_shard() -> Check<(Self, [NodeId; 4])> {
+        let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+        plan.settings.disk.retention_blocks = REPEAT_BLOCKS / 2;
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Self::started(plan)?;
+        run.age(0, 2 * REPEAT_BLOCKS + 30)?;
+        let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+        assert_eq!(run.pruned(leader), REPEAT_BLOCKS);
+        Ok((run, followers))
+    }
+
+    /// Restarts `node` with what `change` makes of each record, given its place among those kept.
+    fn rewrite_archive(
+        &mut self,
+        node: NodeId,
+        change: impl Fn(u64, ArchivedRound) -> Option<ArchivedRound>,
+    ) -> Check {
+        self.world.stop(node, Stop::Crash)?;
+        let disk = self.world.machine(node).disk.shared();
+        let archive = Archive::open(disk, &self.world.settings.store).unwrap();
+        for (place, slot) in (0..).zip(archive.pruned() + 1..=archive.last().unwrap()) {
+            let bytes = archive.get(Spot::start_of(slot)).unwrap().unwrap().bytes;
+            archive.discard(slot);
+            if let Some(round) = change(place, ArchivedRound::decode(&bytes).unwrap()) {
+                archive.put(slot, [round.encode()]).unwrap();
+            }
+        }
+        archive.sync().unwrap();
+        self.world.start(node)?;
+        self.calm()
+    }
+
+    fn assert_has_the_last_cuts(&mut self, node: NodeId) -> Check {
+        let newest = self.world.oracle.main_height().0;
+        for height in newest - REPEAT_BLOCKS..=newest {
+            let cut = self.call(node, Request::Cut(Some(MainHeight(height))))?;
+            assert!(matches!(cut, Some(Ok(_))), "it lacks a cut: at {height} it says {cut:?}");
+        }
+        Ok(())
+    }
+}
+
+/// The first record has every header, so it makes a true cut whatever its pointers say.
+#[test]
+fn false_pointers_in_the_first_record_of_a_refill_spoil_none_of_those_that_follow() -> Check {
+    for (liar, pointer) in (1..4).flat_map(|liar| [(liar, 10), (liar, 1000)]) {
+        let (mut run, followers) = Run::with_a_pruned_main_shard()?;
+        run.rewrite_archive(followers[liar], |place, mut round| {
+            if place == 0 {
+                round.anchored_at[1] = MainHeight(pointer);
+            }
+            Some(round)
+        })?;
+        run.rewrite_archive(followers[0], |_, _| None)?;
+        run.assert_has_the_last_cuts(followers[0])?;
+    }
+    Ok(())
+}
+
+/// Its disk is as if a liar had sent the first ten records, and it had then crashed.
+#[test]
+fn a_main_member_that_restarts_during_a_refill_still_gets_rid_of_a_false_start() -> Check {
+    let (mut run, [victim, ..]) = Run::with_a_pruned_main_shard()?;
+    run.rewrite_archive(victim, |place, round| {
+        (place < 10).then_some(ArchivedRound { repeated: Vec::new(), ..round })
+    })?;
+    run.assert_has_the_last_cuts(victim)
+}
+
+/// The records after the hole are there already, so no later one comes to be checked.
+#[test]
+#[should_panic(expected = "it lacks a cut")]
+fn one_colleague_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely() {
+    for liar in 1..4 {
+        let (mut run, followers) = Run::with_a_pruned_main_shard().unwrap();
+        let lie = |_, round| Some(ArchivedRound { repeated: Vec::new(), ..round });
+        run.rewrite_archive(followers[liar], lie).unwrap();
+        run.rewrite_archive(followers[0], |place, round| (place > 0).then_some(round)).unwrap();
+        run.assert_has_the_last_cuts(followers[0]).unwrap();
+    }
+}
