@@ -21,7 +21,7 @@ from pathlib import Path
 
 from .ledger import committee_of
 
-HELLO_BYTES = 2 + 32 + 8 + 1 + 8 + 5 * 8
+HELLO_BYTES = 2 + 32 + 8 + 1 + 8 + 5 * 8 + 8
 #: A frame is its length, a version, and the index of one of these.
 KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
