@@ -27,4 +27,5 @@ Each status or scrape of such a node is also two calls to the main shard. It giv
 
 ## Review
 
-An independent review read the change to `revoke`, and found nothing more.
+An independent review read the change to `revoke`, and found nothing more. Another read the check with the main shard. `prepare` needs no status
+of a prepared node, and `admit` needs the main shard anyway. While that is down, `kedge status` lists such a node as unreachable.

@@ -38,3 +38,9 @@ is shut out at once, and needs `kedge renew` to return. Calls to a node that are
 - `a_replaced_machine_that_wakes_is_not_heard_by_other_committees`
 - `a_revoked_certificate_loses_its_links_to_another_committee_and_gets_no_new_ones`
 - `a_client_with_plain_tls_does_not_believe_a_replaced_machine` and `the_signing_key_of_a_replaced_machine_is_good_for_nothing` are expected to fail.
+
+## Review
+
+An independent review read `replace` against two copies of the folder, a repeated or interrupted command, a stand-in, `renew`, `restore` and the limit on amendments.
+It found [SE32](bug-se32-a-renewal-from-the-future.md) and [SE33](bug-se33-prepared-with-a-revoked-certificate.md). Only the operator's key can sign a retirement, and a write
+that one cuts ends as unknown.

@@ -23,3 +23,7 @@ If only one link leads to a node, the news can take 5 s for each node of the led
 - `a_committee_that_reaches_only_another_shard_hears_of_a_revocation`
 - `a_verifier_that_reaches_only_a_shard_hears_of_a_revocation`
 - `a_member_that_reaches_only_its_colleagues_hears_of_a_revocation_within_a_second`, which passed before too
+
+## Review
+
+An independent review read the change, and found nothing. An edition is only a claim, and the roster that follows it is checked as before.
