@@ -1,10 +1,9 @@
 //! The time by which a node judges whether a certificate has expired.
 //!
-//! One clock cannot tell an expiry from being wrong itself. So each hello carries its speaker's
-//! clock, and a node goes by its own unless most of the clocks that it has heard outvote it. Only
-//! its witnesses count: its colleagues, or for a verifier the main shard. A stolen certificate that has
-//! expired can vote too. So it takes two witnesses to outvote a clock by which the node's own
-//! certificate is invalid, and three to outvote any other.
+//! A clock by which the node's own certificate is valid is believed, whatever anybody says. Any other
+//! cannot tell an expiry from being wrong itself. So each hello carries its speaker's clock, and such
+//! a node goes by the median of those of its witnesses: its colleagues, or for a verifier the main
+//! shard. A stolen certificate that has expired can vote too, so it takes two.
 
 use std::{
     sync::Arc,
@@ -12,7 +11,7 @@ use std::{
 };
 
 use kedge_gateway::Certificate;
-use kedge_ledger::{MAJORITY, NodeId, SEATS};
+use kedge_ledger::{NodeId, SEATS};
 use parking_lot::Mutex;
 use rustls::{
     pki_types::{CertificateDer, UnixTime},
@@ -87,7 +86,7 @@ impl Clock {
         let certificate = self.certificate.der();
         let is_behind = is_before(own, &certificate);
         let is_doubtful = is_behind || own > Duration::from_micros(self.certificate.expiry().0);
-        if votes.len() < if is_doubtful { 2 } else { MAJORITY } {
+        if !is_doubtful || votes.len() < 2 {
             let time = if own < LONG_AGO { issued_at(&certificate).max(LONG_AGO) } else { own };
             return UnixTime::since_unix_epoch(time);
         }

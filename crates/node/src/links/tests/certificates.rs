@@ -34,15 +34,6 @@ impl Process {
 }
 
 #[test]
-fn a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away() {
-    let mut network = Network::new();
-    let mut judge = network.with(730, YEAR).start("shard-0-0");
-    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES[..3]), 3);
-    assert!(judge.accepts(&network, "main-0"));
-    assert!(judge.links.endpoint.tls.clock.alarm().unwrap().contains("its clock"));
-}
-
-#[test]
 fn a_clock_that_is_years_out_goes_by_two_colleagues_and_turns_only_the_expired_away() {
     for skew_days in [3 * YEAR, DECADES_BEHIND, -3 * YEAR] {
         let mut network = Network::new();
@@ -81,10 +72,18 @@ fn an_expired_node_and_a_sound_one_turn_each_other_away() {
 }
 
 #[test]
-fn two_thieves_do_not_outvote_a_sound_clock() {
+fn thieves_with_every_colleagues_expired_certificate_do_not_outvote_a_sound_clock() {
     let mut network = Network::new();
     let mut judge = network.with(730, YEAR).start("shard-0-0");
-    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES[..2]), 0);
+    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES), 0);
+}
+
+#[test]
+fn colleagues_whose_clocks_are_behind_do_not_make_a_sound_node_accept_an_expired_peer() {
+    let mut network = Network::new();
+    let mut judge = network.with(730, YEAR).start("shard-0-0");
+    assert_eq!(judge.accepts_of(network.with(730, 0), &COLLEAGUES), 4);
+    assert!(!judge.accepts(network.with(30, 0), "main-0"));
 }
 
 #[test]
@@ -93,8 +92,8 @@ fn the_certificates_that_colleagues_had_before_a_renewal_do_not_speak_for_them()
     network.with(30, 0);
     let old = COLLEAGUES.map(|node| network.endpoint(node, &network.authority).0);
     std::thread::sleep(Duration::from_millis(1100));
-    let mut judge = network.with(730, YEAR).start("shard-0-0");
-    assert_eq!(judge.accepts_of(&network, &COLLEAGUES), 4);
+    let mut judge = network.with(730, 3 * YEAR).start("shard-0-0");
+    assert_eq!(judge.accepts_of(network.with(730, YEAR), &COLLEAGUES), 4);
     old.iter().for_each(|thief| judge.expect_to_hang_up(thief, &greeting(thief, &frame(&[]))));
     assert!(!judge.accepts(network.with(30, 0), "main-0"));
 }
@@ -110,14 +109,42 @@ fn what_wrong_clocks_once_said_does_not_make_a_sound_node_turn_a_peer_away() {
     }
 }
 
-/// A known issue. It sees just what the node in `two_thieves_do_not_outvote_a_sound_clock` sees.
+/// A known issue. It sees just what a sound node sees of thieves who have expired certificates.
 #[test]
 #[should_panic(expected = "it turns them away")]
-fn a_clock_that_is_past_only_its_peers_certificates_goes_by_two_colleagues() {
+fn a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away() {
     let mut network = Network::new();
     let mut judge = network.with(730, YEAR).start("shard-0-0");
-    let accepted = judge.accepts_of(network.with(30, 0), &COLLEAGUES[..2]);
-    assert_eq!(accepted, 2, "it turns them away");
+    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES), 4, "it turns them away");
+}
+
+/// A known issue. It sees just what it would if the certificates had expired.
+#[test]
+#[should_panic(expected = "it turns them away")]
+fn a_committee_whose_clocks_are_all_years_ahead_makes_links() {
+    let mut network = Network::new();
+    let mut judge = network.with(730, 3 * YEAR).start("shard-0-0");
+    assert_eq!(judge.accepts_of(&network, &COLLEAGUES), 4, "it turns them away");
+}
+
+/// A known issue. It sees just what a node sees whose clock is years ahead.
+#[test]
+#[should_panic(expected = "they are accepted")]
+fn two_thieves_do_not_outvote_a_node_whose_certificate_has_expired() {
+    let mut network = Network::new();
+    let mut judge = network.with(30, YEAR).start("shard-0-0");
+    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES[..2]), 0, "they are accepted");
+}
+
+/// A known issue. It sees just what a sound node sees whose colleagues' clocks are ahead.
+#[test]
+#[should_panic(expected = "it is accepted")]
+fn a_clock_that_is_behind_by_less_than_its_certificates_age_turns_an_expired_peer_away() {
+    let mut network = Network::new();
+    // The time is a hundred days on.
+    let mut judge = network.with(730, 10).start("shard-0-0");
+    assert_eq!(judge.accepts_of(network.with(730, 100), &COLLEAGUES), 4);
+    assert!(!judge.accepts(network.with(30, 100), "main-0"), "it is accepted");
 }
 
 /// A known issue. Nothing that it has seen tells a later time.
