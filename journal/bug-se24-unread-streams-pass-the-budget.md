@@ -43,3 +43,8 @@ The pages are still [outside a member's budget](../docs/limits.md#memory), as al
 - `a_relay_is_charged_for_the_buffers_of_its_connection_to_the_leader`
 
 `streams_that_share_a_connection_have_all_their_long_messages_read` guards honest callers against the fix. No test shows the charge for owed answers, or the room that a `PayStream` keeps.
+
+## Review
+
+An independent review read the new server against the one that it replaced, and tried deadlines, cancellations, closed connections, a peer that answers no ping, a flood of resets,
+and a stop with streams open. It found [SE29](bug-se29-unread-streams-keep-the-window.md), and the older [SE30](bug-se30-head-with-a-body.md). It did not measure speed, or take the fix out again.

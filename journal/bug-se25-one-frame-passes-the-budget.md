@@ -50,3 +50,12 @@ A segment of over 96 MiB never reaches its gatherer, so its block is proved whol
 
 `a_verifier_gets_one_proof_after_another_that_is_too_long_for_a_colleague` and `the_largest_block_reaches_a_colleague_behind_a_full_answer_from_the_archive` guard the largest blocks against the fix.
 `a_verifier_holds_no_more_of_a_proof_than_its_block_can_need` is expected to fail.
+
+## Review
+
+An independent review found no honest message but a segment that can pass 96 MiB. A checkpoint's chunk has at most 64 MiB, and the archive's records travel in parts.
+It ran a real ledger whose nodes were altered to pass over every segment. All 6,014 payments were credited, the slowest in 8.9 s, and the audit was clean.
+`a_block_none_of_whose_segments_arrive_is_proved_whole` now shows that in the simulator. No block was built that really has so long a segment.
+
+Two tests of [SE11](bug-se11-half-sent-frames.md) had come to prove less, since a colleague passes over their frames. Each now has a sibling at a verifier:
+`a_member_that_is_slow_with_a_large_proof_does_not_keep_another_waiting` fails if all peers share a turn, and `half_sent_proofs_of_a_member_hold_one_large_message_at_most` if there is none.

@@ -12,14 +12,17 @@ HTTP/2 lets a connection remember 4 KiB of headers. The library keeps a remember
 
 ## Fix
 
-A node's settings now allow no remembered headers. The library goes by that only once the client says that it has emptied its table, so the node says so in the client's stead,
-in the first headers after the client has acknowledged the settings (`gateway/src/forgetful.rs`). A connection is closed if it sends headers more than 128 KiB in,
-and has still not acknowledged them.
+A node's settings now ask for no remembered headers. Until a client has obeyed, the node keeps copies of them itself, and gives the library each header in full
+(`gateway/src/forgetful.rs`). The first fix emptied the table in the client's stead, which was [not sound](bug-se28-emptying-a-clients-table.md).
 
 ## Cost
 
-Every call over HTTP/2 carries all its headers. Streams pay that once. A hostile connection can still keep the buffers of its first 128 KiB.
+Every call over HTTP/2 carries all its headers. Streams pay that once.
 
 ## Tests
 
-`the_paths_that_connections_remember_hold_little_memory` and `the_table_is_emptied_in_each_block_until_one_that_is_sure_to_be_read`
+`the_paths_that_connections_remember_hold_little_memory`, and those of [SE28](bug-se28-emptying-a-clients-table.md).
+
+## Review
+
+An independent review got round the first fix in two ways, and found a real client that it turned away. It replaced that fix.

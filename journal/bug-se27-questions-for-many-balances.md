@@ -22,3 +22,7 @@ A token can have about 4,000 of the largest questions waiting at a node, and not
 ## Tests
 
 `a_question_for_many_balances_is_charged_for_its_size_in_memory` and `long_replies_do_not_pile_up_while_they_wait_for_their_turn`. No test shows the front door's charges.
+
+## Review
+
+An independent review read the fix for calls that it might refuse after they have had an effect, and found none. It ran the tests, but did not take the fix out again.

@@ -15,7 +15,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
-    http::{HeaderMap, Request, header::DATE},
+    http::{HeaderMap, Method, Request, header::DATE},
     response::Response,
 };
 use h2::{
@@ -94,6 +94,7 @@ async fn answer(
     mut reply: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
     let patience = grpc_timeout(request.headers());
+    let is_head = request.method() == Method::HEAD;
     let deadline = async {
         match patience {
             Some(patience) => sleep(patience).await,
@@ -109,7 +110,7 @@ async fn answer(
     };
     let (mut head, body) = response.into_parts();
     head.headers.extend(httpdate::fmt_http_date(SystemTime::now()).parse().map(|it| (DATE, it)));
-    let is_empty = body.is_end_stream();
+    let is_empty = is_head || body.is_end_stream();
     let stream = reply.send_response(Response::from_parts(head, ()), is_empty)?;
     if is_empty { Ok(()) } else { send_body(body, stream).await }
 }

@@ -98,6 +98,14 @@ impl Drop for Copying {
     }
 }
 
+/// A stream outlives its handler while its last replies wait, and its connection's other calls need the window.
+impl Drop for Queue {
+    fn drop(&mut self) {
+        let unread_bytes = self.window.used_capacity();
+        let _ = self.window.release_capacity(unread_bytes);
+    }
+}
+
 impl Shared {
     async fn copy(self: Arc<Self>, caller: Arc<Caller>, mut frames: RecvStream) {
         let copy = async {

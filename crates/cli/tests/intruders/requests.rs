@@ -198,6 +198,24 @@ fn streams_that_are_held_back_are_charged_for_their_requests_and_their_answers()
     });
 }
 
+/// They stay open, because their last answers cannot leave. Two leave none of the window over.
+#[test]
+fn streams_that_are_left_unread_give_their_connections_window_back() {
+    let settings = ["--set", "gateway.unread_ms=2000", "--set", "gateway.refusal_percent=10000"];
+    let dev = Dev::start(&[&["--shards", "1"], &settings[..]].concat());
+    let (token, mut wire) = (issue(&dev, "pay", 7), Wire::to(&dev, NODE));
+    let (refused, filler) = (framed(&bytes(1, &[]).repeat(4096)), framed(&bytes(15, &[0; 10_000])));
+    for _ in 0..2 {
+        let unread = wire.open(EXCHANGE, Some(&token));
+        wire.send(unread, &[refused.repeat(8), filler.repeat(120)].concat());
+    }
+    let is_heard = soon(|| {
+        let call = wire.open(EXCHANGE, Some(&token));
+        wire.send(call, &filler.repeat(10))
+    });
+    assert!(is_heard, "no other call on the connection can send its request");
+}
+
 #[test]
 fn a_stream_keeps_no_buffer_for_the_longest_message_that_it_has_had() {
     let dev = Dev::start(&["--shards", "1", "--set", "gateway.unread_ms=600000"]);

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use kedge_ledger::NodeId;
+use kedge_ledger::{Height, NodeId};
+use kedge_proof::Span;
 use kedge_service::Counter;
+use kedge_wire::ToShard;
 
 use super::{Check, Steady, Stop, Time, WHOLE_WAIT, committee, millis, seconds};
 use crate::sim::world::{Committee, Cue};
@@ -154,6 +156,19 @@ fn a_follower_whose_segments_never_arrive_sits_out_while_the_others_go_on_cuttin
         assert!(later.longest < millis(1100), "{victim}: {later:?}");
     }
     Ok(())
+}
+
+/// That is what comes of segments that are too long for a colleague.
+#[test]
+fn a_block_none_of_whose_segments_arrive_is_proved_whole() -> Check {
+    let mut steady = Steady::new()?;
+    let (height, span) = (Height(0), Span { start: 0, end: 1 });
+    let segment = ToShard::Segment { height, span, bytes: <_>::default() };
+    steady.run.world.meddling.lose_all_like(&segment.into());
+    let stretch = steady.load(seconds(120))?;
+    assert!(steady.count(steady.leader, Counter::GatherTimeouts) >= 2);
+    assert!(stretch.longest < seconds(10), "{stretch:?}");
+    steady.finish()
 }
 
 /// Five blocks in a row begin with different verifiers, so one of them meets both that are dead.
