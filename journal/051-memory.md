@@ -57,7 +57,7 @@ After these changes, with a block a second and the main shard paused for 7 s in 
 | the binary's own mimalloc, with huge pages, the largest of five | 331 | 354 | 359 | | | |
 
 glibc was still creeping by a megabyte a minute. mimalloc gives memory back: that follower held 257 MB after 10 minutes, and 264 after 37.
-The last row is what ships. In a later run of half an hour, with proofs of 4 s on a quiet machine, it [reached 379 MB](../docs/limits.md#memory), and was still
+The last row is what shipped until [PR1](bug-pr1-memory-over-budget.md) was fixed. In a later run of half an hour, with proofs of 4 s on a quiet machine, it [reached 379 MB](../docs/limits.md#memory), and was still
 gaining about one a minute. So **we have not shown that it ends.**
 
 Our first budget for those runs was 341 to 348 MB, and both glibc and huge pages went over it. It now allows 32 MiB more for huge pages, which makes it 374 for the last row.

@@ -8,7 +8,7 @@ A storm of requests has taken a member to 616 MB, where the budget is about 400 
 ## Cause
 
 A block whose prover dies is proved again from its start ([journal 040](040-the-record.md#a-followers-death)). For the second, the budget leaves out what [the gateway's limits](../docs/limits.md#the-gateway) let callers pile up.
-Which of those held the memory was not measured.
+What held those 616 MB was not measured, nor was the budget that the member then reported, which rises with large blocks.
 
 ## What was tried
 
@@ -26,4 +26,9 @@ Payments are slower than the target for a moment after a follower dies. A machin
 ## Tests
 
 `a_followers_death_leaves_credits_within_a_tenth_of_calm` plays the first in the simulator, and is expected to fail: credit p99 is 2,045 ms, against 1,587 when calm.
-The storm has no such test, since it is a measurement that needs quiet cores, and CI has two busy ones.
+`a_storm_of_requests_leaves_a_member_within_the_budget_that_it_reports` is expected to fail too. Two tokens leave long requests unfinished, within the gateway's limits,
+and a member of an empty ledger holds 238 MB where it reports a budget of 164.
+
+## Review
+
+An independent review wrote that test. It shows the cause that is named above, and is not the storm of payments that took 616 MB, which has not been reproduced.

@@ -25,6 +25,7 @@ The kept log is not served from the disk. That would need a limit too, and a mem
 
 A source may have 12 MiB in its queue for each colleague that is fetching, where it had one chunk. Each chunk counts for 1 KiB more than its size, so chunks of only a few KiB get less of the window.
 A member still begins again if its own processor or disk takes longer to install a checkpoint than the log takes to grow by three.
+Each late chunk from a source that was given up on doubles a member's patience, so one window of them takes it to 8 s, and a source that then dies is given up on after 24 s.
 
 ## Tests
 
@@ -32,3 +33,12 @@ A member still begins again if its own processor or disk takes longer to install
 `a_flood_of_requests_for_chunks_is_bounded_and_leaves_room_for_another_request`.
 
 The tests of LI2 owed their slow fetches to this bug. The simulator can now limit a link's rate, and they are held to the rate that they had.
+Their stories are also played with no such limit.
+
+## Review
+
+An independent review restored those unthrottled stories, and they pass. With one chunk to a window the first test fails, and with no log kept the three of LI2 do.
+It had a source repeat chunks and send others from beyond a gap: that holds a fetch for one turn, as any liar could before
+(`a_source_that_repeats_chunks_and_leaves_gaps_holds_a_fetch_for_only_one_turn`). It slowed the links twentyfold with a window on its way, and the zone caught up.
+By reading, early chunks count towards the limit on a checkpoint's size, and the whole is checked against the anchored root as before.
+It found one more cost, which is the last sentence under Cost.

@@ -37,3 +37,11 @@ No format changes. The time was not measured.
 
 `a_block_is_proved_within_that_budget_beside_accounts_that_it_leaves_alone`, `a_segment_is_proved_within_that_budget_too` and
 `a_head_and_its_tail_are_the_encoding_of_their_message`. The first two take a prover's steps one by one, with the functions that a member and its links call.
+
+## Review
+
+An independent review read the cut and the framing. The pinned bytes of proofs and messages are unchanged, the verifier's checks are untouched, and `encode_head` patches only a length that it has just written itself.
+The model test now also requires that `prove_span` gives the bytes of `Segment::cut`, for every block and cut. With the proof copied into its frames again, the first test fails.
+
+The excess in the third row has no expected failure, because no member has been shown to pass its budget by it. It grows with the logarithm of the accounts, and the budget's other terms in proportion to them.
+[The page on limits](../docs/limits.md#memory) now says that this one term can be passed.

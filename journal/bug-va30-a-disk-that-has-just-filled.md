@@ -28,3 +28,8 @@ Nothing is lost. The bucket, and the payments behind it in its channel, arrive o
 ## Tests
 
 `a_bucket_is_not_frozen_at_a_shard_whose_disks_have_just_filled` passes. `a_bucket_is_not_frozen_at_a_shard_whose_disks_fill_while_it_is_on_its_way` is expected to fail.
+
+## Review
+
+An independent review saw the first test fail without the new pull. By reading, that pull keeps no dead source from being given up on, since a shortage comes and goes more slowly than a pull times out.
+Taking a bucket out of the reserve is not shown to be impossible. It was judged too dangerous, and not tried.

@@ -58,4 +58,18 @@ mod tests {
         let budget = process_budget(&settings, Footprint { accounts: 625_000, operations });
         assert!(budget <= 400_000_000, "{budget}");
     }
+
+    /// A member takes many minutes to get there, so this goes by the record of a run of half an hour.
+    #[test]
+    fn the_budget_covers_what_members_held_under_proofs_of_four_seconds() {
+        let record = include_str!("../../../docs/results/memory.jsonl");
+        let (_, last) = record.rsplit_once(r#""peak_mb": ["#).unwrap();
+        let peaks = last.split_once(']').unwrap().0.split(", ");
+        let peak_mb = peaks.map(|it| it.parse::<u64>().unwrap()).max().unwrap();
+
+        // A block is in memory for its interval, its proof and its anchoring: 5.5 s at most.
+        let footprint = Footprint { accounts: 625_000, operations: 3125 * 13 / 10 * 55 / 10 };
+        let budget_mb = process_budget(&Settings::default(), footprint) / 1_000_000;
+        assert!(peak_mb <= budget_mb, "{peak_mb} MB were resident, of a budget of {budget_mb}");
+    }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use futures_util::stream;
 use kedge_api::{MAX_REQUEST_BYTES, proto};
-use kedge_service::Request;
+use kedge_service::{Counter, Request};
 use tokio::sync::oneshot;
 
 use crate::{wire::*, *};
@@ -214,6 +214,33 @@ fn streams_that_are_left_unread_give_their_connections_window_back() {
         wire.send(call, &filler.repeat(10))
     });
     assert!(is_heard, "no other call on the connection can send its request");
+}
+
+/// A known issue. Each token stays within its pages, but the budget has no term for those.
+#[test]
+#[should_panic(expected = "bytes are resident, of a budget of")]
+fn a_storm_of_requests_leaves_a_member_within_the_budget_that_it_reports() {
+    let dev = Dev::start(&["--shards", "1", "--set", "gateway.unsent_ms=600000"]);
+    let request = framed(&vec![0; MAX_REQUEST_BYTES]);
+    let hold = |(scope, id)| {
+        let (token, mut wire) = (issue(&dev, scope, id), Wire::to(&dev, NODE));
+        for _ in 0..300 {
+            let call = wire.open(ASK, Some(&token));
+            wire.send(call, &request[..request.len() - 1]);
+        }
+        wire.settle();
+        wire
+    };
+    let _held = [("read", 7), ("pay", 8)].map(hold);
+
+    let figures = || {
+        let counters = status(&dev, NODE).unwrap().counters;
+        [Counter::ProcessResidentBytes, Counter::ProcessBudgetBytes].map(|it| counters.get(it))
+    };
+    soon(|| matches!(figures(), [resident, budget] if 0 < budget && budget < resident));
+    let [resident, budget] = figures();
+    assert_ne!(budget, 0);
+    assert!(resident <= budget, "{resident} bytes are resident, of a budget of {budget}");
 }
 
 #[test]

@@ -6,7 +6,9 @@ use kedge_ledger::{
     Block, Books, Decline, Format, Genesis, Hash, Record, Sealed, Snapshot, State, Summary,
     Threads, Witness, check_pieces, testing::Fixture,
 };
-use kedge_proof::{Cost, Cpu, MAX_SEGMENTS, Proof, Rejection, Segment, Span, prove, verify};
+use kedge_proof::{
+    Cost, Cpu, MAX_SEGMENTS, Proof, Rejection, Segment, Span, prove, prove_span, verify,
+};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,6 +42,9 @@ pub(crate) fn check(ledger: &Fixture, sealed: &Sealed, after: &Snapshot) -> BTre
     let proved = proved.map(|(it, &span)| prove(it, cost.of_segment(block, span), &mut meter));
     let proved: Vec<_> = proved.map(Option::unwrap).collect();
     assert!(meter.0 >= cost.of(block) + cost.fixed() * (spans.len() as u32 - 1));
+    let in_place =
+        |&span| prove_span(genesis, (block, witness, flaws), span, Duration::ZERO, &mut meter);
+    assert_eq!(Vec::from_iter(spans.iter().filter_map(in_place)), proved);
 
     let (header, parts) = (block.header, Vec::from_iter(proved.iter().map(Vec::as_slice)));
     let bytes = Proof::assemble(&header, &ledger.endorse(&header), &None, &parts);
