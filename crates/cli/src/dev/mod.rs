@@ -233,7 +233,9 @@ async fn bring_up(ledger: &Ledger, client: &Client) -> Result<()> {
     start(&ledger.genesis.registry).await?;
     // The main shard waits for a shard that an interrupted `dev-grow` admitted and did not start.
     while wait(&ledger.genesis.registry, GLANCE).await.is_err() {
-        client.status().await;
+        bootstrap::ensure_none_wiped(ledger, &client.status().await).context(
+            "cannot resume; for a new ledger, delete its whole folder or choose another --dir",
+        )?;
         start(&client.known_roster()).await?;
     }
     let roster = client.with_timeout(ROSTER_TIMEOUT).roster().await?.roster.clone();
