@@ -36,6 +36,9 @@ An independent review read the fix, and ran `bootstrap` and `admit` with `--neve
 nothing. For what is left, each node could keep a mark in its configuration folder. That was not built: the unit in `deploy/` makes that
 folder read-only, and a mark would be lost whenever the folder is handed out again. The mark was built after that review.
 
+A second review saw the three tests of the mark fail without it. It read `restore`, `replace`, `admit` and `relocate` for a mark that would stand in their way, and found none.
+The unit in `deploy/` has not been run with the mark.
+
 ## Tests
 
 - `a_backup_of_the_operators_folder_does_not_start_a_used_ledger_again`

@@ -28,6 +28,8 @@ A main shard now waits for a shard that is down if three of its members restart 
 To the members, that looks just like the story above. One or two restarts at a time cost nothing, also with two seats excused. A named seat counts as one of
 the three. If the other committees are up, the wait is one exchange with them. Each message between members has one more byte.
 
+Any member that lies can raise doubts, and so keep its committee from serving until it is stopped. One check then settles them all, and that needs the other committees.
+
 ## Tests
 
 `four_old_disks_beside_a_member_that_was_cut_off_deny_no_final_payment` was the expected failure. `rollback/stayed_up.rs` has the rest:
@@ -40,3 +42,13 @@ the three. If the other committees are up, the wait is one exchange with them. E
 
 Two tests demanded that a committee go on if any one member stayed up. Each became two: one demands progress if any three stay up, and one demands that
 the committee otherwise waits, says what for, and goes on by itself. The simulator's siege takes the same exception.
+
+## Review
+
+An independent review read the rule for deadlocks, and for doubts that need no restart, and found neither. It restarted three or four followers under load 36 times,
+and each time the leader resumed in its term with no promise broken. It added `one_check_settles_all_that_a_liar_has_raised_once_it_is_stopped`.
+
+The tests that replaced the two are as strict as the rule allows. The siege's exception was wider than that, since it also excused a wait beside a member that still
+served. It now holds only while none does.
+
+It broke the fix in one case, [CO47](bug-co47-a-doubt-settled-before-the-log-came.md).

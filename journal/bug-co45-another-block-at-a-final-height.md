@@ -21,4 +21,9 @@ A main member that has restarted signs nothing until it has been checked, and ha
 
 ## Tests
 
-`a_main_block_that_never_committed_does_not_pass_for_the_one_that_is_final` fails without either half of the fix. The case of the roster has no test of its own.
+`a_main_block_that_never_committed_does_not_pass_for_the_one_that_is_final` fails without either half of the fix.
+`an_amendment_that_never_committed_does_not_pass_for_the_one_that_is_final` is the case of the roster.
+
+## Review
+
+An independent review added the second test, and saw it fail when blocks are not compared. It found a sibling, [CO46](bug-co46-another-block-at-an-amendments-height.md).

@@ -110,15 +110,15 @@ impl Chain {
     /// Whether the main blocks that are made reach as far as `anchor`, and so does its shard in them.
     /// Another block at its height does not count, though it list the same header.
     pub fn has_reached(&self, anchor: &Anchor) -> bool {
-        let newest = self.newest();
-        newest.height() >= anchor.main_height()
-            && newest.tips.height(anchor.header.shard()) >= Some(anchor.header.height())
-            && !self.differs_from(&anchor.main.block)
+        self.has_made(&anchor.main.block)
+            && self.newest().tips.height(anchor.header.shard()) >= Some(anchor.header.height())
     }
 
-    /// Whether it has made another block at the height of `block`. Those that it no longer holds were certified.
-    pub fn differs_from(&self, block: &MainBlock) -> bool {
-        self.rounds.iter().any(|(round, _)| round.height() == block.height && round.block != *block)
+    /// Whether it has made `block`, and no other at that height. Those that it no longer holds were certified.
+    pub fn has_made(&self, block: &MainBlock) -> bool {
+        let mut held = self.rounds.iter().map(|(round, _)| &round.block);
+        self.newest().height() >= block.height
+            && held.all(|it| it.height != block.height || it == block)
     }
 
     pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {

@@ -92,11 +92,43 @@ impl Doubts {
         self.open.clear();
     }
 
-    pub(crate) fn news_for(&self, seat: Seat) -> DoubtNews {
+    /// Tells of a settlement only to a seat that has the log which was checked.
+    pub(crate) fn news_for(&self, seat: Seat, has_checked_log: bool) -> DoubtNews {
         match &self.open_at[seat.index()] {
             _ if self.is_any_open() => DoubtNews::Open(self.open.clone()),
-            theirs if theirs.is_empty() => DoubtNews::None,
+            theirs if theirs.is_empty() || !has_checked_log => DoubtNews::None,
             theirs => DoubtNews::Settled(theirs.clone()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of four honest seats hears the other three.
+    fn exchange(seats: &mut [Doubts; 4]) {
+        for (from, to) in (0..16).map(|it| (it / 4, it % 4)).filter(|(from, to)| from != to) {
+            let news = seats[from].news_for(Seat::ALL[to], true);
+            assert!(news.is_well_formed());
+            seats[to].hear(Seat::ALL[from], news, true);
+        }
+    }
+
+    #[test]
+    fn one_check_settles_all_that_a_liar_has_raised_once_it_is_stopped() {
+        let (mut seats, mut boots) = (<[Doubts; 4]>::default(), (0..=u128::MAX).rev());
+        for _ in 0..100 {
+            exchange(&mut seats);
+            for seat in &mut seats {
+                let lies = boots.by_ref().map(|it| Doubt(BootId(it), Question::default()));
+                seat.hear(Seat::ALL[4], DoubtNews::Open(lies.take(MAX_OPEN).collect()), false);
+                assert!(seat.known.len() <= MAX_KNOWN);
+            }
+        }
+        (0..4).for_each(|_| exchange(&mut seats));
+        seats.iter_mut().for_each(Doubts::settle);
+        exchange(&mut seats);
+        assert!(!seats.iter().any(Doubts::is_any_open));
     }
 }

@@ -261,9 +261,7 @@ impl Applied for Chain {
     fn presence(&self, landmark: &Landmark) -> Presence {
         let is_present = match landmark {
             Landmark::Anchor(anchor) => self.has_reached(anchor),
-            Landmark::Edition(edition, block) => {
-                *edition <= self.edition() && !self.differs_from(block)
-            }
+            Landmark::Edition(edition, block) => *edition <= self.edition() && self.has_made(block),
         };
         if is_present { Presence::Present } else { Presence::Absent }
     }

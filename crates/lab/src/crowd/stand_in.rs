@@ -176,7 +176,10 @@ impl StandIn {
             Event::Message { message: Message::Shard(ToShard::Anchors(anchors)), .. } => {
                 anchors.iter().try_for_each(|anchor| self.handle_anchor(start, anchor))?;
             }
-            Event::Message { from, message: Message::NewestAnchor(NewestAnchor::Request(it)) } => {
+            Event::Message {
+                from,
+                message: Message::NewestAnchor(NewestAnchor::Request(it, _)),
+            } => {
                 let leader = NodeId::Shard(self.shard, Seat::ALL[0]);
                 self.board.send(leader, from, NewestAnchor::Response(it, None));
             }

@@ -80,7 +80,7 @@ impl Kind {
             Message::Reach(Reach::Heard(_)) => Self::Heard,
             Message::Probe(Probe::Request { .. }) => Self::ProbeRequest,
             Message::Probe(Probe::Reply { .. }) => Self::ProbeReply,
-            Message::NewestAnchor(NewestAnchor::Request(_)) => Self::WantNewestAnchor,
+            Message::NewestAnchor(NewestAnchor::Request(..)) => Self::WantNewestAnchor,
             Message::NewestAnchor(NewestAnchor::Response(..)) => Self::NewestAnchor,
             Message::NewestAnchor(NewestAnchor::Provisional(_)) => Self::ProvisionalAnchor,
             Message::NewestAnchor(NewestAnchor::FromNew(..)) => Self::AnchorFromNew,

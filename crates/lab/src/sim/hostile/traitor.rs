@@ -136,7 +136,7 @@ impl<'a> Traitor<'a> {
                 Probe::Reply { sent_at_us: self.choices.around(world.now.as_micros() as u64) }
                     .into()
             }
-            Kind::WantNewestAnchor => NewestAnchor::Request(inquiry(world)).into(),
+            Kind::WantNewestAnchor => NewestAnchor::Request(inquiry(world), Edition(0)).into(),
             Kind::NewestAnchor => NewestAnchor::Response(inquiry(world), self.anchor(world)).into(),
             Kind::ProvisionalAnchor => NewestAnchor::Provisional(self.anchor(world)?).into(),
             Kind::AnchorFromNew => NewestAnchor::FromNew(inquiry(world), self.anchor(world)).into(),
@@ -317,7 +317,7 @@ fn moving(message: Moving) -> Message {
 /// The last that it has overheard, so that a false answer can count.
 fn inquiry(world: &World) -> Inquiry {
     match world.overheard.get(&Kind::WantNewestAnchor) {
-        Some(Message::NewestAnchor(NewestAnchor::Request(inquiry))) => *inquiry,
+        Some(Message::NewestAnchor(NewestAnchor::Request(inquiry, _))) => *inquiry,
         _ => Inquiry { boot: BootId(0), doubts: 0 },
     }
 }

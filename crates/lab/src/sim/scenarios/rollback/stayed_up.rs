@@ -13,7 +13,7 @@ use crate::sim::{
 
 impl Run {
     /// Puts those of `nodes`, which are off, back to `disks`.
-    fn put_back(&mut self, nodes: &[NodeId], disks: &[MemoryDisk; 5]) {
+    pub(super) fn put_back(&mut self, nodes: &[NodeId], disks: &[MemoryDisk; 5]) {
         for &node in nodes {
             let (machine, seat) = (self.world.machine(node), node.seat().map_or(0, Seat::index));
             (machine.disk, machine.index) = (disks[seat].fork(), Default::default());
@@ -99,6 +99,40 @@ fn members_that_answered_no_roll_call_do_not_serve_beside_old_disks() -> Check {
 fn a_leader_that_was_paused_does_not_go_on_with_old_disks() -> Check {
     go_back_beside(committee(0), 2, true, Absence::Paused)?;
     go_back_beside(Committee::Main, 2, true, Absence::Paused)
+}
+
+/// The old disks excuse the true leader, which comes back, is checked, and is lost before they have its entries.
+#[test]
+fn a_leaders_check_settles_nothing_for_followers_that_lack_its_entries() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [second, third, hermits @ ..]) = run.leader_and_followers(committee(0))?;
+    let rest = [leader, second, third];
+    run.world.network.separate(&hermits, &rest, Time::MAX);
+    run.run_for(seconds(70))?;
+    let old = run.copy_disks(committee(0));
+    run.world.network.heal();
+    for node in [hermits[1], hermits[0]] {
+        run.run_for(seconds(5))?;
+        run.call(node, Request::TakeLead)?;
+    }
+    run.run_for(seconds(5))?;
+    assert_eq!(run.leader(committee(0))?, hermits[0]);
+    let payment = run.pay(0, 1)?.record.order().expect("it is a payment").id();
+    run.run_for(seconds(5))?;
+
+    run.cut_power(&rest)?;
+    run.put_back(&rest, &old);
+    run.world.meddling.lost = Some(MessageKind::Append);
+    run.world.network.separate(&rest, &Committee::Main.members(), Time::MAX);
+    run.world.network.separate(&rest, &hermits, run.world.now + millis(100));
+    run.start_each(&rest)?;
+    run.run_for(seconds(3))?;
+    run.cut_power(&hermits)?;
+    run.world.meddling.lost = None;
+    run.run_for(seconds(5))?;
+    let answer = run.call(leader, Request::Order(payment))?;
+    assert!(!matches!(answer, Some(Ok(Reply::Record(None)))), "it is denied");
+    run.assert_waits(committee(0), "the main shard")
 }
 
 /// Each member, and then each two. After the first five, none has asked the committee that is down.

@@ -1,0 +1,71 @@
+//! A main block that amends the roster is in no shard's log, and old disks must not replace it either.
+
+use kedge_committee::MessageKind;
+use kedge_ledger::{Clause, testing::location};
+use kedge_service::Request;
+
+use crate::sim::{
+    agenda::{Time, seconds},
+    scenarios::{Check, Committee, Plan, Run, committee},
+    world::{Cue, Notice},
+};
+
+impl Run {
+    fn amendment(&mut self) -> Request {
+        let node = committee(0).members()[0];
+        let clause = Clause::Relocation(node, location(node, 1000));
+        let signed = self.world.fixture.amendment(&self.world.roster, clause);
+        self.world.oracle.signed(signed.body.clone());
+        Request::Amend(signed.into())
+    }
+
+    fn assert_halts_without_signing(&mut self) -> Check {
+        let is_signed = |notice: &Notice| matches!(notice, Notice::Cue(Cue::MainSignature, _));
+        let signed = self.run_until(self.world.now + seconds(15), is_signed)?;
+        assert!(signed.is_none(), "a second block is signed at that height");
+        self.assert_stopped(Committee::Main, "edition 1 of the roster is final")
+    }
+}
+
+#[test]
+fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_a_shard_knows() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.run_loaded(seconds(1))?;
+    run.calm()?;
+    run.run_for(seconds(5))?;
+    let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+    let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+    run.insist(leader, amendment)?;
+    // By then every node has the edition, and seldom compares it.
+    run.run_for(seconds(20))?;
+
+    run.cut_power(&members)?;
+    run.put_back(&members, &old);
+    run.pay(0, 1)?;
+    run.start_each(&members)?;
+    run.assert_halts_without_signing()
+}
+
+/// The old leader's block makes the same edition at the same height, and is another block all the same.
+#[test]
+fn an_amendment_that_never_committed_does_not_pass_for_the_one_that_is_final() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, followers) = run.leader_and_followers(Committee::Main)?;
+    let old = run.copy_disks(Committee::Main);
+    let amendment = run.amendment();
+    run.world.network.separate(&[leader], &followers, Time::MAX);
+    // The oracle takes one term for one log, so the true log skips those that the old disks will use.
+    run.world.meddling.lost = Some(MessageKind::Vote);
+    run.world.ask(leader, amendment.clone());
+    run.run_for(seconds(8))?;
+    run.world.meddling.lost = None;
+    let successor = run.leader(Committee::Main)?;
+    run.insist(successor, amendment)?;
+    run.run_for(seconds(20))?;
+
+    run.cut_power(&followers)?;
+    run.put_back(&followers, &old);
+    run.world.network.heal();
+    run.start_each(&followers)?;
+    run.assert_halts_without_signing()
+}
