@@ -6,12 +6,12 @@
 
 ## Cause
 
-The fault was the test's. The replacement fetched no history. Its whole disk holds two checkpoints of 42 KB, and it was started at the instant when the last block became final.
-So it could be sent a checkpoint that was two blocks old, write one of its own, and have no room for the draft of the next. That only puts the checkpoint off.
+The replacement fetched no history. Its whole disk holds two checkpoints of 42 KB, and it was started at the instant when the last block became final.
+So it could be sent a checkpoint that was two blocks old, write one of its own, and have no room for the draft of the next. That draft filled the disk.
 
 ## Fix
 
-The test lets the committee write its last checkpoints before it starts the replacement. What it asserts is the same.
+The fault was the system's, and is [LI23](bug-li23-a-draft-that-filled-the-disk.md). The test is as it was. A second one lets the committee write its last checkpoints before it starts the replacement.
 
 ## Cost
 
@@ -19,4 +19,8 @@ None.
 
 ## Tests
 
-The same test, with nine sets of dice. It fails in both modes if a member that is short of disk does fetch history.
+`a_replacement_with_too_small_a_disk_fetches_no_history_from_an_idle_committee`. Both tests fail in both modes if a member that is short of disk does fetch history.
+
+## Review
+
+The second test first replaced the old one. An independent review found that its pause hid a real fault, restored the old one, and mended the system.

@@ -89,6 +89,17 @@ impl Checkpoints {
         Ok(())
     }
 
+    /// Whether the disk has room for a checkpoint of what `produce` writes. Nothing is stored. Where
+    /// that cannot be told, the answer is yes, and [`write`](Self::write) shows what is wrong.
+    pub fn has_room_for(&self, produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>) -> bool {
+        let mut length = Length(0);
+        let (Ok(()), Ok(free_bytes)) = (produce(&mut length), self.disk.free_bytes()) else {
+            return true;
+        };
+        let frames = length.0.div_ceil(self.settings.checkpoint_chunk_bytes).max(1);
+        HEADER_BYTES + length.0 + frames * (frame::OVERHEAD_BYTES as u64 + 1) <= free_bytes
+    }
+
     /// Gives `consume` the stream, each chunk only once it has passed its check.
     ///
     /// If any part of the file is damaged, the result is [`StoreError::Damaged`], whatever `consume`
@@ -161,6 +172,20 @@ impl Checkpoints {
             Draft { store: self, position, name, file, chunk, frames: 0, offset: 0, failure: None };
         draft.push_frame(&[&(self.settings.checkpoint_chunk_bytes as u32).to_le_bytes()])?;
         Ok(draft)
+    }
+}
+
+/// Counts the bytes that are written to it.
+struct Length(u64);
+
+impl io::Write for Length {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -340,7 +340,50 @@ fn disks_that_fill_one_after_another_never_take_a_majority_down(mode: Mode) -> C
     run.finish()
 }
 
+#[test]
+fn a_checkpoint_that_cannot_fit_does_not_fill_the_disk_and_is_written_once_it_can() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    let count = |run: &Run, counter| run.world.status(node).map(|it| it.counters.get(counter));
+    run.make_short(&[node])?;
+    leave_room(&mut run, &[node], RESERVE_BYTES / 4);
+    let written = count(&run, Counter::CheckpointsWritten);
+    for _ in 0..5 {
+        run.pay(0, 1)?;
+        run.run_for(seconds(1))?;
+    }
+    assert_eq!(count(&run, Counter::WritesWithoutRoom), Some(0));
+    assert_eq!(count(&run, Counter::CheckpointsWritten), written);
+
+    leave_room(&mut run, &[node], RESERVE_BYTES - 1);
+    run.run_for(seconds(2))?;
+    assert!(count(&run, Counter::CheckpointsWritten) > written);
+    run.finish()
+}
+
 fn a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history(mode: Mode) -> Check {
+    let mut plan = mode.quiet(1);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.disk.upkeep_ms = 10;
+    let mut run = Run::started(plan)?;
+    run.run_loaded(seconds(60))?;
+    run.calm()?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.restart_empty(node)?;
+    leave_room(&mut run, &[node], RESERVE_BYTES - 1);
+    run.run_for(seconds(20))?;
+
+    assert_eq!(run.world.status(node).map(|it| it.readiness), Some(Readiness::FillingHistory));
+    assert_eq!((run.count(Counter::WritesWithoutRoom), run.seen(Path::HaltsOnDisk)), (0, 0));
+    assert!(matches!(run.call(node, Request::Account(account(0)))?, Some(Ok(_))));
+    run.finish()
+}
+
+fn a_replacement_with_too_small_a_disk_fetches_no_history_from_an_idle_committee(
+    mode: Mode,
+) -> Check {
     let mut plan = mode.quiet(1);
     plan.settings.disk.checkpoint_log_bytes = 1000;
     plan.settings.disk.upkeep_ms = 10;
@@ -406,4 +449,5 @@ in_both_modes!(
     a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown,
     disks_that_fill_one_after_another_never_take_a_majority_down,
     a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history,
+    a_replacement_with_too_small_a_disk_fetches_no_history_from_an_idle_committee,
 );
