@@ -210,7 +210,6 @@ fn a_member_that_is_healthy_again_proves_a_part_of_the_very_next_block() -> Chec
 }
 
 #[test]
-#[should_panic(expected = "the seal came late")]
 fn a_leader_that_has_just_replayed_its_log_seals_on_time() {
     let gap = || {
         let mut steady = Steady::new()?;
