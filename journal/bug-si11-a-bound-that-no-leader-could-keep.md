@@ -13,7 +13,7 @@ segment to a colleague once it is overdue would end later still. The test passed
 
 ## Fix
 
-The test counts the blocks, which must be 40 in 20 s. It holds the payments from 1.1 s on to 1,100 ms, which is less than before. Those of the first two blocks may take an interval and
+The test is as it was. A second one, with the same load, counts the blocks, which must be 40 in 20 s. It holds the payments from 1.1 s on to 1,100 ms, which is less than before. Those of the first two blocks may take an interval and
 half a block's cost at the slow speed, which is 1,225 to 1,475 ms. With 16 sets of dice, the worst were 989 ms and 1,354 ms.
 
 ## Cost
@@ -22,4 +22,9 @@ None.
 
 ## Tests
 
-The same test, with the same load. It fails if one slow task is enough to make blocks come less often.
+`blocks_keep_their_pace_and_credits_recover_once_a_prover_is_known_to_be_slow`. Both tests fail if one slow task is enough to make blocks come less often.
+
+## Review
+
+The second test first replaced the old one, and is looser for two blocks. An independent review restored the old one, which passes at its own seed and fails with 5 of 11 other sets of dice.
+That miss is [LI24](bug-li24-a-prover-that-has-just-turned-slow.md).

@@ -95,6 +95,13 @@ impl Turns {
         {
             if turn.submitted_at.is_some() {
                 self.form.note_stranded(gatherer);
+            } else {
+                // One that never finishes shows its speed in no other way, and would keep its turns.
+                for task in unproved {
+                    if let Some(seat) = task.prover {
+                        self.form.note_straggler(seat, task.cost, now.since(task.assigned_at));
+                    }
+                }
             }
             gatherer
         } else {

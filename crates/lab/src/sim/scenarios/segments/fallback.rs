@@ -6,7 +6,7 @@ use kedge_host::Event;
 use kedge_ledger::{NodeId, Seat, testing::account};
 use kedge_proof::Span;
 use kedge_service::{Counter, Request};
-use kedge_wire::{ProofTask, ToShard};
+use kedge_wire::{ProofTask, Pulse, ToShard};
 
 use super::{Check, Mode, Plan, SEGMENTED_WAIT, Steady, WHOLE_WAIT, committee, millis, seconds};
 use crate::sim::{
@@ -75,9 +75,77 @@ fn dear_proofs_are_no_slower_than_whole_ones_and_the_dearest_are_whole() -> Chec
     Ok(())
 }
 
+/// A pulse without its tasks makes them seem to have only just begun. One that declines turns, and is
+/// followed by one that does not, makes the member seem fit.
+#[test]
+fn a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks() -> Check {
+    for mode in [Mode::Whole, Mode::Segmented] {
+        for lies in [&[][..], &[false], &[true, false]] {
+            let mut steady = Steady::idle(mode)?;
+            steady.load(seconds(4))?;
+            let from = steady.followers[0];
+            steady.run.world.machine(from).proof_percent = 100_000;
+            for tenth in 0..300 {
+                for &declines_turns in lies {
+                    let pulse = Pulse { declines_turns, ..Pulse::default() };
+                    let message = ToShard::Pulse(pulse).into();
+                    steady.run.world.tell(steady.leader, Event::Message { from, message });
+                }
+                let longest = steady.load(millis(100))?.longest;
+                assert!(tenth < 120 || longest < WHOLE_WAIT, "{mode:?}, {lies:?}: {longest:?}");
+            }
+            steady.run.world.machine(from).proof_percent = 100;
+            steady.load(seconds(15))?;
+            let stretch = steady.load(seconds(5))?;
+            assert!(!steady.cpu_of(from, &stretch).is_zero(), "{mode:?}, {lies:?}: it sits out");
+            steady.finish()?;
+        }
+    }
+    Ok(())
+}
+
 /// With a small share it ends last in one block and first in the next, and is late twice running.
 #[test]
 fn one_slow_prover_is_not_taken_for_a_shortage_of_cpu() -> Check {
+    for cpu_ms in (1450..2000).step_by(100) {
+        // Any load counts as heavy, so a shortage would make blocks come half as often.
+        let heavy = |plan: &mut Plan| plan.settings.limits.starved_orders = 1;
+        let mut steady = Steady::idle_with(Mode::Segmented, heavy)?;
+        steady.load(seconds(4))?;
+        steady.set_cost(&[steady.followers[1]], cpu_ms);
+        // Pieces of uneven size keep the shares changing.
+        for nth in 0..100 {
+            let payment = steady.run.clients.wallets.pay(account(2), account(4), 1);
+            steady.run.clients.submit(steady.run.world.now + millis(nth * nth * 2), payment);
+        }
+        let stretch = steady.load(seconds(20))?;
+        assert!(
+            stretch.is_all_cut() && stretch.longest < millis(1200),
+            "at {cpu_ms} ms, {stretch:?}"
+        );
+        steady.finish()?;
+    }
+    Ok(())
+}
+
+/// LI24. The bound is that of the test above, which keeps it only if the slow one has a small share.
+#[test]
+#[should_panic(expected = "a slow prover held up a credit")]
+fn credits_wait_under_1200_ms_whatever_share_a_prover_has_when_it_turns_slow() {
+    let longest = |nth: usize, delay_ms| {
+        let mut steady = Steady::new()?;
+        steady.load(millis(delay_ms))?;
+        steady.set_cost(&[steady.followers[nth]], 1950);
+        Check::Ok(steady.load(seconds(5))?.longest)
+    };
+    for (nth, delay_ms) in (0..4).flat_map(|nth| [(nth, 0), (nth, 500), (nth, 1000)]) {
+        let longest = longest(nth, delay_ms).expect("the ledger goes on");
+        assert!(longest < millis(1200), "a slow prover held up a credit for {longest:?}");
+    }
+}
+
+#[test]
+fn blocks_keep_their_pace_and_credits_recover_once_a_prover_is_known_to_be_slow() -> Check {
     for cpu_ms in (1450..2000).step_by(100) {
         // Any load counts as heavy, so a shortage would make blocks come half as often.
         let heavy = |plan: &mut Plan| plan.settings.limits.starved_orders = 1;

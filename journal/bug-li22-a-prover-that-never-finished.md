@@ -1,0 +1,23 @@
+# LI22. A prover that never finished kept its turns
+
+## How it showed
+
+In an independent review, one follower took a thousand times as long over each proof, and was otherwise well. With whole proofs, credits took up to 7.5 s for as long as that lasted.
+With segments, if it also sent pulses that left out its tasks, the wait grew without end: over 30 s after 40 s.
+
+## Cause
+
+The last resort for a block is to take it from its gatherer after about 6 s. That left no mark on anybody's form, which was otherwise judged by finished tasks and by stragglers among segments.
+A pulse that leaves out a task makes the rest seem to have only just begun, so such a member was never a straggler. It stayed among the quickest, and was given the next block too.
+
+## Fix
+
+When a block is taken away unproved, each prover with an unfinished task is marked with the time that it has taken (`Turns::replace_slow`). So it sits out until an audition shows that it has mended.
+
+## Cost
+
+A prover that was held up once for that long may sit out for 10 s or more. The first blocks still wait up to 7.5 s. By reading, a member that falsely says that it has finished can still win turns, and hold up each of them as long.
+
+## Tests
+
+`a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks`.
