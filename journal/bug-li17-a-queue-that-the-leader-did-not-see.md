@@ -22,3 +22,8 @@ None. In that test, credit p99 with segments fell from between 1,288 and 1,389 m
 
 `a_prover_whose_tasks_queue_up_is_given_less_until_it_has_caught_up`. Its longest credit is 1,120 ms at most with 16 sets of dice, and was 1,334 or more with each of ten before the fix.
 The test that first showed it is unchanged.
+
+## Review
+
+An independent review saw the test fail without the fix. It then had a prover deny its tasks, so that they seem to have only just begun. That held up credits without end, with this fix
+and without it: [LI22](bug-li22-a-prover-that-never-finished.md).

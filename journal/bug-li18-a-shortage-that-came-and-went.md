@@ -21,3 +21,7 @@ None.
 ## Tests
 
 That test, unchanged. It fails without this fix at its own seed, and passes with 20 sets of dice.
+
+## Review
+
+An independent review saw the test fail without the fix. By reading, a shortage now seems to last while every task ends within its grace, which can keep heavy blocks at half their pace and backups off.

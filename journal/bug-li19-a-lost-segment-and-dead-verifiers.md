@@ -16,8 +16,13 @@ A proof is also a second attempt if its last segment comes 200 ms after the gath
 
 ## Cost
 
-Such a proof is verified four times, not twice, unless the verifiers have queues. That includes one that waited for a slow prover. Whole proofs are as they were.
+Such a proof is verified four times, not twice, unless the verifiers have queues. That includes one that waited for a slow prover. A whole proof is hurried in this way only if its endorsements come as late.
 
 ## Tests
 
 `a_block_that_lost_a_segment_does_not_wait_for_dead_verifiers_in_turn`. Its longest credit is 1,402 ms, and was 1,783. The test that first showed it is unchanged.
+
+## Review
+
+An independent review saw the test fail without the fix, and counted verifications while a different prover turned 1.5 to 3 times slower every 2 s. The fix added up to 18%, and up to 7% with
+verifiers 6 or 12 times slower. It added none when all provers, or only the verifiers, were slow.

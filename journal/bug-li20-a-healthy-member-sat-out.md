@@ -20,3 +20,8 @@ None.
 ## Tests
 
 `a_member_that_is_healthy_again_proves_a_part_of_the_very_next_block`. The test that first showed it is unchanged, and the same dice now give 943 ms.
+
+## Review
+
+An independent review saw the test fail without the fix. A member that declines and accepts turns by turns is no longer passed over. One that did so, and proved nothing, held up credits without end,
+as it could before by never declining. That is [LI22](bug-li22-a-prover-that-never-finished.md).

@@ -11,7 +11,8 @@ again, which takes up to 0.85 s. The next round cut only the leader's link, so a
 
 ## Fix
 
-After a round with a timeout, the test waits a second, so that the next cut strikes the link that is in use. Its limits are the same, and it plays five seeds, its first among them.
+A round that follows a timeout, and in which a follower has delivered the receipt, is not counted among the six losses. Wherever the old test passed, this one plays the same run.
+Its limits are the same, and it plays five seeds, its first among them.
 
 ## Cost
 
@@ -19,4 +20,8 @@ None.
 
 ## Tests
 
-The same test. It passes with 21 sets of dice, each of five seeds.
+The same test. It passes with 12 sets of dice, each of five seeds, and fails if the destination ignores a gap in a standing pull's answers.
+
+## Review
+
+The first replacement waited a second after each timeout, and so never lost an answer just after one. An independent review took the wait out, and wrote the fix above.

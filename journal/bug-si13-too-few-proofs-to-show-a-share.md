@@ -11,7 +11,7 @@ The fault was the test's. Every prover had stopped passing that verifier over ab
 
 ## Fix
 
-The test measures from 30 s after the mending, not 60, and for 70 s, not 10. The bound is the same. So it now fails if the verifier is passed over for some 45 s, where it used to allow 62.
+The test is as it was. A second one measures from 30 s after the mending, not 60, and for 70 s, not 10, with the same bound. So it fails if the verifier is passed over for some 45 s, where the first allows 62.
 
 ## Cost
 
@@ -19,4 +19,9 @@ None.
 
 ## Tests
 
-The same test. With 12 sets of dice in both modes, the share was 19.4 to 22.1%.
+`a_verifier_that_has_mended_has_its_share_again_within_a_minute`. With 12 sets of dice in both modes, the share was 19.4 to 22.1%.
+
+## Review
+
+The second test first replaced the old one, but its long average would miss a short relapse. An independent review restored the old one, which passed with 12 sets of dice and can still fail by chance.
+Both fail if a laggard is passed over for 200 s more.

@@ -11,8 +11,7 @@ decides whether it takes turns. The test's own dice had it sit out, and the boun
 
 ## Fix
 
-The test plays both. With that follower a little slow, so that it always sits out, the bound is 1,780 as before. With all equally quick it is 1,796, which leaves the same 12 ms above what its turns give.
-The other three cases are unchanged.
+The test is as it was. A second one keeps the same 1,780 ms with that follower a little slow, so that it always sits out.
 
 ## Cost
 
@@ -20,4 +19,8 @@ None.
 
 ## Tests
 
-The same test. With six sets of dice, the first figure was 1,750 to 1,773 ms, and the second 1,758 to 1,784.
+`a_distant_prover_that_is_a_little_slow_adds_nothing_to_a_credit`. With six sets of dice, its figure was 1,750 to 1,773 ms.
+
+## Review
+
+The bound was first raised to 1,796 ms. An independent review restored 1,780, which holds at the test's own seed and fails with 5 of 11 other sets of dice. That miss is [LI25](bug-li25-a-far-provers-turns.md).

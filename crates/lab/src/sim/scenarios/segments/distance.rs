@@ -10,7 +10,12 @@ use crate::sim::scenarios::traffic::{PROOF_PERCENT, committees};
 /// The p99 of half a minute's credits, when these seats lead the source, the destination and the main shard.
 /// The source's farthest seat takes `far_percent` of a proof's cost.
 fn credit_p99(mode: Mode, leaders: [usize; 3], far_percent: u32) -> Check<Duration> {
-    let mut steady = Steady::idle(mode)?;
+    let p99 = p99_of(Steady::idle(mode)?, leaders, far_percent)?;
+    println!("{mode:?}, {leaders:?}: {p99:?}");
+    Ok(p99)
+}
+
+fn p99_of(mut steady: Steady, leaders: [usize; 3], far_percent: u32) -> Check<Duration> {
     for (committee, seat) in committees().into_iter().zip(leaders) {
         steady.run.call(committee.members()[seat], Request::TakeLead)?;
     }
@@ -29,7 +34,6 @@ fn credit_p99(mode: Mode, leaders: [usize; 3], far_percent: u32) -> Check<Durati
     for (committee, seat) in committees().into_iter().zip(leaders) {
         assert_eq!(steady.run.leader(committee)?, committee.members()[seat]);
     }
-    println!("{mode:?}, {leaders:?}: {p99:?}");
     Ok(p99)
 }
 
@@ -37,15 +41,30 @@ fn credit_p99(mode: Mode, leaders: [usize; 3], far_percent: u32) -> Check<Durati
 /// trips follow one another, of 30 ms or more. So these bounds only keep the miss from growing.
 #[test]
 fn a_credit_between_distant_zones_waits_for_six_round_trips() -> Check {
-    // With all leaders in one zone, chance decides whether the farthest seat is late enough to sit out.
-    // Its turns add about 16 ms, so the figure without them is taken with that seat a little slow.
-    for leaders in [[0; 3], [2; 3]] {
-        assert!(credit_p99(Mode::Whole, leaders, PROOF_PERCENT + 10)? <= millis(1780));
-    }
-    let cases = [([0; 3], 1796), ([2; 3], 1796), ([0, 2, 4], 1860), ([4, 0, 2], 1860)];
+    let cases = [([0; 3], 1780), ([2; 3], 1780), ([0, 2, 4], 1860), ([4, 0, 2], 1860)];
     for (leaders, bound_ms) in cases {
         assert!(credit_p99(Mode::Whole, leaders, PROOF_PERCENT)? <= millis(bound_ms));
     }
     assert!(credit_p99(Mode::Segmented, [0, 2, 4], PROOF_PERCENT)? <= millis(1300));
     Ok(())
+}
+
+#[test]
+fn a_distant_prover_that_is_a_little_slow_adds_nothing_to_a_credit() -> Check {
+    for leaders in [[0; 3], [2; 3]] {
+        assert!(credit_p99(Mode::Whole, leaders, PROOF_PERCENT + 10)? <= millis(1780));
+    }
+    Ok(())
+}
+
+/// LI25. The farthest seat is about as late as it takes to sit out, so with some seeds it takes its turns.
+#[test]
+#[should_panic(expected = "the farthest prover held up credits")]
+fn credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns() {
+    for (seed, leaders) in (1..=20).flat_map(|seed| [(seed, [0; 3]), (seed, [2; 3])]) {
+        let p99 = Steady::idle_with(Mode::Whole, |plan| plan.setup.seed = seed)
+            .and_then(|steady| p99_of(steady, leaders, PROOF_PERCENT))
+            .expect("the ledger goes on");
+        assert!(p99 <= millis(1780), "the farthest prover held up credits: {p99:?}");
+    }
 }
