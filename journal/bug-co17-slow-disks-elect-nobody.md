@@ -28,3 +28,6 @@ Slow disks also [raise an alarm](bug-co11-healthy-while-nothing-commits.md).
 ## Review
 
 An independent review read the first part of the fix, and found nothing.
+
+A second review read the timing of syncs. One slow sync cannot delay a failover: the wait goes by the shorter of two, a hang is timed once however many votes meet it, and the times are
+forgotten when a leader is heard and when one steps down.

@@ -34,7 +34,7 @@ so a bounded store would lose it to the next. Nor can any command put a tail to 
 - 16 bytes in each record of the log, at most 4 KiB in each notice that a checkpoint is needed, and a small file that is synced with the first checkpoint of a term.
 - More members refuse a committee that has gone on without their entries. Each raises an alarm, and takes no part until it is given an empty disk.
 - A leader's word on what has committed now outlasts a restart, and its word on the lineage is taken as it is for the log. So a leader that lies about either can leave a member
-  refusing honest leaders, with that alarm, until it is given an empty disk.
+  refusing honest leaders, with that alarm, until it is given an empty disk ([CO43](bug-co43-a-false-commit-outlasts-the-liar.md)).
 
 ## Tests
 
@@ -47,7 +47,11 @@ so a bounded store would lose it to the next. Nor can any command put a tail to 
 
 ## Review
 
-These reviews came before the two fixes above.
+An independent review read the two fixes above for a way to make honest members refuse, within the limit, and found none. A recorded position counts only if the log holds it, so a torn write
+shows less and nothing false. Each position in a lineage is a fact by itself, so a file that is old, cut, missing, or ahead of its checkpoint also only shows less. A file that cannot be read
+stops that member's start, as other notes do. The review found that a foreign file was believed ([CO44](bug-co44-a-foreign-lineage.md)), and played the two lies of CO43.
+
+The next two reviews came before those fixes.
 
 An independent review read the argument, and **it stands only for the newest entries.** The review saw a restarted member give up twenty payments that it had long known to
 have committed, and added the use of the note. It named two fixes to try: a commit index in each write to the log, which needs no further sync and would cover the main shard,

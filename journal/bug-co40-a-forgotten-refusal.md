@@ -21,3 +21,8 @@ That of CO22.
 ## Tests
 
 `false_entries_from_a_follower_do_not_make_a_member_take_a_checkpoint_that_it_must_refuse`
+
+## Review
+
+An independent review read this. The test only repeats a true append, so its checksums hold. A member that has refused a leader's entries now takes that leader's checkpoint if the lineage
+has a gap just there, or if a liar shows an empty one. Both are past the limit, and among the limits of a lineage in CO22.

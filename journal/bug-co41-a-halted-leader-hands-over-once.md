@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_leader_that_alone_is_halted_hands_over_again_when_the_first_try_is_lost`
+
+## Review
+
+An independent review read this, and found nothing.

@@ -28,3 +28,8 @@ None. If one of those three never catches up, its alarm says why. Stop it, and t
 ## Tests
 
 `a_committee_whose_new_leader_waits_for_a_slow_follower_is_not_said_to_need_a_disk` is a scripted story, and takes the place of the expected failure that played the seed.
+
+## Review
+
+An independent review read the rules and the story, and did not replay the old seed. It agrees that the wait was not needed for safety. A silent member ignores Raft, so one that follows a leader
+has a floor. That floor covers all that its boot could have forgotten, and a second roll call serves only to find a lower one if it cannot be reached.
