@@ -1,7 +1,5 @@
 # CO42. Past the limit, one term can be used twice
 
-**This bug is open.**
-
 ## How it showed
 
 Three disks went back to before an election, started alone, and elected a leader in the same term again. A member with a true copy returned. It found the same
@@ -11,11 +9,28 @@ terms at the same places as in its own log, so it raised no alarm, and added the
 
 Raft names an entry by its term and index, which is sound only while a term has one leader. With three damaged seats it may have two, one in each history.
 
+## Fix
+
+A member that has heard three seats call the roll, with no leader in between, skips a random number of terms in its next campaign, up to 65,536 ([rule 14](../docs/rejoining.md#the-rules)).
+It skips once it has won the pre-vote, so it disturbs no working leader. To Raft that is a run of campaigns that came to nothing. The two histories then differ in their terms, which rule 12 sees.
+
 ## What was tried
 
-The lineage of CO22 compares terms, so it does not help. Nothing else was built. Two fixes are left to try: a term's first entry could name its leader's boot, which appends
-and lineages would then carry; or the first campaign after a roll call could skip a random number of terms. A roll call itself must not raise the term, since it can end beside a working leader.
+**This bug is open** in what that leaves:
+
+- The draw can hit a forgotten term. The chance is about one in 65,536 for each election that was forgotten.
+- A member does not store that it has terms to skip. So it skips none if the old disks first follow a leader that was paused meanwhile, and it restarts again before it succeeds that leader.
+  Nor does a candidate that missed their roll calls.
+
+Skipping at every election would end the second, but the term would then no longer count changes of leader. A term's first entry could name its leader's boot, which would end both.
+Every append, lineage, checkpoint and sealed position would have to carry that name, and it was not built.
+
+## Cost
+
+`kedge status` and `kedge_term` show a jump after three members of a committee have restarted together. If two candidates skip at once, the later term can depose the winner, which costs one more election.
 
 ## Tests
 
-`a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries` is expected to fail.
+- `a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries`. As an expected failure it also asserted that the term had been used twice, and that line is gone.
+- `old_disks_that_follow_a_paused_leader_skip_terms_when_they_replace_it`, `only_the_first_election_after_three_restarts_skips_terms`
+- Expected to fail: `old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart`

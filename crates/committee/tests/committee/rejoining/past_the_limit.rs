@@ -281,9 +281,8 @@ fn a_restarted_member_keeps_its_newest_committed_entry_from_a_leader_that_lacks_
     assert!(cluster.copy_disk(2).holds(entry), "the last true copy was overwritten");
 }
 
-/// Old disks have forgotten an election too, and hold it again. A position then names two entries.
+/// Old disks have forgotten an election too. If they held it again, a position would name two entries.
 #[test]
-#[should_panic(expected = "it follows another history")]
 fn a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries() {
     let (mut cluster, last) = with_three_old_disks(|cluster| {
         [1, 0, 1].into_iter().for_each(|at| cluster.elect(at, ALL, any));
@@ -291,9 +290,80 @@ fn a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries() {
         cluster.checkpoint(4);
         cluster.record.leaders.clear();
     });
-    assert_eq!(cluster.status(0).term, last.term);
     (0..last.index.0).for_each(|_| cluster.settle());
     cluster.restart(4);
     cluster.wait(ALL, ms(3000), any);
     assert_eq!(cluster.status(4).last, last, "it follows another history");
+}
+
+/// Seat 0 leads, and is paused. The others elect seat 1, and then seats 1 to 3 go back and follow
+/// seat 0 again. After `then`, seat 1 is elected once more, and seat 4 returns with its true disk.
+fn assert_no_term_is_used_twice_after_a_paused_leader(then: fn(&mut Cluster)) {
+    const AWAKE: &[usize] = &[1, 2, 3, 4];
+    let mut cluster = Cluster::led_by_0(0);
+    let old = [1, 2, 3].map(|at| (at, cluster.copy_disk(at)));
+    let committed = cluster.record.committed.len();
+    cluster.elect(1, AWAKE, any);
+    cluster.propose(1).expect("seat 1 leads");
+    cluster.deliver(among(AWAKE));
+    let last = cluster.status(4).last;
+
+    AWAKE.iter().for_each(|&at| cluster.crash(at));
+    cluster.wire.clear();
+    cluster.record.committed.truncate(committed);
+    cluster.record.leaders.clear();
+    // Seat 4 answers the roll call with an empty disk, and its own is found later.
+    let true_disk = std::mem::take(&mut cluster.machines[4].disk);
+    old.into_iter().for_each(|(at, disk)| cluster.machines[at].disk = disk);
+    AWAKE.iter().for_each(|&at| cluster.restart(at));
+    cluster.deliver(any);
+    cluster.advance(0, ms(100));
+    cluster.deliver(any);
+    assert_eq!(cluster.member(1).leader(), Some(Seat::ALL[0]));
+    then(&mut cluster);
+    cluster.elect(1, ALL, any);
+    assert_eq!(cluster.leader(), Some(1));
+    assert_ne!(cluster.status(1).term, last.term, "one term has had two leaders");
+
+    cluster.restart_with(4, true_disk);
+    cluster.wait(ALL, ms(3000), any);
+    assert_eq!(cluster.status(4).last, last);
+    assert!(cluster.status(4).is_contradicted);
+}
+
+#[test]
+fn old_disks_that_follow_a_paused_leader_skip_terms_when_they_replace_it() {
+    assert_no_term_is_used_twice_after_a_paused_leader(|_| {});
+}
+
+/// A member does not store that it has terms to skip.
+#[test]
+#[should_panic(expected = "one term has had two leaders")]
+fn old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart() {
+    assert_no_term_is_used_twice_after_a_paused_leader(|cluster| {
+        cluster.restart(1);
+        cluster.settle();
+    });
+}
+
+#[test]
+fn only_the_first_election_after_three_restarts_skips_terms() {
+    let mut cluster = Cluster::led_by_0(0);
+    let elect_another = |cluster: &mut Cluster| {
+        let (leader, term) = (cluster.leader().expect("one leads"), cluster.status(0).term);
+        cluster.elect((leader + 1) % ALL.len(), ALL, any);
+        cluster.settle();
+        cluster.status(0).term.0 - term.0
+    };
+    assert_eq!((cluster.status(0).term.0, elect_another(&mut cluster)), (1, 1));
+    for at in [0, 2, 3, 4] {
+        cluster.restart(at);
+        cluster.settle();
+    }
+    assert_eq!(elect_another(&mut cluster), 1);
+
+    ALL.iter().for_each(|&at| cluster.restart(at));
+    cluster.settle();
+    assert!(cluster.status(0).term.0 > 4);
+    (0..5).for_each(|_| assert_eq!(elect_another(&mut cluster), 1));
 }
