@@ -31,3 +31,9 @@ A connection may hold about 20 KiB of copies, and 80 KiB of headers that have no
 
 The first three failed before the fix. After it, Go 1.19, grpcio, curl, Prometheus, Chromium and Node.js were all served. So were frames that came a byte at a time,
 with padding, with priorities, and with their headers cut at every byte. No node panicked at 2,000 connections of random frames, and a flood of resets had its connection closed.
+
+## Review
+
+An independent review read the parser against RFC 7541 and RFC 9113, and against the library's decoder. A separate model of a client's table, with exact sizes, changes of size and the longest
+Huffman codes, agreed with it on 900,000 random blocks. Six million blocks of noise caused no panic. A client that recalls an entry which it has itself dropped may be given that entry, and not an error.
+Spelling headers out let a few bytes cost a great deal, which is [SE36](bug-se36-bursts-of-long-headers.md).

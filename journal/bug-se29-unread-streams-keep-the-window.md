@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `streams_that_are_left_unread_give_their_connections_window_back`, which failed before the fix.
+
+## Review
+
+An independent review read the fix against the library's accounts. The library opens no more than a stream has in use, so nothing is given back twice, whichever of the queue and the stream is dropped first.

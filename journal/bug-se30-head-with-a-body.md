@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `no_answer_to_head_has_a_body_over_http_2`, which failed before the fix.
+
+## Review
+
+An independent review read the fix, and found nothing wrong.

@@ -16,7 +16,10 @@ use std::{
 };
 
 use axum::body::Bytes;
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    task::coop,
+};
 
 use self::table::{EMPTY_THE_TABLE, MAX_BLOCK_BYTES, Table};
 
@@ -25,6 +28,8 @@ const HEAD_BYTES: usize = 9;
 /// The longest payload that the library takes in one frame.
 const PAYLOAD_BYTES: usize = 16_384;
 const PRIORITY_BYTES: usize = 5;
+/// Giving on this much of spelled headers counts against the task's turn as one read of a socket does.
+const STEP_BYTES: usize = 1024;
 
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
@@ -94,7 +99,11 @@ impl<R: AsyncRead + Unpin> AsyncRead for Forgetful<R> {
             }
             self.handle_frame()?;
         }
-        let count = self.output.len().min(buffer.remaining());
+        // One read can recall megabytes, and the library decodes all that it is given without a rest.
+        if self.output.len() > STEP_BYTES {
+            ready!(coop::poll_proceed(context)).made_progress();
+        }
+        let count = self.output.len().min(buffer.remaining()).min(STEP_BYTES);
         buffer.put_slice(&self.output.split_to(count));
         Poll::Ready(Ok(()))
     }

@@ -18,6 +18,7 @@ use axum::{
     http::{HeaderMap, Method, Request, header::DATE},
     response::Response,
 };
+use futures_util::FutureExt;
 use h2::{
     Ping, PingPong, Reason, RecvStream, SendStream,
     server::{Builder, SendResponse},
@@ -28,6 +29,8 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncRead, AsyncWrite},
+    sync::Semaphore,
+    task::coop::unconstrained,
     time::{sleep, timeout},
 };
 use tonic::{Status, TimeoutExpired};
@@ -41,6 +44,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(20);
 /// How far a caller may send ahead, on one call and on its whole connection.
 const WINDOW_BYTES: u32 = 1 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// The most calls of one connection that wait for their first turn, before which no limit sees them.
+const UNBEGUN_CALLS: usize = 8;
 
 /// Serves until the connection ends. An error is the client's own, and concerns nobody else.
 pub(crate) async fn serve(
@@ -60,6 +65,7 @@ pub(crate) async fn serve(
         .handshake(io::join(Forgetful::new(reader), writer));
     let mut connection = handshake.await?;
     let pings = connection.ping_pong().expect("it is taken only once");
+    let unbegun = Arc::new(Semaphore::new(UNBEGUN_CALLS));
     let accept = async {
         while let Some((request, reply)) = connection.accept().await.transpose()? {
             let (mut head, frames) = request.into_parts();
@@ -67,7 +73,7 @@ pub(crate) async fn serve(
             head.extensions.insert(place.clone());
             head.extensions.insert(frames.clone());
             let request = Request::from_parts(head, Body::new(frames));
-            tokio::spawn(answer(routes.clone(), request, reply));
+            begin(answer(routes.clone(), request, reply), &unbegun);
         }
         Ok(())
     };
@@ -75,6 +81,19 @@ pub(crate) async fn serve(
         biased;
         ended = accept => ended,
         () = until_silent(pings) => Ok(()),
+    }
+}
+
+/// Calls can be read much faster than they are served, and a few bytes can stand for kilobytes of
+/// headers. So once some wait, the next has its first turn here, which is all that a refusal needs.
+fn begin(call: impl Future<Output: Send> + Send + 'static, unbegun: &Arc<Semaphore>) {
+    let mut call = Box::pin(call);
+    let permit = unbegun.clone().try_acquire_owned().ok();
+    if permit.is_some() || unconstrained(&mut call).now_or_never().is_none() {
+        tokio::spawn(async move {
+            drop(permit);
+            call.await;
+        });
     }
 }
 

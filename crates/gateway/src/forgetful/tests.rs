@@ -1,4 +1,5 @@
 use axum::http::Request;
+use futures_util::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, join, split};
 
 use super::*;
@@ -69,6 +70,19 @@ async fn headers_that_are_malformed_or_endless_end_the_connection() {
     ] {
         assert_eq!(pass(&frames, 1000).await.unwrap_err().kind(), InvalidData);
     }
+}
+
+/// A slice is always ready, as is all that one read of a socket has brought.
+#[tokio::test]
+async fn recalling_long_headers_leaves_other_tasks_their_turns() {
+    let long = [&b"\x44\x7f\x81\x07"[..], &[b'/'; 1024]].concat();
+    let recalls = headers(&[&RECALL.repeat(60)]).repeat(100);
+    let (sent, mut read) = ([vec![7; PREFACE_BYTES], headers(&[&long]), recalls].concat(), vec![]);
+    let mut reader = Forgetful::new(&sent[..]);
+    reader.read_to_end(&mut read).now_or_never();
+    assert!(read.len() < 1 << 20, "{} bytes were given on in one turn", read.len());
+    reader.read_to_end(&mut read).await.unwrap();
+    assert!(read.len() > 100 * 60 * long.len());
 }
 
 /// This client is never told to do without a table. Some of its headers outgrow that, or a frame.
