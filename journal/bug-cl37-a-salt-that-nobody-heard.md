@@ -21,3 +21,8 @@ The command cannot know of a line that was written and never read, so a script m
 ## Tests
 
 `a_command_that_can_no_longer_name_its_nonce_does_not_take_another`
+
+## Review
+
+A second review read the fix, and ran nothing. No path takes another nonce before the retraction is written, and a loss that cannot be retracted is exit 4, never 9.
+It also read the changes to the hostile simulator, its oracle and the users of `review/promises`, and found that they accept no answer which they refused before.

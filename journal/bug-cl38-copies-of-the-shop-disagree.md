@@ -24,3 +24,8 @@ A copy can still charge an order before the shop has been run again and has call
 - `test_an_order_that_was_called_cancelled_is_not_charged_by_a_copy`
 - `test_an_order_that_a_copy_has_charged_is_not_called_cancelled`
 - `test_an_order_that_a_copy_has_charged_since_its_decline_is_not_called_unpaid`
+
+## Review
+
+A second review read the fix, and found no way to pay twice. It went through two copies that race for the mark, a mark that is declined or cancelled, and a charge that is returned.
+A copy that finds the mark says that the order has been billed differently, which is obscure but charges nothing.

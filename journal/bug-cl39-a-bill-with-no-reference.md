@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `test_a_bill_with_no_reference_is_not_taken_for_an_earlier_payment_with_none`
+
+## Review
+
+A second review read the fix, and found no fault. The fix had left `test_retention.py` asking about a bill that was never paid. The pruned payment now has the reference, so the test again asks about one that was.

@@ -13,7 +13,8 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
         bank = Bank(ledger)
         with bank.client as client:
             payer, other = bank.open(0, funds=100), bank.open(0, funds=100)
-            old = kedge.Transfer(payer=payer, nonce=0, payee=other, amount=7)
+            rent = kedge.reference("rent")
+            old = kedge.Transfer(payer=payer, nonce=0, payee=other, amount=7, reference=rent)
             [first] = client.submit(client.sign(bank.key, old), "final")
 
             def is_pruned_everywhere():
@@ -26,7 +27,7 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
             with pytest.raises(kedge.NotKept):
                 client.submit(client.sign(bank.key, old))
             with pytest.raises(kedge.NotKept):
-                client.transfer_for(old.model_copy(update={"reference": kedge.reference("rent")}))
+                client.transfer_for(old)
             assert bank.balances(payer) == [93]
             assert client.cancel(bank.key, payer, 0).state == "not_kept"
             with pytest.raises(kedge.ReadFailed, match="not_kept"):
