@@ -16,7 +16,7 @@ use std::{
     fmt::Display,
     fs,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -231,11 +231,17 @@ async fn bring_up(ledger: &Ledger, client: &Client) -> Result<()> {
         wait::until(client, &nodes, Readiness::FillingHistory, patience).await
     };
     start(&ledger.genesis.registry).await?;
+    let mut reported = Instant::now();
     // The main shard waits for a shard that an interrupted `dev-grow` admitted and did not start.
-    while wait(&ledger.genesis.registry, GLANCE).await.is_err() {
+    while let Err(obstacle) = wait(&ledger.genesis.registry, GLANCE).await {
         bootstrap::ensure_none_wiped(ledger, &client.status().await).context(
             "cannot resume; for a new ledger, delete its whole folder or choose another --dir",
         )?;
+        // A glance is too short to say so itself.
+        if reported.elapsed() >= wait::REPORT_INTERVAL {
+            output::remark!("Still waiting: {obstacle}");
+            reported = Instant::now();
+        }
         start(&client.known_roster()).await?;
     }
     let roster = client.with_timeout(ROSTER_TIMEOUT).roster().await?.roster.clone();
