@@ -34,3 +34,12 @@ Every append, lineage, checkpoint and sealed position would have to carry that n
 - `a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries`. As an expected failure it also asserted that the term had been used twice, and that line is gone.
 - `old_disks_that_follow_a_paused_leader_skip_terms_when_they_replace_it`, `only_the_first_election_after_three_restarts_skips_terms`
 - Expected to fail: `old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart`
+
+## Review
+
+An independent review read the skip, and found no fault in it. The term is changed before any message or write is taken from Raft, so the requests wait for the
+ballot of the new term, and a vote that comes before that is synced is dropped. Only the candidate's own vote has been counted by then. A hand-over takes the same path.
+Two candidates that skip at once cost the one election that is named above.
+
+The lab counts elections as a difference of terms. No scenario that limits them restarts three members together, and the alert counts changes of the term.
+But every drill printed that difference as "changes of leader", which was false after a committee's restart. The note now says that it is the rise in terms.

@@ -21,3 +21,9 @@ A follower that lags, and cannot ask the other committees itself, stays in doubt
 ## Tests
 
 `a_leaders_check_settles_nothing_for_followers_that_lack_its_entries` fails without the fix.
+
+## Review
+
+An independent review read the fix for a wait without end, and found none. The mark is capped at the leader's last entry, so any follower that catches up passes it.
+An excused follower is sent no entries, so it waits until it is active again, or asks for itself. A follower's word already counted only with its leader.
+The review also read the change to the simulator's siege, which excuses fewer waits than before and none that is new.

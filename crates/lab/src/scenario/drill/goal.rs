@@ -96,7 +96,7 @@ impl Goal {
 }
 
 impl Measured<'_> {
-    /// Notes the waits of every second of the run, judged or not, and all its elections.
+    /// Notes the waits of every second of the run, judged or not, and all its new leaders.
     pub(super) fn describe(&self, report: &mut Report) {
         let (payments, Range { start, end }) = (self.run.payments(), self.judged.clone());
         let mut edges = vec![0.0, WARM_UP - IN_FLIGHT, start, end];
@@ -114,7 +114,7 @@ impl Measured<'_> {
             (self.run.samples.elections(), self.run.samples.elections_since(WARM_UP));
         let early = all.saturating_sub(later);
         report.note(format!(
-            "changes of leader: {early} in the warm-up, {later} from {WARM_UP} s on"
+            "terms rose by {early} in the warm-up, and by {later} from {WARM_UP} s on"
         ));
         let leaders = self.run.samples.new_leaders();
         let leaders = leaders.iter().map(|(at_s, node)| format!("{node} by {at_s:.1} s"));

@@ -12,7 +12,11 @@ use crate::sim::{
 
 impl Run {
     fn amendment(&mut self) -> Request {
-        let node = committee(0).members()[0];
+        self.amendment_of(0)
+    }
+
+    fn amendment_of(&mut self, seat: usize) -> Request {
+        let node = committee(0).members()[seat];
         let clause = Clause::Relocation(node, location(node, 1000));
         let signed = self.world.fixture.amendment(&self.world.roster, clause);
         self.world.oracle.signed(signed.body.clone());
@@ -68,4 +72,35 @@ fn an_amendment_that_never_committed_does_not_pass_for_the_one_that_is_final() -
     run.world.network.heal();
     run.start_each(&followers)?;
     run.assert_halts_without_signing()
+}
+
+/// Four members of the shard have the evidence, and the old disks can reach only the fifth.
+#[test]
+#[should_panic(expected = "a second block is signed at that height")]
+fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed() {
+    let story = || -> Check {
+        let mut run = Run::started(Plan::quiet(1))?;
+        run.run_for(seconds(20))?;
+        let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+        let (_, [hermit, ..]) = run.leader_and_followers(committee(0))?;
+        let others = Vec::from_iter(run.world.roster.nodes().filter(|it| *it != hermit));
+        let informed = Vec::from_iter(others.iter().copied().filter(|it| !members.contains(it)));
+        run.world.network.separate(&[hermit], &others, Time::MAX);
+        let (amendment, rival) = (run.amendment_of(0), run.amendment_of(1));
+        let leader = run.leader(Committee::Main)?;
+        run.insist(leader, amendment)?;
+        run.run_for(seconds(20))?;
+
+        run.cut_power(&members)?;
+        run.put_back(&members, &old);
+        run.world.network.heal();
+        run.world.network.separate(&informed, &members, Time::MAX);
+        run.world.network.separate(&informed, &[hermit], run.world.now + seconds(1));
+        run.start_each(&members)?;
+        if let Ok(leader) = run.leader(Committee::Main) {
+            run.world.ask(leader, rival);
+        }
+        run.assert_halts_without_signing()
+    };
+    story().unwrap();
 }
