@@ -98,6 +98,8 @@ def torment(flags, faults):
     if not flags.quick:
         with ThreadPoolExecutor(2) as threads:
             list(threads.map(lambda shard: provers.torment(faults, shard, 2), range(2)))
+        # This looks at every node, so it waits until neither shard's are being killed.
+        faults.heal()
     if not (flags.quick or flags.pruned):
         runbook.three_are_left(faults, "main")
         for committee in (random.randrange(2), "main"):

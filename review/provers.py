@@ -68,7 +68,6 @@ def torment(faults, shard, rounds):
                 faults.ledger.insist("proof-cost", COST_MS, "--shard", shard)
                 interrupt(faults, shard, is_gatherer, is_killed)
     faults.ledger.insist("proof-cost", SETTINGS["proof"]["cpu_ms"], "--shard", shard)
-    faults.heal()
 
 
 def lose_zones(faults, rounds):
