@@ -21,3 +21,7 @@ Its first block may be sealed up to an interval early.
 ## Tests
 
 `a_leader_that_has_just_replayed_its_log_seals_on_time`, which saw a gap of 781 ms without the fix. The test that first showed it is unchanged, and passes with 12 sets of dice.
+
+## Review
+
+An independent review read the fix and found nothing. It moves only a leader's first seal, to the time that it has when no block is unanchored.

@@ -21,3 +21,10 @@ A prover that was held up once for that long may sit out for 10 s or more. The f
 ## Tests
 
 `a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks`.
+
+## Review
+
+An independent review saw the test fail with the fix reverted. Not all can sit out, since form only ranks the provers and the best of them is chosen.
+It slowed two, four and all five members thirtyfold for 15 s, with whole proofs and with segments. A minute after all had mended, each follower had its even share.
+But one that mends while a colleague stays slow can sit out for as long as that lasts. That has an older cause, and is [LI26](bug-li26-an-audition-that-was-forgotten.md).
+In one of the runs with whole proofs, in which two followers stayed eight times slower, a credit still took 7.6 s over a minute on. That was not traced.

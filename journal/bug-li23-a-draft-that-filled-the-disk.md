@@ -21,3 +21,9 @@ On a file system that compresses, one may be put off that would have fitted. One
 ## Tests
 
 `a_checkpoint_that_cannot_fit_does_not_fill_the_disk_and_is_written_once_it_can`. The test that first showed it is unchanged, and passes with 24 sets of dice.
+
+## Review
+
+An independent review read the fix. A checkpoint frees nothing until it is whole, so one that does not fit never let the log be cut before either, and it is measured again every half second.
+The exception is a disk that takes more than it reports as available: one that compresses, or one with blocks kept for root, if the member runs as root.
+There a checkpoint that would have fitted is put off, and the log is not cut, until the operator makes room. That was not run.

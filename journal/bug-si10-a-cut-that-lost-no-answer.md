@@ -25,3 +25,6 @@ The same test. It passes with 12 sets of dice, each of five seeds, and fails if 
 ## Review
 
 The first replacement waited a second after each timeout, and so never lost an answer just after one. An independent review took the wait out, and wrote the fix above.
+
+A second review compared it with the original, line by line. Seed 0, the six losses, the 30 ms cut and every limit stand. The only round that it passes over is one at which the original would have failed,
+and in which nothing was lost. Two such rounds cannot follow each other, and the source must not be blamed in one.

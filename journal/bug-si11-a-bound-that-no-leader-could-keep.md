@@ -28,3 +28,5 @@ None.
 
 The second test first replaced the old one, and is looser for two blocks. An independent review restored the old one, which passes at its own seed and fails with 5 of 11 other sets of dice.
 That miss is [LI24](bug-li24-a-prover-that-has-just-turned-slow.md).
+
+A second review found the restored test the same as the original, word for word.

@@ -24,3 +24,5 @@ None.
 ## Review
 
 The second test first replaced the old one. An independent review found that its pause hid a real fault, restored the old one, and mended the system.
+
+A second review found the restored test the same as the original, word for word.

@@ -25,3 +25,5 @@ None.
 
 The second test first replaced the old one, but its long average would miss a short relapse. An independent review restored the old one, which passed with 12 sets of dice and can still fail by chance.
 Both fail if a laggard is passed over for 200 s more.
+
+A second review found the restored test the same as the original, word for word.

@@ -28,3 +28,9 @@ True records among those 64 are discarded too. That takes a false one beside the
 
 - `false_pointers_in_the_first_record_of_a_refill_spoil_none_of_those_that_follow`
 - `a_main_member_that_restarts_during_a_refill_still_gets_rid_of_a_false_start`
+
+## Review
+
+An independent review read the fix, and found no way to discard a record without a liar. True records make their cut from the last 64 alone, and if one of those is missing or unreadable, nothing is discarded.
+Only a member that is fetching the very next record discards, so no client can cause it. For several to discard at once, each needs a hole and a false record of its own.
+Nothing checks first that a colleague has the true ones among the 64. If the other honest members have lost or discarded them too, only the liar has them.

@@ -21,3 +21,8 @@ A follower whose log stays over ten seconds behind does not answer that question
 ## Tests
 
 `a_false_index_to_read_at_does_not_keep_the_main_shard_from_starting`
+
+## Review
+
+An independent review read the fix and found nothing. A read is given up only if the log is not committed that far, so a member that is slow to apply it keeps its read.
+A follower's own check does not need the read to end: an anchor stops being outstanding once its block is applied. Until then it stays outstanding, also between two reads, so giving up lets no old disk pass.

@@ -104,6 +104,30 @@ fn a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks() -> 
     Ok(())
 }
 
+/// LI26. Their auditions fall in successive blocks, and the leader remembers only the later.
+#[test]
+#[should_panic(expected = "a prover that has mended still sits out")]
+fn a_prover_that_has_mended_takes_turns_again_though_a_colleague_stays_slow() {
+    let cpu_once_mended = |nth: usize| {
+        let mut steady = Steady::idle(Mode::Whole)?;
+        steady.load(seconds(4))?;
+        let [one, other, ..] = steady.followers;
+        for node in [one, other] {
+            steady.run.world.machine(node).proof_percent = 3000;
+        }
+        steady.load(seconds(15))?;
+        let mended = steady.followers[nth];
+        steady.run.world.machine(mended).proof_percent = 100;
+        steady.load(seconds(40))?;
+        let stretch = steady.load(seconds(10))?;
+        Check::Ok(steady.cpu_of(mended, &stretch))
+    };
+    for nth in 0..2 {
+        let cpu = cpu_once_mended(nth).expect("the ledger goes on");
+        assert!(cpu > millis(200), "a prover that has mended still sits out: {cpu:?} a block");
+    }
+}
+
 /// With a small share it ends last in one block and first in the next, and is late twice running.
 #[test]
 fn one_slow_prover_is_not_taken_for_a_shortage_of_cpu() -> Check {
