@@ -12,13 +12,14 @@ A member waited only `disk.rollback_wait_ms` for the other committees to name th
 ## Fix
 
 The wait has no limit, and the setting is gone. A member serves once all that it asks have answered, or once its leader or a follower in
-step with it serves. So only a committee that has restarted as a whole waits. Its status names what it waits for, and `kedge last-resort
+step with it serves. So only a committee that had restarted as a whole waited. Since [CO27](bug-co27-old-disks-beside-a-member-that-stayed-up.md), three members that restart together are enough.
+Its status names what it waits for, and `kedge last-resort
 serve` ends the wait on the operator's word.
 
 ## Cost
 
-P12 has a new exception. If all five main members restart while a shard is down, nothing becomes final until that shard is back. A shard
-that restarts as a whole likewise waits for the main shard. [No rule has both](../docs/rejoining.md#five-old-disks). The tests that demanded
+P12 has a new exception. If three or more main members restart together while a shard is down, nothing becomes final until that shard is back. A shard
+that restarts so likewise waits for the main shard. [No rule has both](../docs/rejoining.md#five-old-disks). The tests that demanded
 progress there now demand that the committee waits, says what for, and goes on by itself. In a storm's siege, the shard is then brought back
 and stopped again, and P12 is required in full.
 

@@ -12,7 +12,7 @@ for one that had run.
 
 ## Fix
 
-A folder lists as started only what it has seen running. `kedge admit` fails while an added shard is empty, and starts it when given
+A folder lists as started only what it has seen running. `kedge admit` fails while an added shard that the folder has not seen running is empty, and starts it when given
 `--never-started`. `kedge bootstrap` and the members' alarm send the operator to `admit`.
 
 ## Cost
@@ -23,3 +23,14 @@ The operator's word is needed, since a shard with no final block may still have 
 
 - `a_shard_that_another_copy_admitted_and_never_started_can_be_started`
 - `bootstrap_does_not_say_of_a_shard_that_never_started_that_it_has_run`
+
+## Review
+
+An independent review read `admit`, `bootstrap` and the two tests, and tried the commands by hand, once, with real processes. One copy of the folder admitted a shard and failed to start it.
+From a second, `bootstrap` sent the operator to `admit`, with or without `--never-started`, and `admit` asked for that word. Given it, `admit` failed while one member was down, and started the shard
+once all five were up. The audit then passed.
+
+Then the shard's five data folders were deleted. No command started it again: from a third copy, `admit --never-started` was refused, because of the members' marks.
+
+**One flaw is left, and has no test.** From the folder that had seen the shard running, `admit` then exits 0 and says only that every node is admitted already. It starts nothing, which is right,
+but does not say that the shard's disks are empty. `kedge bootstrap` and the members' alarm do.

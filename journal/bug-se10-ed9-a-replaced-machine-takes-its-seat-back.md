@@ -18,9 +18,17 @@ that claims more, and a committee's message must have the generation of its link
 ## Cost
 
 `kedge replace` and `kedge renew` must issue the right generation, which brought [another bug](bug-to6-ed8-renewing-shuts-a-machine-out.md).
-The old certificate is still not revoked, and works towards other committees and clients.
+This fix left the old certificate good towards other committees and clients. `kedge replace` [now revokes it](bug-se19-certificates-cannot-be-revoked.md), for nodes and
+Rust clients that have heard of that. Clients with plain TLS still believe it, and the seat keeps its signing key.
 
 ## Tests
 
 - `a_replaced_machine_cannot_take_its_seat_back`
 - `nothing_is_sent_to_a_machine_that_claims_a_later_generation_than_its_certificate`
+
+## Review
+
+An independent review read both ends of a link, the generations that `replace` and `renew` issue, and the two tests. It ran nothing, and found no fault. Both ends make the same check,
+before a hello's clock or its word of replacements is believed, and before any message is read or sent.
+
+Since `replace` now revokes the old certificate too, the first test would probably pass without this check. The second revokes nothing, and still depends on it.
