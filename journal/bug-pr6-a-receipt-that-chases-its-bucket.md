@@ -32,4 +32,10 @@ Time only, and only if a bucket is moved again while payments are still followin
 
 ## Tests
 
-It has no expected failure yet. It was found too late to script the chase in the simulator, and `dear_proofs` of `python -m review.promises` shows it only by chance.
+`a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves`, in the simulator's `scenarios/moves/chase.rs`, is expected to fail.
+Shard 0's proofs take 3 s, and a bucket goes to and fro between shards 0 and 1, just ahead of a payment. Behind 1, 5 and 11 moves, the payment takes 3.3, 9.9 and 19.7 s.
+The last may not pass 1.25 times the longer of the others and 2 s. With a single move each time, it passes. On 24 seeds, the figures were the same to 0.1 s.
+
+In this script each move uses up a little of the bucket's lead, so it shows growth over these moves, and not a chase without end. With a lead of 1 s in place of 2.5 s, the payment caught up after seven moves.
+
+`dear_proofs` of `python -m review.promises` shows the bug only by chance.

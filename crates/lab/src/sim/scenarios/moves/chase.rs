@@ -1,0 +1,68 @@
+//! A receipt that follows its bucket to and fro, while the proofs of shard 0 are slow.
+
+use std::time::Duration;
+
+use kedge_ledger::{Delivery, Epoch, Record, Ticket, testing::shard};
+use kedge_service::{Reply, Request};
+
+use super::{BUCKET, Check, Plan, Run, committee, millis, seconds, ticket};
+use crate::sim::run::PATIENCE;
+
+const SLOW_PROOF: Duration = seconds(3);
+
+impl Run {
+    /// What became of a receipt, if it has arrived.
+    fn delivery(&mut self, ticket: Ticket) -> Check<Option<Delivery>> {
+        let leader = self.leader(committee(ticket.destination.get()))?;
+        Ok(match self.insist(leader, Request::Delivery(ticket))? {
+            Reply::Record(Some(it)) if let Record::Received(.., how) = it.record => Some(how),
+            _ => None,
+        })
+    }
+}
+
+/// How long a payment takes whose payee's bucket left shard 0 shortly before it. The bucket is sent
+/// back as soon as it arrives, until it has moved `moves` times or the payment is credited.
+fn delay_behind(moves: u64) -> Check<Duration> {
+    let plan = Plan::quiet(3);
+    let percent = SLOW_PROOF.as_millis() as u32 * 100 / plan.settings.proof.cpu_ms;
+    let mut run = Run::started(plan)?;
+    for node in committee(0).members() {
+        run.world.machine(node).proof_percent = percent;
+    }
+    run.begin_move(1);
+    // Each move uses up a little of the bucket's lead, so it gets nearly a whole proof.
+    run.run_for(millis(2500))?;
+
+    let (start, mut ordered) = (run.world.now, 1);
+    let mut receipt = ticket(run.pay(2, 0)?);
+    assert_eq!(receipt.destination, shard(0), "the payer's shard has heard of the move");
+    loop {
+        match run.delivery(receipt)? {
+            Some(Delivery::Credited) => break,
+            Some(Delivery::Forwarded(onward)) => receipt = onward,
+            other => assert_eq!(other, None),
+        }
+        let has_arrived = run.home_by(ordered % 2)?.epoch == Epoch(ordered);
+        if ordered < moves && has_arrived && run.clients.home_of(BUCKET).epoch == Epoch(ordered) {
+            ordered += 1;
+            run.begin_move(ordered % 2);
+        }
+        assert!(run.world.now < start + PATIENCE, "the payment is never credited");
+        run.run_for(millis(20))?;
+    }
+    let delay = run.world.now - start;
+    run.finish().map(|()| delay)
+}
+
+/// PR6. The delay must level off, by the measure that the check of B22 uses.
+#[test]
+#[should_panic(expected = "the delay grows with the number of moves")]
+fn a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves() {
+    let [one, some, many] = [1, 5, 11].map(|moves| delay_behind(moves).expect("the oracle agrees"));
+    assert!(one < 2 * SLOW_PROOF, "a single move costs {one:?}");
+    assert!(
+        many <= one.max(some) * 5 / 4 + seconds(2),
+        "the delay grows with the number of moves: {one:?}, {some:?}, {many:?}"
+    );
+}
