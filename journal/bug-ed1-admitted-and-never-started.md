@@ -32,5 +32,5 @@ once all five were up. The audit then passed.
 
 Then the shard's five data folders were deleted. No command started it again: from a third copy, `admit --never-started` was refused, because of the members' marks.
 
-**One flaw is left, and has no test.** From the folder that had seen the shard running, `admit` then exits 0 and says only that every node is admitted already. It starts nothing, which is right,
+**It found [ED18](bug-ed18-admit-beside-five-empty-disks.md).** From the folder that had seen the shard running, `admit` then exits 0 and says only that every node is admitted already. It starts nothing, which is right,
 but does not say that the shard's disks are empty. `kedge bootstrap` and the members' alarm do.

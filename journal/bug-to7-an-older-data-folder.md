@@ -27,5 +27,5 @@ A ledger cannot be upgraded in place. [The changelog](../CHANGELOG.md#upgrading)
 An independent review read how a data folder is opened, and the test. It gave a member's folder the version of 38db579, which is 3, by writing its `identity` file. The node refused it, said how to upgrade, and
 changed no file. With both copies of that line damaged, it refused the folder as illegible, and changed nothing either. The review did not run a build of 38db579, or an upgrade.
 
-The test uses version 99, so it shows the refusal and not that the version was raised. Formats changed again after the raise, so version 4 from a commit in between, such as 54207d8, is not refused by its number,
+The test used only version 99, which did not show that the version was raised, so `a_node_refuses_a_folder_of_version_three_and_leaves_it_alone` was added. Formats changed again after the raise, so version 4 from a commit in between, such as 54207d8, is not refused by its number,
 though its log cannot be read. No such commit was released.

@@ -58,19 +58,29 @@ fn a_rolling_restart_of_every_node_fails_no_payment() {
 
 #[test]
 fn a_node_says_that_it_cannot_read_data_of_another_version_and_leaves_it_alone() {
+    assert_a_folder_is_refused_untouched(99);
+}
+
+#[test]
+fn a_node_refuses_a_folder_of_version_three_and_leaves_it_alone() {
+    assert_a_folder_is_refused_untouched(3);
+}
+
+fn assert_a_folder_is_refused_untouched(version: u32) {
     let dev = Dev::start(&["--shards", "1"]);
     let node = dev.node("shard-0-0");
     node.kill();
     let path = node.data_dir.join("identity");
     let ours = fs::read_to_string(&path).unwrap();
     let owner = ours.lines().next().unwrap().splitn(3, ' ').last().unwrap();
-    let body = format!("99 {owner}");
-    let future = format!("{:08x} {body}\n", crc32fast::hash(body.as_bytes())).repeat(2);
-    fs::write(&path, &future).unwrap();
+    let body = format!("{version} {owner}");
+    let identity = format!("{:08x} {body}\n", crc32fast::hash(body.as_bytes())).repeat(2);
+    fs::write(&path, &identity).unwrap();
 
-    refuse(&mut node.command(), "in format 99, which this build cannot read; run the build that");
+    let why = format!("in format {version}, which this build cannot read; run the build that");
+    refuse(&mut node.command(), &why);
     refuse(&mut node.command(), "make a backup with that build and restore it with this one");
-    assert_eq!(fs::read_to_string(&path).unwrap(), future);
+    assert_eq!(fs::read_to_string(&path).unwrap(), identity);
 }
 
 #[test]
