@@ -20,3 +20,12 @@ None.
 ## Tests
 
 None but the check itself, which seldom meets the race.
+
+## Review
+
+An independent review read the change and found it sound. It ran no `python -m review` of its own.
+
+The cause fits: `Ledger.stop` takes a node out of `pids`, and `Faults.count` looks there for each node that has just answered. No limit, fault, workload or seed changed.
+Of the two demands for health, the later one remains as it was: no node has ended by itself, and the whole ledger heals in time. Only the earlier one went, which came while the other shard could still be under attack.
+Each victim must still heal on its own before the next is struck, and a node that ended by itself is still found. `provers.torment` has no other caller.
+The check's other parallel faults (`Faults.round`, `in_every_committee` and the large moves) also make that demand after their threads have ended.
