@@ -42,4 +42,4 @@ The tests of backups still demand the same receipts in flight. The test of the s
 It fed a stream 3,500 lines for a paused shard, and then for a dead one, between as many for a sound shard. Those were all acknowledged within 32 ms. With the dead shard,
 the inquiries kept three of the client's cores busy until the timeout.
 
-The number of trial accounts is believed, like the rest of the cluster file. No command but `init` and `restore` sets it, so do not raise it by hand.
+The number of trial accounts is believed, like the rest of the cluster file. No command but `init` and `restore` sets it, so do not raise it by hand. That became [CL43](bug-cl43-too-many-trial-accounts.md).

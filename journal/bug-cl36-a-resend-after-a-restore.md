@@ -16,7 +16,7 @@ The libraries resend what they signed, which the new ledger refuses.
 
 ## Cost
 
-A salt has 12 random bytes, and had 16. A restored ledger takes no salt that a user made up. A bare `--nonce` names no ledger, so the runbook says not to resend one.
+A salt has 12 random bytes, and had 16. A restored ledger takes no salt that a user made up. A bare `--nonce` names no ledger, and was still signed until [CL40](bug-cl40-a-bare-nonce-after-a-restore.md) was fixed.
 
 ## Tests
 

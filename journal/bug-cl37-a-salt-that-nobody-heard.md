@@ -16,7 +16,7 @@ Before it takes another nonce, the command says that the last nonce and salt no 
 ## Cost
 
 One more line on stderr for each lost race. With stderr closed, a payment that loses its nonce is not made.
-The command cannot know of a line that was written and never read, so a script must keep the last salt, as the help says.
+The command cannot know of a line that was written and never read, so a script must keep the last line, as the help says. Since [CL41](bug-cl41-a-resend-with-a-lost-nonce.md), an earlier one finds a payment that has been made.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 //! What is fixed when a ledger begins. It is all that anyone needs in order to check evidence.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Deref, Display};
 use kedge_merkle::{Hash, Tree};
@@ -60,7 +62,8 @@ impl Default for Limits {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Charter {
     /// Random, so that no two ledgers have one id even if they share every key. In a ledger that was
-    /// restored from a backup, it begins with [`Charter::RESTORED`].
+    /// restored from a backup, it begins with [`Charter::RESTORED`]. Its [second eight
+    /// bytes](Charter::TRIAL_ACCOUNTS) may count the trial accounts.
     pub salt: [u8; 32],
     /// Who opens accounts.
     pub operator: PublicKey,
@@ -81,6 +84,14 @@ impl Charter {
     /// How a restored ledger's salt begins. It is no field of its own, because `kedge restore`
     /// must go on reading every older genesis file.
     pub const RESTORED: [u8; 8] = *b"restored";
+    /// Where a salt has the number of trial accounts, little-endian. In an older ledger these bytes
+    /// are random too, so they can confirm a number, and never give one.
+    pub const TRIAL_ACCOUNTS: Range<usize> = 8..16;
+
+    /// Whether the ledger is known to start with the accounts 1 to `count`.
+    pub fn confirms_trial_accounts(&self, count: u64) -> bool {
+        self.salt[Self::TRIAL_ACCOUNTS] == count.to_le_bytes()
+    }
 
     /// Whether the ledger starts from a backup of another, whose clients it has taken over.
     pub fn is_restored(&self) -> bool {

@@ -13,7 +13,8 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// Whether `payee` has existed since the genesis, so that no shard need be asked.
 pub(super) fn is_known(cluster: &Cluster, payee: AccountId) -> bool {
-    cluster.trial.is_some_and(|trial| payee.get() <= trial.accounts)
+    let count = cluster.trial.map(|trial| trial.accounts);
+    count.is_some_and(|it| payee.get() <= it && cluster.genesis.confirms_trial_accounts(it))
 }
 
 /// Gives nothing once the payment is sure to be credited. Otherwise it gives its end, or
