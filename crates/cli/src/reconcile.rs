@@ -1,10 +1,13 @@
 //! `kedge reconcile`: checks a ledger against an earlier export and the outcomes of the runs since.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cut};
-use kedge_load::{Expected, Reconciliation, Row, Standings};
+use kedge_load::{Expected, Reconciliation, Row, Standings, quiet_cut};
 
 use crate::{
     audit,
@@ -27,12 +30,19 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let before = Standings::read(&args.before)?;
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
-        let cut = connection.cut(None).await?;
+        let cut = at_rest(&connection.client, connection.timeout).await?;
         let found = compare(&connection.client, &cut, before, &args.outcomes).await?;
         output::print(args.target.json, &found, || summary(&found))?;
         ensure!(found.mismatches == 0, "the ledger is not what the outcomes imply");
         Ok(())
     })
+}
+
+/// A cut that holds all that has been acknowledged. The newest can lack payments that the outcomes
+/// call credited, and also those that they leave out.
+pub(crate) async fn at_rest(client: &Client, patience: Duration) -> Result<Cut> {
+    let cut = quiet_cut(client, patience).await?;
+    cut.context("the check needs a ledger at rest, and this one is in use or cannot anchor")
 }
 
 pub(crate) async fn compare(

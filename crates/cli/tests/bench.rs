@@ -284,6 +284,22 @@ fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
 }
 
 #[test]
+fn reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let write = |name, text: String| fs::write(dev.path().join(name), text).unwrap();
+    write("before.csv", succeed(&mut dev.kedge(&["export"])));
+    let header = "at_us,from,to,amount,outcome,acked_us,final_us,credited_us";
+    write("paid.csv", format!("{header}\n0,1,3,5,credited,9,,9\n"));
+    dev.ask("proof-cost 3000");
+    dev.ask("pay 1 3 5 --wait acknowledged");
+    assert_eq!(ask(&dev, "reconcile --before before.csv paid.csv")["mismatches"], 0);
+
+    dev.ask("pay 1 3 5 --wait acknowledged");
+    let mut paid_twice = dev.kedge(&["reconcile", "--before", "before.csv", "paid.csv"]);
+    refuse(paid_twice.current_dir(dev.path()), "not what the outcomes imply");
+}
+
+#[test]
 fn a_shard_that_is_down_at_the_start_holds_up_only_its_own_payments() {
     let dev = Dev::start(&[]);
     write_trace(&dev, ["0,1,3,5", "0,2,4,5"]);

@@ -12,9 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::Client;
-use kedge_load::{
-    Bench, Counts, Measurements, Options, Part, Plan, Recipe, Standings, Workload, quiet_cut,
-};
+use kedge_load::{Bench, Counts, Measurements, Options, Part, Plan, Recipe, Standings, Workload};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use tokio::runtime;
@@ -193,14 +191,11 @@ impl Args {
 }
 
 async fn at_rest(client: &Client) -> Result<Standings> {
-    let cut = quiet_cut(client, QUIET_WITHIN).await?;
-    let cut =
-        cut.context("--check needs a ledger at rest, and this one is in use or cannot anchor")?;
-    audit::standings(client, &cut).await
+    audit::standings(client, &reconcile::at_rest(client, QUIET_WITHIN).await?).await
 }
 
 async fn check(client: &Client, before: Standings, outcomes: &Path) -> Result<Check> {
-    let cut = client.cut(None).await?;
+    let cut = reconcile::at_rest(client, QUIET_WITHIN).await?;
     let accounts = reconcile::compare(client, &cut, before, &[outcomes]).await?;
     let audit = audit::audit(client, &cut).await?;
     Ok(Check { ok: accounts.mismatches == 0 && audit.ok, accounts, audit })
