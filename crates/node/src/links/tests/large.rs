@@ -5,10 +5,38 @@ use kedge_wire::MAX_COLLEAGUE_BYTES;
 
 use super::*;
 
+/// Has `node` send `main-0` a proof of this length, which is passed over.
+fn send_in_vain(network: &mut Network, receiver: &mut Process, node: &str, length_bytes: usize) {
+    let mut sender = network.start(node);
+    sender.send("main-0", bulk(length_bytes));
+    eventually(|| sender.links.send(name("main-0"), bulk(1)).then_some(()));
+    receiver.expect_message(node, &bulk(1));
+}
+
+#[test]
+fn a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard() {
+    let mut network = Network::new();
+    let mut receiver = network.start("main-0");
+    for node in ["shard-0-0", "shard-0-0", "shard-1-1"] {
+        send_in_vain(&mut network, &mut receiver, node, MAX_COLLEAGUE_BYTES);
+    }
+}
+
+#[test]
+fn a_proof_is_not_borne_out_by_one_of_less_than_half_its_length() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    let proof = bulk(MAX_COLLEAGUE_BYTES / 2 - 100);
+    sender.send("main-0", proof.clone());
+    receiver.expect_message("shard-0-0", &proof);
+    send_in_vain(&mut network, &mut receiver, "shard-0-1", MAX_COLLEAGUE_BYTES);
+}
+
 #[test]
 fn a_verifier_gets_one_proof_after_another_that_is_too_long_for_a_colleague() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    send_in_vain(&mut network, &mut receiver, "shard-0-1", MAX_COLLEAGUE_BYTES);
     let proof = bulk(MAX_COLLEAGUE_BYTES + 1);
     for _ in 0..2 {
         eventually(|| sender.links.send(name("main-0"), proof.clone()).then_some(()));
