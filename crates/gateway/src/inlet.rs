@@ -13,7 +13,10 @@ use prost::Message;
 use tokio::{sync::Notify, task::AbortHandle};
 use tonic::{Request, Status, Streaming};
 
-use crate::{meter::PAGE_BYTES, room::Lease, tokens::Caller};
+use crate::{
+    meter::{PAGE_BYTES, Pages},
+    tokens::Caller,
+};
 
 /// A gRPC message begins with whether it is compressed, and then its length.
 pub(crate) const PREFIX_BYTES: usize = 5;
@@ -34,7 +37,7 @@ struct Shared {
 struct Copying(AbortHandle);
 
 struct Queue {
-    pages: VecDeque<(VecDeque<u8>, Option<Lease>)>,
+    pages: VecDeque<(VecDeque<u8>, Option<Pages>)>,
     length_bytes: usize,
     window: FlowControl,
     /// How much of the queue's front the window has been opened for.

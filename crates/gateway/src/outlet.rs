@@ -25,6 +25,7 @@ use tonic::{Code, Response, Status};
 
 use crate::{
     inlet::PREFIX_BYTES,
+    meter::Pages,
     room::{Lease, Room},
     tokens::Caller,
 };
@@ -36,7 +37,7 @@ const STREAM_MESSAGES: usize = 2;
 /// that comes with them instead, because the library would keep a buffer for the longest.
 pub(crate) type Replies<M> = stream::BoxStream<'static, Result<M, Status>>;
 
-type Item = Result<(Bytes, Option<Lease>), Status>;
+type Item = Result<(Bytes, Option<Pages>), Status>;
 
 /// The body of a stream of replies.
 #[derive(Clone)]
@@ -110,7 +111,7 @@ impl<M: Message + Default + 'static> Outlet<M> {
 
     /// Takes pages for what the stream holds. A payer's requests may have had their effect by now, so
     /// a want of pages is then no refusal.
-    pub(crate) fn charge(&self, length_bytes: usize) -> Result<Option<Lease>, Error> {
+    pub(crate) fn charge(&self, length_bytes: usize) -> Result<Option<Pages>, Error> {
         let lease = self.caller.charge(length_bytes);
         lease.map_err(|error| if self.caller.is_reader() { error } else { Error::Unknown })
     }

@@ -216,9 +216,7 @@ fn streams_that_are_left_unread_give_their_connections_window_back() {
     assert!(is_heard, "no other call on the connection can send its request");
 }
 
-/// A known issue. Each token stays within its pages, but the budget has no term for those.
 #[test]
-#[should_panic(expected = "bytes are resident, of a budget of")]
 fn a_storm_of_requests_leaves_a_member_within_the_budget_that_it_reports() {
     let dev = Dev::start(&["--shards", "1", "--set", "gateway.unsent_ms=600000"]);
     let request = framed(&vec![0; MAX_REQUEST_BYTES]);
@@ -241,6 +239,69 @@ fn a_storm_of_requests_leaves_a_member_within_the_budget_that_it_reports() {
     let [resident, budget] = figures();
     assert_ne!(budget, 0);
     assert!(resident <= budget, "{resident} bytes are resident, of a budget of {budget}");
+}
+
+/// Has three tokens of each scope `hold` what they can, and compares the member with its budget.
+fn assert_within_budget<T>(settings: &[&str], hold: impl Fn(&Dev, &Token) -> T) {
+    let patient = ["--set", "gateway.unsent_ms=600000", "--set", "gateway.unread_ms=600000"];
+    let dev = Dev::start(&[&["--shards", "1"], &patient[..], settings].concat());
+    let tokens = (7..13).zip(["read", "pay"].iter().cycle());
+    let _held = Vec::from_iter(tokens.map(|(id, scope)| hold(&dev, &issue(&dev, scope, id))));
+    let counters = status(&dev, NODE).unwrap().counters;
+    let [resident, budget] =
+        [Counter::ProcessResidentBytes, Counter::ProcessBudgetBytes].map(|it| counters.get(it));
+    eprintln!("{resident} bytes are resident, of {budget}");
+    assert!(resident <= budget, "{resident} bytes are resident, of a budget of {budget}");
+}
+
+/// Opens a thousand calls on each of so many connections, and sends each call `unfinished`.
+fn open_thousands(dev: &Dev, token: &Token, thousands: usize, unfinished: &[u8]) -> Vec<Wire> {
+    let hold = |_| {
+        let mut wire = Wire::to(dev, NODE);
+        for _ in 0..1000 {
+            let call = wire.open(ASK, Some(token));
+            wire.send(call, unfinished);
+        }
+        wire.settle();
+        wire
+    };
+    Vec::from_iter((0..thousands).map(hold))
+}
+
+#[test]
+fn requests_that_each_fit_their_own_page_are_charged_for_their_bytes() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (token, request) = (issue(&dev, "read", 7), framed(&vec![0; 16_000]));
+    assert_grows_by_less(&dev, NODE, 160, || open_thousands(&dev, &token, 12, &request[..16_000]));
+}
+
+#[test]
+fn streams_that_are_held_back_leave_a_member_within_its_budget() {
+    let (refused, filler) = (framed(&bytes(1, &[]).repeat(4096)), framed(&bytes(15, &[0; 10_000])));
+    let requests = [refused.repeat(4), filler.repeat(95)].concat();
+    assert_within_budget(&["--set", "gateway.refusal_percent=10000"], |dev, token| {
+        let hold = |_| {
+            let mut wire = Wire::to(dev, NODE);
+            let call = wire.open(EXCHANGE, Some(token));
+            let _ = wire.send(call, &requests) && wire.settle();
+            wire
+        };
+        Vec::from_iter((0..60).map(hold))
+    });
+}
+
+#[test]
+fn with_fewer_pages_short_calls_leave_a_member_within_its_budget() {
+    let (settings, request) = (["--set", "gateway.pages=2048"], framed(&[0; 1000]));
+    assert_within_budget(&settings, |dev, token| open_thousands(dev, token, 5, &request[..1000]));
+}
+
+/// A known issue. A call takes memory however short it is, and the budget has no term for that.
+#[test]
+#[should_panic(expected = "bytes are resident, of a budget of")]
+fn as_many_short_calls_as_are_let_in_leave_a_member_within_its_budget() {
+    let request = framed(&[0; 1000]);
+    assert_within_budget(&[], |dev, token| open_thousands(dev, token, 5, &request[..1000]));
 }
 
 #[test]
