@@ -164,3 +164,49 @@ proptest! {
         assert!(matches!(store.read_chunk(at(1, 1), index), Err(StoreError::Damaged { .. })));
     }
 }
+
+/// A disk that takes twice what it reports as free, as one that compresses can.
+struct Modest(MemoryDisk);
+
+impl Disk for Modest {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.0.sync_folder()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.free_bytes()? / 2)
+    }
+}
+
+/// A known issue. Only writing it could show that it fits, and that may fill the disk.
+#[test]
+#[should_panic(expected = "it is put off, though it fits")]
+fn a_checkpoint_is_not_put_off_on_a_disk_that_takes_more_than_it_reports() {
+    let (measured, bytes) = one_checkpoint();
+    let disk = MemoryDisk::with_sector_bytes(16);
+    disk.set_capacity(Some(measured.used_bytes() * 3 / 2));
+    let store = Checkpoints::open(Arc::new(Modest(disk)), &settings()).unwrap();
+    let has_room = store.has_room_for(|out| out.write_all(&bytes));
+    write(&store, at(1, 1), &bytes).unwrap();
+    assert!(has_room, "it is put off, though it fits");
+}
