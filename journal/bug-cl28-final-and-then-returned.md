@@ -40,6 +40,6 @@ An independent review read each use of `--wait` in the tests, the checks and the
 The tests of backups still demand the same receipts in flight. The test of the stream fails if a line that waits for its payee stops it. The first test above takes its whole timeout of 100 s.
 
 It fed a stream 3,500 lines for a paused shard, and then for a dead one, between as many for a sound shard. Those were all acknowledged within 32 ms. With the dead shard,
-the inquiries kept three of the client's cores busy until the timeout.
+the inquiries kept three of the client's cores busy until the timeout ([LI35](bug-li35-asking-a-dead-shard.md)).
 
 The number of trial accounts is believed, like the rest of the cluster file. No command but `init` and `restore` sets it, so do not raise it by hand. That became [CL43](bug-cl43-too-many-trial-accounts.md).
