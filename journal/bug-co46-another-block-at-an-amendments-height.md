@@ -15,24 +15,34 @@ The roster came separately, when some node next compared editions. That can be s
 The question now names the asker's edition. A shard's member that knows a later one sends that evidence and no answer, so the asker checks it first.
 An edition also counts as present only if the main block of its evidence has been made.
 
-## What was tried
+That was not enough. One answer counts for a whole shard, and it could come from a member that had missed the amendment. So a shard's leader now puts each edition
+in its log, with evidence of the last amendment alone. A member answers after a linearizable read, so it has applied that entry, and shows it in place of an answer.
+A checkpoint need not keep the entry: its block was sealed later, so its anchor is of a later main block, which old disks lack too.
 
-**This bug is open** in what that leaves. One answer counts for a whole shard. If it comes from a member that has missed the amendment, and no node that
-knows better reaches the old disks first, they serve and can sign that height again. This is not [CO26](bug-co26-five-old-disks-before-any-anchor.md): the amendment
-was final, and other nodes hold the evidence. Nothing was built for it. Three answers from each shard would narrow it. To end it, a shard would have to log an edition before that counts as final.
+The main shard answers an amendment only once a shard has logged it. Old disks do not ask a shard whose admission they have lost, so an added shard counts only once it has made a block.
+`kedge admit` and `kedge relocate` send an amendment again if they find it in the roster, as `kedge revoke` does.
+
+[CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) is what is left: a main block that somebody has read, and that no shard has logged yet.
 
 ## Cost
 
-The question has eight more bytes. A main member whose roster is behind asks once more, 100 ms later. The roster is in no shard's log, so an answer
-speaks only for the member that gives it: one that has missed the amendment cannot show it.
+The question has eight more bytes. A main member whose roster is behind asks once more, 100 ms later. Each shard logs about a kilobyte for each amendment, and
+again if a leader has resumed from a later checkpoint. An idle shard keeps those entries until it makes a block. The main shard asks the shards every 50 ms while the operator waits.
+
+While no shard works, an amendment takes effect and is not confirmed, so the command fails, and must be run again. One member's word that its shard has logged an edition is believed:
+to lose it then takes a liar, old main disks, and no shard hearing of it. The messages are version 6.
 
 ## Tests
 
-`old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_a_shard_knows` fails without the fix.
-`old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed` is expected to fail.
+- `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_a_shard_knows`
+- `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed`
+- `old_main_disks_halt_though_every_node_has_lost_its_roster`
+- `an_amendment_is_confirmed_only_once_a_shard_has_it_in_its_log`
+
+`a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name` had an amendment confirmed while its only shard was cut off. It now has a second shard, which is not.
 
 ## Review
 
-An independent review read the fix for false halts and waits without end, and found none. A true member that lags adopts the evidence, asks again with that edition, and
-halts only if the block is missing after a linearizable read. A newly admitted shard is asked like any other. The review wrote the expected failure, whose
-story ends in a halt if that member does hear of the amendment.
+An independent review read the first part of the fix for false halts and waits without end, and found none. A true member that lags adopts the evidence, asks again with that edition, and
+halts only if the block is missing after a linearizable read. A newly admitted shard is asked like any other. The review wrote the test of a member that missed
+the amendment, which the first part failed.

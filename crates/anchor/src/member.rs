@@ -147,6 +147,9 @@ impl Member {
                     self.actions.push_back(Action::Send(from, ToShard::Anchors(anchors).into()));
                 }
             }
+            (NodeId::Shard(shard, _), ToMain::Logged(edition)) => {
+                self.petitions.handle_logged((&self.genesis, &self.chain), shard, edition);
+            }
             (NodeId::Main(seat), ToMain::Signature(height, signature)) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_signature(seat, height, signature);
@@ -169,7 +172,7 @@ impl Member {
         self.waiting_cuts.push((id, height, self.now + CUT_PATIENCE));
     }
 
-    /// Takes an amendment from the operator, and answers once a main block with it is certified.
+    /// Takes an amendment from the operator, and answers once it is certified, and in a shard's log.
     pub fn amend(&mut self, committee: &mut Committee, id: RequestId, signed: Signed<Amendment>) {
         let filed = match committee.leader() {
             _ if !committee.is_ready() => Err(Refusal::CatchingUp),

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
+use kedge_ledger::{EditionEvidence, Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Message, Moving, ToMain, ToShard};
 
@@ -16,6 +16,8 @@ pub(crate) struct Context {
     pub(crate) roster: Arc<Roster>,
     /// For the proofs of a shard that the genesis does not name.
     pub(crate) enrolment: Option<Enrolment>,
+    /// Of that roster, for a leader to log.
+    pub(crate) edition: Option<EditionEvidence>,
     pub(crate) shard: ShardId,
     pub(crate) seat: Seat,
     pub(crate) key: SecretKey,

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
-    Anchor, Channel, Checked, Evidence, Format, Genesis, Input, Parcel, Piece, at_most,
-    check_pieces, formats,
+    Anchor, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel, Piece,
+    at_most, check_pieces, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -23,6 +23,9 @@ pub enum Entry<I = Input> {
     Parcels(#[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
     /// The buckets whose accounts have come are no longer expected.
     Unstage,
+    /// This edition of the roster is made. No anchor shows the main block of an amendment, so only this
+    /// can tell the main shard that its disks have lost one. Execution never reads it.
+    Edition(Box<EditionEvidence>),
 }
 
 formats!(Entry = "shard-entry");
@@ -72,6 +75,9 @@ impl Entry<Checked> {
                 }
                 Ok(Entry::Parcels(parcels)) => Some(Self::Parcels(parcels)),
                 Ok(Entry::Unstage) => Some(Self::Unstage),
+                Ok(Entry::Edition(evidence)) => {
+                    evidence.check(genesis).is_ok().then_some(Self::Edition(evidence))
+                }
                 Err(_) => None,
             };
             entries.push(entry);

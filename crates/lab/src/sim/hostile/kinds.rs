@@ -58,6 +58,9 @@ pub(crate) enum Kind {
     Lacks,
     WantSecured,
     Secured,
+    WantLogged,
+    Logged,
+    LaterEdition,
 }
 
 impl Kind {
@@ -70,6 +73,8 @@ impl Kind {
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,
             Message::Main(ToMain::WantAnchors(_)) => Self::WantAnchors,
             Message::Main(ToMain::Signature(..)) => Self::MainSignature,
+            Message::Main(ToMain::Logged(_)) => Self::Logged,
+            Message::NewestAnchor(NewestAnchor::Edition(_)) => Self::LaterEdition,
             Message::Gossip(Gossip::Edition(_)) => Self::Edition,
             Message::Gossip(Gossip::Roster(_)) => Self::Roster,
             Message::Gossip(Gossip::Greeting(_)) => Self::Greeting,
@@ -101,6 +106,7 @@ impl Kind {
             ToShard::Nudge => Self::Nudge,
             ToShard::Segment { .. } => Self::Segment,
             ToShard::PassOver => Self::PassOver,
+            ToShard::WantLogged(_) => Self::WantLogged,
             ToShard::Moving(Moving::Offer(_)) => Self::Offer,
             ToShard::Moving(Moving::WantAccounts(_)) => Self::WantAccounts,
             ToShard::Moving(Moving::Accounts(_)) => Self::Accounts,

@@ -140,6 +140,13 @@ impl<'a> Traitor<'a> {
             Kind::NewestAnchor => NewestAnchor::Response(inquiry(world), self.anchor(world)).into(),
             Kind::ProvisionalAnchor => NewestAnchor::Provisional(self.anchor(world)?).into(),
             Kind::AnchorFromNew => NewestAnchor::FromNew(inquiry(world), self.anchor(world)).into(),
+            Kind::WantLogged => ToShard::WantLogged(Edition(self.choices.around(0))).into(),
+            Kind::Logged => ToMain::Logged(Edition(self.choices.around(0))).into(),
+            Kind::LaterEdition => {
+                let mut evidence = world.roster_evidence.as_ref()?.of_edition()?;
+                evidence.amendment.edition = Edition(self.choices.around(evidence.edition().0));
+                NewestAnchor::Edition(evidence.into()).into()
+            }
             Kind::WantCheckpoint => CatchUp::WantCheckpoint(self.position().index).into(),
             Kind::WantChunk => {
                 CatchUp::WantChunk { position: self.position(), index: self.choices.around(0) }

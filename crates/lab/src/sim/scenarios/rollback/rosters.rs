@@ -1,8 +1,9 @@
-//! A main block that amends the roster is in no shard's log, and old disks must not replace it either.
+//! A main block that amends the roster is in no shard's anchors, and old disks must not replace it either.
 
 use kedge_committee::MessageKind;
 use kedge_ledger::{Clause, testing::location};
-use kedge_service::Request;
+use kedge_service::{Failure, Reply, Request};
+use kedge_store::Disk;
 
 use crate::sim::{
     agenda::{Time, seconds},
@@ -76,30 +77,94 @@ fn an_amendment_that_never_committed_does_not_pass_for_the_one_that_is_final() -
 
 /// Four members of the shard have the evidence, and the old disks can reach only the fifth.
 #[test]
+fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.run_for(seconds(20))?;
+    let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+    let (_, [hermit, ..]) = run.leader_and_followers(committee(0))?;
+    let others = Vec::from_iter(run.world.roster.nodes().filter(|it| *it != hermit));
+    let informed = Vec::from_iter(others.iter().copied().filter(|it| !members.contains(it)));
+    run.world.network.separate(&[hermit], &others, Time::MAX);
+    let (amendment, rival) = (run.amendment_of(0), run.amendment_of(1));
+    let leader = run.leader(Committee::Main)?;
+    run.insist(leader, amendment)?;
+    run.run_for(seconds(20))?;
+
+    run.cut_power(&members)?;
+    run.put_back(&members, &old);
+    run.world.network.heal();
+    run.world.network.separate(&informed, &members, Time::MAX);
+    run.world.network.separate(&informed, &[hermit], run.world.now + seconds(1));
+    run.start_each(&members)?;
+    if let Ok(leader) = run.leader(Committee::Main) {
+        run.world.ask(leader, rival);
+    }
+    run.assert_halts_without_signing()
+}
+
+/// A shard that hears of it later would show old disks for what they are. Until then nothing would.
+#[test]
+fn an_amendment_is_confirmed_only_once_a_shard_has_it_in_its_log() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let shards = [committee(0).members(), committee(1).members()];
+    let down = [&shards[0][..3], &shards[1][..]].concat();
+    run.cut_power(&down)?;
+    let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+    let answer = run.call(leader, amendment.clone())?;
+    assert!(matches!(answer, Some(Err(Failure::Unknown))), "it says {answer:?}");
+    let in_force = run.call(shards[0][4], Request::Roster)?;
+    assert!(matches!(in_force, Some(Ok(Reply::Roster(it))) if it.roster.edition().0 == 1));
+
+    run.start_each(&shards[1])?;
+    run.insist(leader, amendment).map(drop)
+}
+
+/// The edition's entry is not in a checkpoint, so the checkpoint's anchor must do in its place.
+#[test]
+fn old_main_disks_halt_though_every_node_has_lost_its_roster() -> Check {
+    for load in [0, 3] {
+        let mut plan = Plan::quiet(1);
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+        let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+        run.insist(leader, amendment)?;
+        run.run_loaded(seconds(load))?;
+        run.calm()?;
+
+        let all = Vec::from_iter(run.world.roster.nodes());
+        run.cut_power(&all)?;
+        all.iter().for_each(|&node| drop(run.world.machine(node).disk.remove("roster")));
+        run.put_back(&members, &old);
+        run.start_each(&all)?;
+        run.run_for(seconds(15))?;
+        run.assert_stopped(Committee::Main, "is final")?;
+    }
+    Ok(())
+}
+
+/// A known issue. The other nodes are just as they would be had the amendment never been sent.
+#[test]
 #[should_panic(expected = "a second block is signed at that height")]
-fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed() {
+fn old_main_disks_sign_no_block_at_the_height_of_one_that_only_a_client_has_read() {
     let story = || -> Check {
         let mut run = Run::started(Plan::quiet(1))?;
-        run.run_for(seconds(20))?;
         let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
-        let (_, [hermit, ..]) = run.leader_and_followers(committee(0))?;
-        let others = Vec::from_iter(run.world.roster.nodes().filter(|it| *it != hermit));
-        let informed = Vec::from_iter(others.iter().copied().filter(|it| !members.contains(it)));
-        run.world.network.separate(&[hermit], &others, Time::MAX);
-        let (amendment, rival) = (run.amendment_of(0), run.amendment_of(1));
-        let leader = run.leader(Committee::Main)?;
-        run.insist(leader, amendment)?;
-        run.run_for(seconds(20))?;
+        let others = Vec::from_iter(run.world.roster.nodes().filter(|it| !members.contains(it)));
+        run.world.network.separate(&members, &others, Time::MAX);
+        let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+        run.call(leader, amendment)?;
+        let Some(Ok(Reply::Cut(cut))) = run.call(leader, Request::Cut(None))? else {
+            return Ok(());
+        };
+        assert_eq!(cut[0].main_height().0, 1);
 
         run.cut_power(&members)?;
         run.put_back(&members, &old);
         run.world.network.heal();
-        run.world.network.separate(&informed, &members, Time::MAX);
-        run.world.network.separate(&informed, &[hermit], run.world.now + seconds(1));
         run.start_each(&members)?;
-        if let Ok(leader) = run.leader(Committee::Main) {
-            run.world.ask(leader, rival);
-        }
+        let (leader, rival) = (run.leader(Committee::Main)?, run.amendment_of(1));
+        run.world.ask(leader, rival);
         run.assert_halts_without_signing()
     };
     story().unwrap();
