@@ -1,7 +1,5 @@
 # ED18. `kedge admit` succeeds while an added shard has five empty disks
 
-**This bug is open.**
-
 ## How it showed
 
 An independent review of [ED1](bug-ed1-admitted-and-never-started.md) deleted the five data folders of an added shard. From the operator's folder that had seen the shard running,
@@ -9,12 +7,16 @@ An independent review of [ED1](bug-ed1-admitted-and-never-started.md) deleted th
 
 ## Cause
 
-It has not been traced. `admit` seems to look only at the shards that its folder has not seen running.
+`admit` waited only for the nodes that this very run had admitted, and looked only at the shards that its folder had not seen running.
 
-## What was tried
+## Fix
 
-Nothing yet. `kedge status`, `kedge bootstrap` and the members' alarm do report the empty disks.
+It ends as `kedge bootstrap` does: it waits until every added shard has a leader, and says so if one has five empty disks.
+
+## Cost
+
+It fails, after its timeout, while a shard that was added earlier is down. It has admitted the new nodes by then, and says that it has.
 
 ## Tests
 
-`admit_does_not_succeed_while_an_added_shard_has_five_empty_disks` is expected to fail.
+`admit_does_not_succeed_while_an_added_shard_has_five_empty_disks`
