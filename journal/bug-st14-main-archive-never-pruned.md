@@ -28,7 +28,7 @@ Repeating all headers at the start of each file was the earlier plan. Members ca
 
 A new version of the record, with 4 more bytes, and a header in every 64 records for each idle shard. A `retention_blocks` in a main member's settings used to be ignored, and now deletes.
 
-A lying colleague can still make a member refuse some of its oldest cuts ([ST26](bug-st26-a-short-hole-filled-falsely.md)).
+Two lying colleagues can still make a member refuse some of its oldest cuts ([ST26](bug-st26-a-short-hole-filled-falsely.md)).
 
 ## Tests
 

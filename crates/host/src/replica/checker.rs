@@ -33,6 +33,11 @@ impl<'a> Checker<'a> {
         (record.slot() == slot).then_some(record)
     }
 
+    /// Whether the last record's headers could not be checked.
+    pub(super) fn is_blind(&self) -> bool {
+        self.kind.shard.is_none() && self.before.is_none()
+    }
+
     fn block(&self, shard: ShardId, parts: Vec<Bytes>) -> Option<AnchoredBlock> {
         let anchored = AnchoredBlock::from_parts(parts.into_iter())?;
         let AnchoredBlock { anchor, block } = &anchored;
@@ -47,8 +52,8 @@ impl<'a> Checker<'a> {
     }
 
     /// A record's headers can be checked only together with the records before it. If some of those
-    /// are pruned or lost, it is kept unchecked until there are enough to make a cut of. No false cut
-    /// is given meanwhile, since each is checked against its main block.
+    /// are pruned or lost, it is passed unchecked until there are enough to make a cut of. No false cut
+    /// comes of that, since each is checked against its main block.
     fn round(&mut self, slot: u64, bytes: &[u8]) -> Option<ArchivedRound> {
         let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
         round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;

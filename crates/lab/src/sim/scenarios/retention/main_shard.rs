@@ -143,6 +143,17 @@ impl Run {
         node: NodeId,
         change: impl Fn(u64, ArchivedRound) -> Option<ArchivedRound>,
     ) -> Check {
+        self.rewrite_stopped(node, change)?;
+        self.world.start(node)?;
+        self.calm()
+    }
+
+    /// The same, and leaves it stopped.
+    fn rewrite_stopped(
+        &mut self,
+        node: NodeId,
+        change: impl Fn(u64, ArchivedRound) -> Option<ArchivedRound>,
+    ) -> Check {
         self.world.stop(node, Stop::Crash)?;
         let disk = self.world.machine(node).disk.shared();
         let archive = Archive::open(disk, &self.world.settings.store).unwrap();
@@ -154,8 +165,7 @@ impl Run {
             }
         }
         archive.sync().unwrap();
-        self.world.start(node)?;
-        self.calm()
+        Ok(())
     }
 
     fn assert_has_the_last_cuts(&mut self, node: NodeId) -> Check {
@@ -197,12 +207,39 @@ fn a_main_member_that_restarts_during_a_refill_still_gets_rid_of_a_false_start()
 
 /// The records after the hole are there already, so no later one comes to be checked.
 #[test]
-#[should_panic(expected = "it lacks a cut")]
 fn one_colleague_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely() {
     for liar in 1..4 {
         let (mut run, followers) = Run::with_a_pruned_main_shard().unwrap();
         let lie = |_, round| Some(ArchivedRound { repeated: Vec::new(), ..round });
         run.rewrite_archive(followers[liar], lie).unwrap();
+        run.rewrite_archive(followers[0], |place, round| (place > 0).then_some(round)).unwrap();
+        run.assert_has_the_last_cuts(followers[0]).unwrap();
+    }
+}
+
+#[test]
+fn the_last_copy_of_a_record_that_cannot_be_checked_is_taken_all_the_same() -> Check {
+    let (mut run, [victim, keeper, ..]) = Run::with_a_pruned_main_shard()?;
+    let others = Committee::Main.members().into_iter().filter(|it| ![victim, keeper].contains(it));
+    let others = Vec::from_iter(others);
+    for &node in others.iter().chain([&victim]) {
+        run.rewrite_stopped(node, |place, round| (place > 0).then_some(round))?;
+    }
+    others.into_iter().chain([victim]).try_for_each(|node| run.world.start(node))?;
+    run.calm()?;
+    run.assert_has_the_last_cuts(victim)
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it lacks a cut")]
+fn two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely() {
+    for honest in 1..4 {
+        let (mut run, followers) = Run::with_a_pruned_main_shard().unwrap();
+        for liar in (1..4).filter(|&it| it != honest) {
+            let lie = |_, round| Some(ArchivedRound { repeated: Vec::new(), ..round });
+            run.rewrite_archive(followers[liar], lie).unwrap();
+        }
         run.rewrite_archive(followers[0], |place, round| (place > 0).then_some(round)).unwrap();
         run.assert_has_the_last_cuts(followers[0]).unwrap();
     }
