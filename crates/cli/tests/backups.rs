@@ -140,3 +140,20 @@ fn a_backup_that_is_changed_cut_short_or_of_another_ledger_restores_nothing() {
     fs::copy(file("other/operator/genesis.bin"), file("operator/genesis.bin")).unwrap();
     refused("of another ledger");
 }
+
+/// Without that list, a payment that was in flight looks as if it had been lost.
+#[test]
+fn a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger() {
+    let (old, new) = (backed_up(), TempDir::new().unwrap());
+    let list = new.path().join("settled.csv");
+    fs::create_dir(&list).unwrap();
+    refuse(&mut restore(old.path(), new.path()), "cannot write");
+    assert!(!new.path().join("cluster.toml").exists(), "the ledger could be started");
+
+    fs::remove_dir(&list).unwrap();
+    fs::create_dir(new.path().join("operator")).unwrap();
+    refuse(&mut restore(old.path(), new.path()), "holds part of a ledger");
+    fs::remove_dir(new.path().join("operator")).unwrap();
+    succeed(&mut restore(old.path(), new.path()));
+    assert!(list.is_file());
+}
