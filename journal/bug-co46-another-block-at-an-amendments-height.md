@@ -29,7 +29,8 @@ The main shard answers an amendment only once a shard has logged it. Old disks d
 The question has eight more bytes. A main member whose roster is behind asks once more, 100 ms later. Each shard logs about a kilobyte for each amendment, and
 again if a leader has resumed from a later checkpoint. An idle shard keeps those entries until it makes a block. The main shard asks the shards every 50 ms while the operator waits.
 
-While no shard works, an amendment takes effect and is not confirmed, so the command fails, and must be run again. One member's word that its shard has logged an edition is believed:
+While no shard works, an amendment takes effect and is not confirmed, so `kedge admit` and `kedge revoke` fail, and must be run again. A new address or machine may be what the only shard needs, so
+`kedge relocate` and `kedge replace` go on after 5 s, and warn that no shard has logged it. One member's word that its shard has logged an edition is believed:
 to lose it then takes a liar, old main disks, and no shard hearing of it. The messages are version 6.
 
 ## Tests
@@ -38,6 +39,7 @@ to lose it then takes a liar, old main disks, and no shard hearing of it. The me
 - `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed`
 - `old_main_disks_halt_though_every_node_has_lost_its_roster`
 - `an_amendment_is_confirmed_only_once_a_shard_has_it_in_its_log`
+- `while_no_shard_works_a_node_can_be_moved_with_a_warning_and_none_is_admitted`
 
 `a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name` had an amendment confirmed while its only shard was cut off. It now has a second shard, which is not.
 

@@ -11,7 +11,7 @@ makes a block. A client reads the cut at that height. The main shard's five disk
 
 Only a shard's log can show that main disks are old. A main block is never empty: it anchors headers, or it makes an amendment, which may admit, relocate or revoke.
 The shards log both kinds, within milliseconds if they can be reached. A payment is called final, and an amendment confirmed, only after that.
-But a cut or a roster shows a main block as soon as it is signed.
+But a cut or a roster shows a main block as soon as it is signed. `kedge relocate` and `kedge replace` go by that, with a warning, while no shard works.
 
 No payment is lost, since a shard has each of its blocks anchored again. That can be at another height, so evidence from before may disagree with the new block about what was final by then.
 
