@@ -8,7 +8,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use common::{BALANCE, Dev, Lines, Process, kedge, refuse, succeed};
+use common::{BALANCE, Dev, Lines, Process, eventually, kedge, refuse, succeed};
 use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
 use kedge_ledger::{AccountId, Amount, Flaw, Nonce, Order, Orders, Reference, Signed, Transfer};
 use kedge_service::Refusal;
@@ -156,4 +156,28 @@ fn a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger() {
     fs::remove_dir(new.path().join("operator")).unwrap();
     succeed(&mut restore(old.path(), new.path()));
     assert!(list.is_file());
+}
+
+#[test]
+fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let members = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
+    let drafts = || {
+        let all = fs::read_dir(dev.path().join("backups")).into_iter().flatten().flatten();
+        all.filter(|it| it.file_name().to_string_lossy().starts_with('.'))
+            .filter(|it| it.path().join("cut.bin").exists())
+            .count()
+    };
+    members.iter().for_each(|member| member.signal(Signal::STOP));
+    let mut first = Process(dev.command_line("backup backups/first").spawn().unwrap());
+    eventually("it has begun", || (drafts() == 1).then_some(()));
+    let mut second = Process(dev.command_line("backup backups/second").spawn().unwrap());
+    eventually("both have begun", || (drafts() == 2).then_some(()));
+    first.0.kill().unwrap();
+    first.0.wait().unwrap();
+    members.iter().for_each(|member| member.signal(Signal::CONT));
+    assert!(second.0.wait().unwrap().success());
+
+    dev.ask("backup backups/third");
+    assert_eq!(drafts(), 0, "a draft is left");
 }
