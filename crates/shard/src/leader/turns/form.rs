@@ -35,14 +35,14 @@ pub(super) struct Form {
     hearings: [Option<Duration>; SEATS],
     detours: [Duration; SEATS],
     tried_at: [Moment; SEATS],
-    /// Who is on trial, with which block, of what cost.
-    audition: Option<(Seat, Height, Duration)>,
+    /// The block that each is on trial with, and what its task costs.
+    auditions: [Option<(Height, Duration)>; SEATS],
 }
 
 impl Form {
     pub(super) fn new(now: Moment) -> Self {
         let (overrun, hearings, detours) = Default::default();
-        Self { overrun, hearings, detours, tried_at: [now; SEATS], audition: None }
+        Self { overrun, hearings, detours, tried_at: [now; SEATS], auditions: [None; SEATS] }
     }
 
     /// The lower, the better.
@@ -100,21 +100,20 @@ impl Form {
                 && self.delay(*seat, cost) > cost / GRAIN
         })?;
         self.note_turn(now, seat);
-        self.audition = Some((seat, height, cost));
+        self.auditions[seat.index()] = Some((height, cost));
         Some(seat)
     }
 
     /// Whether `seat` is busy with an audition on one of the blocks that are still unproved.
     pub(super) fn is_auditioning(&self, seat: Seat, is_unproved: impl Fn(Height) -> bool) -> bool {
-        self.audition.is_some_and(|(on_trial, height, _)| on_trial == seat && is_unproved(height))
+        self.auditions[seat.index()].is_some_and(|(height, _)| is_unproved(height))
     }
 
     /// A member that is still slow is overtaken and called off, so only good news ever comes.
     pub(super) fn note_audition(&mut self, now: Moment, seat: Seat, proved: &[ProofTask]) {
-        let is_over = |&mut (on_trial, height, _): &mut (Seat, Height, Duration)| {
-            on_trial == seat && proved.iter().any(|task| task.height == height)
-        };
-        if let Some((_, _, cost)) = self.audition.take_if(is_over) {
+        let is_over =
+            |&mut (height, _): &mut (Height, Duration)| proved.iter().any(|it| it.height == height);
+        if let Some((_, cost)) = self.auditions[seat.index()].take_if(is_over) {
             self.overrun[seat.index()] = overrun(cost, now.since(self.tried_at[seat.index()]));
         }
     }

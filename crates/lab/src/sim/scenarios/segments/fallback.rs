@@ -104,9 +104,8 @@ fn a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks() -> 
     Ok(())
 }
 
-/// LI26. Their auditions fall in successive blocks, and the leader remembers only the later.
+/// Their auditions fall in successive blocks, so the second begins before the first has ended.
 #[test]
-#[should_panic(expected = "a prover that has mended still sits out")]
 fn a_prover_that_has_mended_takes_turns_again_though_a_colleague_stays_slow() {
     let cpu_once_mended = |nth: usize| {
         let mut steady = Steady::idle(Mode::Whole)?;
