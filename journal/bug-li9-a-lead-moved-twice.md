@@ -2,24 +2,27 @@
 
 ## How it showed
 
-This bug is open. On a busy machine, the drill `main-leader-delay` once moved the lead twice, where once was enough. Nothing was lost.
+On a busy machine, the drill `main-leader-delay` once moved the lead twice, where once was enough. Nothing was lost.
 
 ## Cause
 
-It is not known. A leader hands over when it measures itself slower than its followers, and on a busy machine the successor may really have been slow for a while.
+In the simulator the lead moves twice if the successor is slow too, for 1.2 s from when it takes over. That is less than the 1.4 s of `leadership.slow_for_ms`.
+Round trips are averaged over half a second, so a leader that had already recovered still measured itself slow, and handed over.
 
-## What was tried
+The drill's one run cannot be played again, so we cannot show that this is what happened in it. If its successor was slow for longer than 1.4 s, two machines were slow, and each moved the lead once.
 
-An independent review ran `main-leader-delay --quick` twice, and the lead moved once in each. No fix was tried, since there was nothing to try it against.
+## Fix
+
+A leader hands over for its network or its processor only while its newest round trips are slow too (`Meter::latest_cost`).
 
 ## Cost
 
-One more transfer of the lead, during which blocks become final a little later.
+A leader whose round trips are slow only now and then waits for the next slow ones. Probes are 25 ms apart meanwhile.
 
 ## Tests
 
-There is no test that is expected to fail, because the second move cannot be brought about on purpose. The drill counts the moves.
+`a_successor_that_is_slow_for_less_than_the_set_time_keeps_the_lead`. The drill was not run again.
 
 ## Review
 
-An independent review ran `a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown` with ten sets of dice. It delays the main leader too, and the lead never moved twice.
+Before the fix, an independent review ran `a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown` with ten sets of dice. It delays the main leader too, and the lead never moved twice.

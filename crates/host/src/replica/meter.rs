@@ -126,9 +126,22 @@ impl Meter {
 
     /// There is none until a majority has answered a probe.
     pub(super) fn cost(&self, now: Moment) -> Option<Cost> {
+        self.cost_by(now, Window::mean)
+    }
+
+    /// The cost with only the newest round trips, since their mean outlasts a delay that has ended.
+    pub(super) fn latest_cost(&self, now: Moment) -> Option<Cost> {
+        self.cost_by(now, |window| window.0.back().map(|&(_, sample)| sample))
+    }
+
+    fn cost_by(
+        &self,
+        now: Moment,
+        read: fn(&Window<Duration>) -> Option<Duration>,
+    ) -> Option<Cost> {
         let round_trip = |link: &Link| {
             let waited = link.unanswered_since.map(|since| now.since(since));
-            Some(link.round_trips.mean()?.max(waited.unwrap_or_default()))
+            Some(read(&link.round_trips)?.max(waited.unwrap_or_default()))
         };
         let mut round_trips: Vec<_> = self.links.iter().filter_map(round_trip).collect();
         round_trips.sort();

@@ -181,6 +181,33 @@ fn the_lead_never_goes_back_to_a_machine_that_is_still_slow(mode: Mode) -> Check
     Ok(())
 }
 
+/// How often the main shard's lead moves for one slow link, if the successor's link is slow at first too.
+fn moves_beside_a_successor_that_is_slow_for(length: Duration) -> Check<u64> {
+    let mut run = Run::busy(Mode::Whole, seconds(20))?;
+    let (first, elections) = (run.leader(Committee::Main)?, run.count(Counter::Elections));
+    run.afflict(first, Ailment::Delay);
+    let end = run.world.now + seconds(5);
+    while run.world.leader(Committee::Main).is_none_or(|it| it == first) && run.world.now < end {
+        run.run_for(millis(5))?;
+    }
+    let second = run.leader(Committee::Main)?;
+    run.afflict(second, Ailment::Delay);
+    run.run_for(length)?;
+    run.world.network.distances.retain(|&(from, _), _| from != second);
+    run.run_for(seconds(15))?;
+    Ok(run.count(Counter::Elections) - elections)
+}
+
+/// The set time is 1,400 ms. A successor that is slow for longer is a second slow machine.
+#[test]
+fn a_successor_that_is_slow_for_less_than_the_set_time_keeps_the_lead() -> Check {
+    for (length_ms, moves) in [(500, 1), (1200, 1), (1300, 1), (3000, 2)] {
+        let length = millis(length_ms);
+        assert_eq!(moves_beside_a_successor_that_is_slow_for(length)?, moves, "{length:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn nobody_is_elected_when_all_five_are_equally_slow_or_only_followers_are() -> Check {
     for (slow, ailment) in
