@@ -6,10 +6,13 @@
 
 ## Cause
 
-The fault was the test's. Every prover had stopped passing that verifier over about 40 s earlier. Who is asked depends on the block and its gatherer, so in 47 proofs an even share of
-20% can come to 15 by chance.
+Every prover had stopped passing that verifier over about 40 s earlier. Who was asked depended on the block and its gatherer, so in 47 proofs an even share of
+20% could come to 15 by chance.
 
 ## Fix
+
+The verifiers of a block that is on time now depend on the block alone, so any five blocks in a row ask each of five verifiers twice (`Hearing::rota`).
+Those of a late block still depend on its prover too, so that a second attempt begins with others.
 
 The test is as it was. A second one measures from 30 s after the mending, not 60, and for 70 s, not 10, with the same bound. So it fails if the verifier is passed over for some 45 s, where the first allows 62.
 
@@ -20,6 +23,7 @@ None.
 ## Tests
 
 `a_verifier_that_has_mended_has_its_share_again_within_a_minute`. With 12 sets of dice in both modes, the share was 19.4 to 22.1%.
+`every_five_blocks_ask_each_verifier_twice` fails without the fix, which came after the reviews below.
 
 ## Review
 
