@@ -24,4 +24,4 @@ That test, unchanged. It fails without this fix at its own seed, and passes with
 
 ## Review
 
-An independent review saw the test fail without the fix. By reading, a shortage now seems to last while every task ends within its grace, which can keep heavy blocks at half their pace and backups off.
+An independent review saw the test fail without the fix. By reading, a shortage now seems to last while every task ends within its grace, which can keep heavy blocks at half their pace and backups off. That was [LI29](bug-li29-distance-taken-for-a-shortage.md).

@@ -16,7 +16,7 @@ When a block is taken away unproved, each prover with an unfinished task is mark
 
 ## Cost
 
-A prover that was held up once for that long may sit out for 10 s or more. The first blocks still wait up to 7.5 s. By reading, a member that falsely says that it has finished can still win turns, and hold up each of them as long.
+A prover that was held up once for that long may sit out for 10 s or more. The first blocks still wait up to 7.5 s. A member that falsely said that it had finished could still win turns: [LI28](bug-li28-a-false-claim-to-have-finished.md) and [LI30](bug-li30-a-false-audition.md).
 
 ## Tests
 
@@ -27,4 +27,4 @@ A prover that was held up once for that long may sit out for 10 s or more. The f
 An independent review saw the test fail with the fix reverted. Not all can sit out, since form only ranks the provers and the best of them is chosen.
 It slowed two, four and all five members thirtyfold for 15 s, with whole proofs and with segments. A minute after all had mended, each follower had its even share.
 But one that mends while a colleague stays slow can sit out for as long as that lasts. That has an older cause, and is [LI26](bug-li26-an-audition-that-was-forgotten.md).
-In one of the runs with whole proofs, in which two followers stayed eight times slower, a credit still took 7.6 s over a minute on. That was not traced.
+In one of the runs with whole proofs, in which two followers stayed eight times slower, a credit still took 7.6 s over a minute on. That was [LI27](bug-li27-a-block-for-a-prover-known-to-be-slow.md).

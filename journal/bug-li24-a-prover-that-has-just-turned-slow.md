@@ -11,7 +11,22 @@ Two blocks are shared out before the leader can know that the prover is slow. [S
 
 ## What was tried
 
-[LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) gives a prover that is behind less of the next block. Giving its segment to a colleague once it is overdue would end later than waiting, so that was not built.
+[LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) gives a prover that is behind less of the next block. That cannot help the first: 500 ms for the seal and 706 for an even share are over the bound already.
+So the segment must be taken over while it is being proved, and the leader can tell that it is late only after 362 ms. One colleague would end later than the slow prover does.
+
+So we built this: once a block's last segment is overdue, idle members share it among themselves, and whoever ends first counts.
+
+| the segment is shared among | when it is overdue by | the expected failure below |
+|---|--:|---|
+| two | 25 ms | missed with two of three sets of dice, at 1,202 and 1,205 ms |
+| two | 12 ms | passed with three of three, but real segments are often that late |
+| three | 25 or 40 ms | passed with seven of seven, and three of three |
+
+It was taken out. Sharing among three gives a proof six segments or more, and verifiers refuse more than five, so the proof's format would change.
+It also made `a_block_that_lost_a_segment_does_not_wait_for_dead_verifiers_in_turn` fail, at 1,523 ms. And it burns more CPU just when segments run late, which on shared machines is when CPU is short.
+That last cost was not measured. The gain is about a tenth of a second, for two blocks.
+
+A prover could instead report its progress, so that the leader knows after 100 ms. That is a new protocol, and was not built.
 
 ## Cost
 

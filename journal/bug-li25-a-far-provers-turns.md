@@ -2,21 +2,22 @@
 
 ## How it showed
 
-**This bug is open.** `a_credit_between_distant_zones_waits_for_six_round_trips` allows a credit p99 of 1,780 ms with all leaders in one zone. It passes at its own seed, and failed with 5 of 11 other sets of dice.
-So it can turn red when its draws shift.
+`a_credit_between_distant_zones_waits_for_six_round_trips` allows a credit p99 of 1,780 ms with all leaders in one zone. It passed at its own seed, and failed with 5 of 11 other sets of dice, at up to 1,796 ms.
 
 ## Cause
 
 Provers are ranked by their lateness in steps of 50 ms, and the farthest follower is at the edge of a step ([SI14](bug-si14-a-far-prover-that-sat-out-by-chance.md)).
+Just inside the step it got a full quarter of the blocks, and just outside it got none.
 
-## What was tried
+## Fix
 
-Nothing was built. Smaller steps would put the edge at another distance.
+Within a step, a member's next whole proof is put off by a hundred times its lateness, which here includes its last wait for verdicts, up to 50 ms (`Form::next_turn`).
+So equals still take turns, and one that is 30 ms later than the others waits 3 s longer for each. The edge now parts a few turns from none. Smaller steps would only have put it at another distance.
 
 ## Cost
 
-With whole proofs and distant zones, credit p99 was up to 1,796 ms in the simulator, where it is otherwise about 1,768. Nothing is lost.
+Whole proofs are shared less evenly among followers at different distances, and no longer in a fixed order.
 
 ## Tests
 
-`credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns` is expected to fail.
+`credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns`, which was an expected failure. The test that first showed it is unchanged, and passed with 12 other sets of dice.

@@ -23,7 +23,7 @@ None.
 ## Tests
 
 `a_verifier_that_has_mended_has_its_share_again_within_a_minute`. With 12 sets of dice in both modes, the share was 19.4 to 22.1%.
-`every_five_blocks_ask_each_verifier_twice` fails without the fix, which came after the reviews below.
+`every_five_blocks_ask_each_verifier_twice` fails without the fix, which came after the reviews below. With it, the original passed with 12 other sets of dice.
 
 ## Review
 

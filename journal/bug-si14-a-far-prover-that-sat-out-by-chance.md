@@ -23,6 +23,6 @@ None.
 
 ## Review
 
-The bound was first raised to 1,796 ms. An independent review restored 1,780, which holds at the test's own seed and fails with 5 of 11 other sets of dice. That miss is [LI25](bug-li25-a-far-provers-turns.md).
+The bound was first raised to 1,796 ms. An independent review restored 1,780, which held at the test's own seed and failed with 5 of 11 other sets of dice. That miss was [LI25](bug-li25-a-far-provers-turns.md).
 
 A second review found the original's bounds, load, timing and seed unchanged. Its one new argument sets the farthest seat to the speed that it already had.

@@ -332,7 +332,7 @@ fn followers_that_die_in_silence_one_after_another_hardly_delay_credits() -> Che
     Ok(())
 }
 
-/// The target of `follower-death`. It is missed, since a lost proof is begun again from its start.
+/// LI10. The target of `follower-death` is missed, since a lost proof is begun again from its start.
 #[test]
 #[should_panic(expected = "a follower's death held up credits")]
 fn a_followers_death_leaves_credits_within_a_tenth_of_calm() {

@@ -5,6 +5,7 @@
 mod distance;
 mod failures;
 mod fallback;
+mod form;
 mod slowness;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};

@@ -21,6 +21,10 @@ const LEADER_HANDICAP: u32 = 4;
 /// limit. What all of them wait for is the verifiers' doing.
 const UNEVENNESS: u32 = 3;
 const MAX_DETOUR: Duration = millis(1000);
+/// Among members of one rank, each waits for its next turn so many times as long as it is late.
+const TURN_WAIT: u32 = 100;
+/// No more of its last hearing counts there, or one bad hearing would keep it waiting for long.
+const MAX_HEARING: Duration = millis(50);
 /// A cheaper task counts as costing this much, since most of its time goes on messages.
 const MIN_COST: Duration = millis(50);
 /// No task counts as having overrun its cost by more than so many times.
@@ -50,6 +54,13 @@ impl Form {
         let grain = (cost / GRAIN).max(millis(50));
         let handicap = if seat == leader { LEADER_HANDICAP } else { 0 };
         (self.delay(seat, cost).div_duration_f32(grain) as u32).saturating_add(handicap)
+    }
+
+    /// Orders members of one rank. Equals take turns, and one that is a little later takes fewer, so
+    /// it hardly matters on which side of a grain's edge that one falls.
+    pub(super) fn next_turn(&self, seat: Seat, cost: Duration) -> Moment {
+        let hearing = self.hearings[seat.index()].unwrap_or_default().min(MAX_HEARING);
+        self.tried_at[seat.index()] + (self.delay(seat, cost) + hearing) * TURN_WAIT
     }
 
     /// How much time it has lately taken for each second of CPU.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kedge_committee::Moment;
 use kedge_ledger::Seat;
 use kedge_service::Counter;
 
@@ -93,7 +94,8 @@ impl Turns {
         } else if turn.stranded_at.is_some_and(|at| now >= at)
             || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
         {
-            if turn.submitted_at.is_some() {
+            // Its word that it has finished shows nothing, so only verdicts can clear this mark.
+            if turn.submitted_at.is_some() || unproved.is_empty() {
                 self.form.note_stranded(gatherer);
             } else {
                 // One that never finishes shows its speed in no other way, and would keep its turns.
@@ -110,6 +112,15 @@ impl Turns {
         context.counters.count(Counter::ProversSlow);
         turn.failed[slow.index()] = true;
         turn.dismiss(now, slow);
+    }
+
+    /// Whether `busy` is worth waiting for: it would prove a block in under half the time that `free`
+    /// would take. A task that is overdue counts for ever more time, so the wait has an end.
+    pub(super) fn outruns(&self, now: Moment, cost: Duration, busy: Seat, free: Seat) -> bool {
+        let takes = |seat| cost.mul_f64(self.form.slowness(seat));
+        let own = self.tasks().filter(|task| task.busy_prover() == Some(busy));
+        let wait = own.map(|task| task.due_at.0.abs_diff(now.0)).max();
+        wait.is_some_and(|wait| 2 * (wait + takes(busy)) < takes(free))
     }
 
     /// Has a second follower prove the newest block too, unless the next would have to wait for that.

@@ -49,6 +49,8 @@ pub(super) struct Task {
     pub(super) assigned_at: Moment,
     /// When it should be proved, going by its prover's other tasks and recent speed.
     pub(super) due_at: Moment,
+    /// When the prover first said that it was at work on it.
+    pub(super) confirmed_at: Option<Moment>,
     pub(super) proved_at: Option<Moment>,
     /// When the prover last spoke of it.
     pub(super) heard_at: Moment,
@@ -221,6 +223,7 @@ impl Task {
             prover: Some(prover),
             assigned_at: now,
             due_at: now + due_in,
+            confirmed_at: None,
             proved_at: None,
             heard_at: now,
             remind_at: Some(now),

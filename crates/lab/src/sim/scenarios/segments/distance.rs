@@ -57,9 +57,8 @@ fn a_distant_prover_that_is_a_little_slow_adds_nothing_to_a_credit() -> Check {
     Ok(())
 }
 
-/// LI25. The farthest seat is about as late as it takes to sit out, so with some seeds it takes its turns.
+/// The farthest seat is about as late as it takes to sit out, so with some seeds it takes turns.
 #[test]
-#[should_panic(expected = "the farthest prover held up credits")]
 fn credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns() {
     for (seed, leaders) in (1..=20).flat_map(|seed| [(seed, [0; 3]), (seed, [2; 3])]) {
         let p99 = Steady::idle_with(Mode::Whole, |plan| plan.setup.seed = seed)

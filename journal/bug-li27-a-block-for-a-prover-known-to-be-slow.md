@@ -1,0 +1,23 @@
+# LI27. A block went to a prover that was known to be very slow
+
+## How it showed
+
+In a review of [LI22](bug-li22-a-prover-that-never-finished.md), two followers took eight times as long over whole proofs. One block in every 6.5 s waited 7.5 s for its credits, for minutes on end.
+
+## Cause
+
+A block went to the best prover that was free. The two quick followers and the leader just keep up. When a block was taken from a slow prover, it kept the third of them busy,
+so at the next seal only slow ones were free. That block was taken away in turn after 6 s, and so on.
+
+## Fix
+
+A block waits if a busy member, to which it could then go, would finish it in under half the time that the free one would take (`Turns::outruns`).
+That member counts for less the longer it is overdue, so the wait has an end.
+
+## Cost
+
+A prover that has mended unnoticed can stay idle while a block waits for a colleague, until its next audition.
+
+## Tests
+
+`a_block_waits_for_a_quick_prover_when_only_very_slow_ones_are_free`.
