@@ -1,7 +1,5 @@
 # PR6. A receipt that chases its bucket waits for a lagging shard each time
 
-**This bug is open.**
-
 ## How it showed
 
 [The check of 6eba485](../docs/results/promises-6eba485.txt) found B22 broken. While shard 0's proofs were dear, its slowest payments took 11.5, 16.9 and 31.5 s, by thirds of the story.
@@ -19,23 +17,34 @@ Those single waits were long too, since 4 to 7 s is usual here. Until 30 s into 
 Credits between the two other shards took twice as long as afterwards. That suggests a shortage of CPU, on a machine whose load average was 82 on 32 cores.
 **What took the CPU is not known,** since the record does not say. The nodes logged nothing but their links meanwhile.
 
-## What was tried
+To find the cause, the story was told twice more on the same build. Alone, it gave 8.6, 7.9 and 8.3 s.
+After the two stories that come before it, it gave 8.6, 12.0 and 11.5 s. In both, the slowest payments had waited for shard 0 more than once.
 
-Nothing was built, and the story and its limit are unchanged. To find the cause, it was told twice more on the same build. Alone, it gave 8.6, 7.9 and 8.3 s.
-After the two stories that come before it, it gave 8.6, 12.0 and 11.5 s. In both, the slowest payments had waited for shard 0 more than once. These runs do not undo the failure.
+A bucket and a receipt each took one proof to pass through a shard, so the receipt gained next to nothing.
 
-A fix could hold back a bucket's next move until the receipts that follow it have arrived.
+## Fix
+
+A leader refuses to hand a bucket over, as `MOVING`, until the block that adopted it is anchored. The bucket stays in use meanwhile.
+
+So a bucket spends at least two proofs at each home, and a receipt that misses it spends one. Each wait for a shard takes about as much off the bucket's lead as it costs the receipt.
+The whole chase therefore lasts about as long as that lead was, and one proof more, however many moves follow. The lead is the time from the hand-over until
+a receipt that was sent to the old home arrives there. Other shards also hear of a home only from an anchored map that has it, and now there always is one.
+
+The other idea was to hold a bucket until every receipt that follows it has arrived. Any shard may have sent one, so each move would have waited for all shards, and for ever for one that is down.
 
 ## Cost
 
-Time only, and only if a bucket is moved again while payments are still following it.
+A bucket that has just moved waits one block and proof before it can move again, and for as long as the main shard is down. A rebalance moves each bucket once, so it waits
+only if it follows straight on another move. A payment can still wait for a lagging shard more than once, if that shard also sent it, or returned it.
+
+The leader keeps this rule, and no format changes. A leader that lies can break it, but only with the operator's orders.
 
 ## Tests
 
-`a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves`, in the simulator's `scenarios/moves/chase.rs`, is expected to fail.
-Shard 0's proofs take 3 s, and a bucket goes to and fro between shards 0 and 1, just ahead of a payment. Behind 1, 5 and 11 moves, the payment takes 3.3, 9.9 and 19.7 s.
-The last may not pass 1.25 times the longer of the others and 2 s. With a single move each time, it passes. On 24 seeds, the figures were the same to 0.1 s.
+Both are in the simulator's `scenarios/moves/chase.rs`.
 
-In this script each move uses up a little of the bucket's lead, so it shows growth over these moves, and not a chase without end. With a lead of 1 s in place of 2.5 s, the payment caught up after seven moves.
+- `a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves`. Shard 0's proofs take 3 s, and a bucket goes to and fro between shards 0 and 1, just ahead of a payment.
+  Behind 1, 5 and 11 moves, the payment took 3.3, 9.9 and 19.7 s. It now takes 3.3, 3.5 and 3.5 s.
+- `a_bucket_stays_in_use_until_its_adoption_is_final_and_then_moves_though_a_shard_is_down`.
 
-`dear_proofs` of `python -m review.promises` shows the bug only by chance.
+`dear_proofs` of `python -m review.promises` showed the bug only by chance.

@@ -32,9 +32,9 @@ impl Stays {
     pub(super) fn explain(&self, error: Error) -> anyhow::Error {
         let Self { what, source, destination } = self;
         let advice = format!(
-            "A large bucket is copied first, which may need a longer --timeout. If the log of shard \
-             {destination} says that more accounts have come than limits.staged_accounts, raise that \
-             setting there"
+            "A bucket leaves only once its last move is final, and a large one is copied first. Either \
+             may need a longer --timeout. If the log of shard {destination} says that more accounts \
+             have come than limits.staged_accounts, raise that setting there"
         );
         let why = match error {
             Error::Refused(Refusal::TooLarge) => {

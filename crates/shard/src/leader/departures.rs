@@ -148,6 +148,10 @@ fn due(chain: &Chain, order: &Move) -> Result<Vec<(BucketId, Epoch)>, Refusal> {
             return Err(Refusal::Elsewhere(home));
         }
         if home.epoch == epoch && order.destination != own {
+            // The receipts that follow a bucket take a proof for each hop. It takes two, so they gain.
+            if chain.anchored_map().map_or(Epoch(0), |it| it.home(bucket).epoch) < epoch {
+                return Err(Refusal::Moving);
+            }
             due.push((bucket, epoch));
         }
     }

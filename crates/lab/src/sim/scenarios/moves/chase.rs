@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{Delivery, Epoch, Record, Ticket, testing::shard};
+use kedge_ledger::{AccountId, Delivery, Epoch, Record, Ticket, testing::shard};
 use kedge_service::{Reply, Request};
 
-use super::{BUCKET, Check, Plan, Run, committee, millis, seconds, ticket};
+use super::{BUCKET, Check, Committee, Plan, Run, committee, millis, seconds, ticket};
 use crate::sim::run::PATIENCE;
 
 const SLOW_PROOF: Duration = seconds(3);
@@ -57,7 +57,6 @@ fn delay_behind(moves: u64) -> Check<Duration> {
 
 /// PR6. The delay must level off, by the measure that the check of B22 uses.
 #[test]
-#[should_panic(expected = "the delay grows with the number of moves")]
 fn a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves() {
     let [one, some, many] = [1, 5, 11].map(|moves| delay_behind(moves).expect("the oracle agrees"));
     assert!(one < 2 * SLOW_PROOF, "a single move costs {one:?}");
@@ -65,4 +64,25 @@ fn a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves() {
         many <= one.max(some) * 5 / 4 + seconds(2),
         "the delay grows with the number of moves: {one:?}, {some:?}, {many:?}"
     );
+}
+
+/// The destination is cut off from the main shard, so it can adopt but not have that anchored.
+#[test]
+fn a_bucket_stays_in_use_until_its_adoption_is_final_and_then_moves_though_a_shard_is_down() -> Check
+{
+    let mut run = Run::started(Plan::quiet(3))?;
+    let (destination, main) = (committee(1).members(), Committee::Main.members());
+    run.world.network.separate(&destination, &main, run.world.now + seconds(5));
+    run.begin_move(1);
+    run.await_epoch(1, 1)?;
+    run.run_for(seconds(1))?;
+    run.cut_power(&committee(0).members())?;
+
+    run.begin_move(2);
+    run.run_for(seconds(2))?;
+    let leader = run.leader(committee(1))?;
+    let answer = run.call(leader, Request::Account(AccountId::TREASURY))?;
+    assert!(matches!(answer, Some(Ok(Reply::Account(Some(_))))), "{answer:?}");
+    assert_eq!(run.await_epoch(2, 2)?, 2);
+    run.finish()
 }
