@@ -22,7 +22,7 @@ order as too large.
 ## Cost
 
 A bucket past that size can no longer move: 33 million accounts in sequence, or 258,048 that each lie alone on a page. The largest that we
-have moved had six million. The bound is four times the default setting, and a lying leader can reach it: see
+have moved had six million. The bound is four times the default setting, and a lying leader can reach it while a bucket is due: see
 [VA25](bug-va25-a-leaders-bounds-are-large.md).
 
 ## Tests

@@ -1,11 +1,11 @@
 # VA25. A lying leader can make its colleagues hold more than their settings allow
 
-**This bug is open.**
+**This bug is open,** for staging while a bucket is due at the liar's shard, and for settings below the defaults.
 
 ## How it showed
 
-A follower stages room for 33,554,432 accounts for a lying leader, which is four times `limits.staged_accounts`, and about 4 GB if they are
-dense. By reading, it also keeps up to 256 unanchored blocks of 32 MiB each. The log repeats both at every start, so a machine with less
+A follower staged room for 33,554,432 accounts for a lying leader, which is four times `limits.staged_accounts`, and about 4 GB if they are
+dense. By reading, it also kept up to 256 unanchored blocks of 32 MiB each. The log repeats both at every start, so a machine with less
 memory than that would not come back.
 
 ## Cause
@@ -13,14 +13,40 @@ memory than that would not come back.
 What a member stages, and where it closes a block, must be the same in all five. So only the leader can go by its settings, and the others
 need a bound that is one of the ledger's rules.
 
+[VA12](bug-va12-staging-past-its-limit.md) and [VA5](bug-va5-unanchored-blocks.md) added such bounds, where there were none. One counted blocks and not bytes.
+The other had to leave room for the largest bucket that can move.
+
+## Fix
+
+Two more rules, which every member keeps.
+
+- **No block is closed while those whose anchors the log lacks hold 96 MiB,** which is the default of `limits.unanchored_bytes`. An operation counts as at least 48 bytes.
+  With the block that passes the line, and the open one, that is at most 160 MiB of inputs, where it was 8 GiB. A member that starts from a checkpoint does not have those blocks, so
+  the checkpoint lists their sizes, and the header commits to the list.
+- **Past 8,388,608 staged accounts, parcels count only with a warrant** in their entry: the operator's order that sends their bucket here, or its anchored hand-over.
+  A warrant is void once the shard's map has the bucket at that epoch. The line is 32 times the genesis's `block_operations`, and at least 524,288, so a ledger for small machines can have it lower.
+
+So a liar that has no warrant can leave no more staged than an honest leader may by default. An honest successor drops that after 30 s, or at once if it is past its own setting, and then seals a block so that the log can be cut.
+
 ## What was tried
 
-[VA12](bug-va12-staging-past-its-limit.md) and [VA5](bug-va5-unanchored-blocks.md) added those bounds, where there were none. A lower bound
-on staging would also be the largest bucket that could ever move.
+What is left is a liar that holds a warrant. It can stage up to 33,554,432 invented accounts under it, because neither an order nor a hand-over tells how large its bucket is. An order that was
+never carried out stays a warrant until its bucket moves.
 
-A full cure would have each parcel prove its accounts against an anchored hand-over, and would put the bound on unanchored bytes in the
-genesis. A copy is of no anchored hand-over, so it would need another design. None of that was built.
+A cure needs the number of pages in each bucket's summary, under the state root, and copies that are made of an anchored state. That changes the witness, the verifier and the evidence of every balance, and was not built.
+Lowering the bound for all would have stopped larger buckets from moving, and a wave of 65,536 accounts with no neighbours too.
+
+No rule can follow a member's own settings, since the five must agree.
+
+## Cost
+
+The checkpoint, the data folder and the messages have new versions. Past the line, each parcel's entry is longer by its warrant, and costs its check.
+A move that is not copied ahead, and passes the line, fetches the rest only once it is anchored. A `limits.unanchored_bytes` above 96 MiB makes the open block grow, and no longer adds sealed ones.
 
 ## Tests
 
-`a_leader_cannot_stage_more_than_its_colleague_is_set_to_hold` is expected to fail.
+In `member_limit_tests.rs`: `a_leader_cannot_leave_many_more_bytes_unanchored_than_the_default_setting`, `a_leader_cannot_stage_more_than_its_colleague_is_set_to_hold` and
+`a_warrant_that_is_forged_or_is_for_another_move_stages_nothing`. In the simulator, honest moves pass the line in `a_bucket_that_needs_a_warrant_is_copied_on_the_operators_order` and
+`a_bucket_that_needs_a_warrant_and_was_not_copied_arrives_once_it_is_anchored`.
+
+`a_leader_cannot_stage_more_than_its_colleague_is_set_to_hold_while_a_bucket_is_due` is expected to fail.

@@ -21,8 +21,8 @@ asks the same rule before it seals. If a piece of bundles is left out, it fetche
 
 ## Cost
 
-A setting above 256 has no further effect. A liar can still leave 256 blocks, which at the default cost take minutes to prove, and can hold
-8 GiB of inputs: see [VA25](bug-va25-a-leaders-bounds-are-large.md).
+A setting above 256 has no further effect. A liar can still leave 256 blocks, which at the default cost take minutes to prove, and could hold
+8 GiB of inputs until [VA25](bug-va25-a-leaders-bounds-are-large.md) bounded their bytes.
 
 ## Tests
 

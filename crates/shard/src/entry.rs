@@ -8,6 +8,8 @@ use kedge_ledger::{
 };
 use kedge_wire::MAX_ITEMS;
 
+use crate::Warrant;
+
 /// One step of a shard. With `I` as [`Checked`], all its signatures and evidence have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry<I = Input> {
@@ -26,6 +28,8 @@ pub enum Entry<I = Input> {
     /// This edition of the roster is made. No anchor shows the main block of an amendment, so only this
     /// can tell the main shard that its disks have lost one. Execution never reads it.
     Edition(Box<EditionEvidence>),
+    /// Parcels that may stage more than a leader can on its own word.
+    Warranted(Warrant, #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
 }
 
 formats!(Entry = "shard-entry");
@@ -34,7 +38,7 @@ impl Entry<Checked> {
     /// Whether `payload` is a piece, a settlement or parcels, going by its tag. Those only change
     /// the state, and give a follower nothing to do.
     pub(crate) fn can_wait(payload: &[u8]) -> bool {
-        matches!(payload, [_version, 0 | 3 | 4, ..])
+        matches!(payload, [_version, 0 | 3 | 4 | 7, ..])
     }
 
     /// The encoding of the same entry unchecked, which is how the other members will read it.
@@ -77,6 +81,9 @@ impl Entry<Checked> {
                 Ok(Entry::Unstage) => Some(Self::Unstage),
                 Ok(Entry::Edition(evidence)) => {
                     evidence.check(genesis).is_ok().then_some(Self::Edition(evidence))
+                }
+                Ok(Entry::Warranted(warrant, parcels)) => {
+                    warrant.is_genuine(genesis).then_some(Self::Warranted(warrant, parcels))
                 }
                 Err(_) => None,
             };

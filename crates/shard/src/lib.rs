@@ -59,6 +59,7 @@ mod sealing;
 mod settings;
 mod succession;
 mod view;
+mod warrant;
 
 pub use action::{Action, Recall};
 pub use backlog::{CheckJob, CheckedEntries};
@@ -73,3 +74,4 @@ pub use prover::{ProveJob, Proved};
 pub use sealing::{Hashed, SealJob};
 pub use settings::{BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, SealedBlock, View};
+pub use warrant::Warrant;

@@ -43,6 +43,7 @@ impl Departures {
         } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {
             context.fail(id, overloaded(context, Overload::Disk));
         } else if self.is_copying(context, chain, &order.signed.body) {
+            context.tell_shard(order.signed.body.destination, &Moving::Order(order.clone()));
             context.fail(id, Refusal::Moving);
         } else if self.waiting.len() >= MAX_WAITING {
             context.fail(id, overloaded(context, Overload::Queue));

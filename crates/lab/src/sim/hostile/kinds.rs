@@ -30,6 +30,7 @@ pub(crate) enum Kind {
     Homes,
     Stranded,
     Staged,
+    Order,
     Candidate,
     WantAnchors,
     MainSignature,
@@ -115,6 +116,7 @@ impl Kind {
             ToShard::Moving(Moving::Homes(_)) => Self::Homes,
             ToShard::Moving(Moving::Stranded(_)) => Self::Stranded,
             ToShard::Moving(Moving::Staged(_)) => Self::Staged,
+            ToShard::Moving(Moving::Order(_)) => Self::Order,
         }
     }
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use kedge_committee::{BootId, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSummary, Edition, Epoch, Finding,
-    Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, NodeId, Parcel, PublicKey, Seat,
-    Sequence, Signature, Verdict, VerifierId, Wanted,
+    Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, Move, MoveOrder, NodeId, Parcel,
+    PublicKey, Seat, Sequence, Signature, Verdict, VerifierId, Wanted,
     testing::{account, shard},
 };
 use kedge_proof::Span;
@@ -119,6 +119,13 @@ impl<'a> Traitor<'a> {
             Kind::WantHomes => moving(Moving::WantHomes(self.map())),
             Kind::Stranded => moving(Moving::Stranded(self.list(BUCKETS, Self::stay))),
             Kind::Staged => moving(Moving::Staged(self.list(BUCKETS, Self::hand_over))),
+            Kind::Order => {
+                let destination = self.choices.pick(&world.shards());
+                let order = Move { destination, buckets: self.list(BUCKETS, Self::stay) };
+                let signed =
+                    world.fixture.sign(order, &world.fixture.keys.member(destination, seat));
+                moving(Moving::Order(MoveOrder { signed, enrolment: None }.into()))
+            }
             Kind::WantAnchors => ToMain::WantAnchors(height).into(),
             Kind::MainSignature => ToMain::Signature(MainHeight(number), signature).into(),
             Kind::Edition => Gossip::Edition(Edition(self.choices.around(0))).into(),
