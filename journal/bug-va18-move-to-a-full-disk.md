@@ -19,7 +19,7 @@ were refused (TO3). The other kept the word until the next pull, which never com
 ## Cost
 
 A pull is one byte longer. The source hears of a shortage up to 10 s late on a quiet channel, and not at all while the pulls go to a
-follower. A bucket that leaves meanwhile, or before the disk fills, waits for room as before.
+follower. A bucket that leaves meanwhile, or before the disk fills, waited for room until [VA30](bug-va30-a-disk-that-has-just-filled.md).
 
 ## Tests
 

@@ -41,7 +41,7 @@ impl Committee {
         for to in self.seat.others().filter(|it| !missing.contains(it)) {
             sought.iter().for_each(|&seat| self.send(to, Body::Seek(seat)));
         }
-        let has_room = usize::from(!self.is_short_of_disk);
+        let has_room = usize::from(!self.is_short_of_disk());
         let could_commit = self.followers_with_room(self.now()).count() + has_room >= MAJORITY;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| could_commit) {
             leadership.unhindered_at = leadership.unhindered_at.max(leadership.committed_at);

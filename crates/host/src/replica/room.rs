@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kedge_committee::Moment;
+use kedge_committee::{Headroom, Moment};
 
 /// How long a member that is short must have had its reserve free, unless it has half as much again.
 const STEADY_FOR: Duration = Duration::from_secs(10);
@@ -30,8 +30,8 @@ impl Room {
         Self { reserve_bytes, lacked_at: None }
     }
 
-    /// Takes a look at the disk, or `None` if that failed. Tells whether the member is short.
-    pub(super) fn is_short_with(&mut self, now: Moment, space: Option<Space>) -> bool {
+    /// Takes a look at the disk, or `None` if that failed.
+    pub(super) fn headroom_with(&mut self, now: Moment, space: Option<Space>) -> Headroom {
         let half = self.reserve_bytes / 2;
         // The other half is kept for the log, whose writes cannot be put off.
         let room = space.map(|it| it.free_bytes.saturating_add(it.passing_bytes.min(half)));
@@ -41,6 +41,10 @@ impl Room {
                 self.lacked_at.take_if(|at| spare >= half || now.since(*at) >= STEADY_FOR);
             }
         }
-        self.lacked_at.is_some()
+        match self.lacked_at {
+            None => Headroom::Ample,
+            Some(_) if space.is_some_and(|it| it.free_bytes >= half) => Headroom::Short,
+            Some(_) => Headroom::Critical,
+        }
     }
 }

@@ -86,7 +86,7 @@ impl Departures {
         self.proposed.as_ref().map(|(_, order, _)| &order.signed.body)
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
+    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain, channels: &Channels) {
         if let Some((id, order, _)) = self.proposed.take_if(|it| it.2 <= chain.applied().index) {
             self.offer_at = context.now;
             match due(chain, &order.signed.body) {
@@ -99,7 +99,7 @@ impl Departures {
             if self.waiting.is_empty() && self.proposed.is_none() {
                 self.copies.expire(context, chain);
             }
-            self.offer(context, chain);
+            self.offer(context, chain, channels);
         }
     }
 
@@ -117,14 +117,17 @@ impl Departures {
             && buckets.iter().filter(lacks).count() > 0
     }
 
-    /// Proving a hand-over takes a second, in which its destination can fetch the accounts.
-    fn offer(&self, context: &mut Context, chain: &Chain) {
-        let unanchored = chain.departed().hand_overs().filter_map(|(hand_over, ticket)| {
+    /// Proving a hand-over takes a second, in which its destination can fetch the accounts. One that
+    /// is short of disk is told for longer, since it pulls only from sources that have a bucket for it.
+    fn offer(&self, context: &mut Context, chain: &Chain, channels: &Channels) {
+        let departed = chain.departed().hand_overs().filter_map(|(hand_over, ticket)| {
             let destination = ticket.destination;
-            (ticket.sequence >= chain.outbox().end(destination)).then_some((destination, hand_over))
+            let is_anchored = ticket.sequence < chain.outbox().end(destination);
+            (!is_anchored || channels.lacks_disk(context, destination))
+                .then_some((destination, hand_over))
         });
         let mut offers = BTreeMap::<ShardId, Vec<_>>::new();
-        for (destination, hand_over) in unanchored.chain(self.copies.offers(chain)) {
+        for (destination, hand_over) in departed.chain(self.copies.offers(chain)) {
             offers.entry(destination).or_default().push(hand_over);
         }
         for (destination, hand_overs) in offers {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kedge_committee::Committee;
 use kedge_ledger::{Books, Checked, Piece, Size, Timestamp};
 use kedge_service::{Gauges, Overload, Refusal};
 
@@ -18,6 +19,7 @@ pub(crate) struct Room {
     credits: Size,
     obstacle: Option<Overload>,
     provers_starved: bool,
+    has_reserve: bool,
     /// A shard that has always held every bucket is owed no credits, and keeps no room for them.
     is_alone: bool,
     /// The cost of the oldest unanchored block's proof, which is too dear to work out every time.
@@ -33,6 +35,7 @@ impl Room {
             credits: Size::default(),
             obstacle: None,
             provers_starved: false,
+            has_reserve: true,
             is_alone: false,
             oldest_cost: None,
             lateness: Duration::ZERO,
@@ -69,9 +72,20 @@ impl Room {
     }
 
     /// Whether the committee is short of disk. The log then takes only what finishes acknowledged
-    /// work, which is finite: seals, anchors and settlements.
+    /// work, which is finite: seals, anchors, settlements, and moves that have begun.
     pub(crate) fn lacks_disk(&self) -> bool {
         self.obstacle == Some(Overload::Disk)
+    }
+
+    /// Whether the disks could take a bucket that has left its source, and the receipts ahead of it.
+    /// It cannot be called back, so it may use half of the reserve.
+    pub(crate) fn has_reserve(&self) -> bool {
+        self.has_reserve
+    }
+
+    /// Whether they can now. What is acknowledged here has the first claim on the reserve.
+    pub(crate) fn finishes_moves(&self, chain: &Chain) -> bool {
+        self.has_reserve && self.orders.operations == 0 && chain.archived() == chain.closed()
     }
 
     /// Brings the obstacles outside the open block up to date.
@@ -80,7 +94,7 @@ impl Room {
         context: &Context,
         chain: &Chain,
         provers_starved: bool,
-        lacks_disk: bool,
+        committee: &Committee,
     ) {
         let limits = &context.settings.limits;
         self.lateness = chain.unanchored().next().map_or(Duration::ZERO, |oldest| {
@@ -93,7 +107,8 @@ impl Room {
         let Books { shard, map, channels, .. } = chain.books();
         self.is_alone = channels.is_empty() && map.0.iter().all(|home| home.shard == *shard);
         let overdue = self.lateness > millis(limits.unanchored_ms);
-        self.obstacle = if lacks_disk {
+        self.has_reserve = !committee.lacks_reserve(context.now);
+        self.obstacle = if committee.lacks_disk(context.now) {
             Some(Overload::Disk)
         } else if overdue || chain.recent_bytes() > limits.unanchored_bytes {
             Some(Overload::Unanchored)
@@ -151,8 +166,12 @@ impl Room {
 
     /// Whether credits of `size` fit. They are already owed, so only the block and the disks limit them.
     pub(crate) fn admits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
-        !self.lacks_disk()
-            && fits(context, share(context), self.credits + size, self.orders + drafted)
+        !self.lacks_disk() && self.fits_credits(context, drafted, size)
+    }
+
+    /// Whether they fit the open block.
+    pub(crate) fn fits_credits(&self, context: &Context, drafted: Size, size: Size) -> bool {
+        fits(context, share(context), self.credits + size, self.orders + drafted)
     }
 
     pub(crate) fn gauge(&self, context: &Context, gauges: &mut Gauges) {
