@@ -24,7 +24,7 @@ answered, and all power fails before A writes again. B and C go back. In the oth
 in the second, which has no damage at all, A must give the entry up. A further write before the answer would only pose the same question about that write.
 
 A lineage also has limits, and a checkpoint is taken where it shows nothing. It holds the last 128 changes of term. It has a gap if the file is damaged, or after a member has been
-rebuilt for a false entry. And it cannot tell two uses of one term apart ([CO42](bug-co42-one-term-used-twice.md)).
+rebuilt for a false entry. It rests on each term having one leader, even past the limit ([CO42](bug-co42-one-term-used-twice.md)).
 
 Keeping a tail aside in place of erasing it was considered, and not built. By the argument above a member cannot tell this tail from the stray one that any change of leader leaves,
 so a bounded store would lose it to the next. Nor can any command put a tail to use without the disk that it belongs to.

@@ -31,4 +31,4 @@ One more message. A shard that restarts as a whole before a new main shard has h
 
 An independent review ran 36 first starts with power cuts in the simulator, and none stalled. It found that an old shard still denies a final payment if,
 besides the false word, no shard's disks hold any anchor. No node then knows better, so that belongs to [what is left of CL16](bug-cl16-bootstrap-from-a-backup.md).
-`a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor` is expected to fail, where the main shard writes its log anew.
+`a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor` is expected to fail, where the payment is denied.

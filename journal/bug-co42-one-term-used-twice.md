@@ -11,35 +11,41 @@ Raft names an entry by its term and index, which is sound only while a term has 
 
 ## Fix
 
-A member that has heard three seats call the roll, with no leader in between, skips a random number of terms in its next campaign, up to 65,536 ([rule 14](../docs/rejoining.md#the-rules)).
-It skips once it has won the pre-vote, so it disturbs no working leader. To Raft that is a run of campaigns that came to nothing. The two histories then differ in their terms, which rule 12 sees.
+A term names its leader's boot ([rule 14](../docs/rejoining.md#the-rules)). Its high 34 bits count elections, and each election has a run of 2^30 terms. Votes are cast in the first
+of them. The winner leads in the one that the low bits of its random boot id pick, and a boot never wins an election twice. Positions keep their size, so every append, lineage and checkpoint
+carries the name with no new field. Nothing has to be noticed or stored, so it does not matter how the disks came to be old.
+
+It is still Raft. Nobody stands in any term of a run but the first, so the whole run belongs to that election's one winner, and a voter refuses the same leaders as before.
+
+A true log can be of a later term than the old disks' log, and so win their votes. A member therefore votes for no log that beats its own, and yet ends within what it knows to have committed.
+Within the limit there is no such log, since one that beats the voter's holds all that the voter knows to have committed, and a later entry too.
 
 ## What was tried
 
-**This bug is open** in what that leaves:
-
-- The draw can hit a forgotten term. The chance is about one in 65,536 for each election that was forgotten.
-- A member does not store that it has terms to skip. So it skips none if the old disks first follow a leader that was paused meanwhile, and it restarts again before it succeeds that leader.
-  Nor does a candidate that missed their roll calls.
-
-Skipping at every election would end the second, but the term would then no longer count changes of leader. A term's first entry could name its leader's boot, which would end both.
-Every append, lineage, checkpoint and sealed position would have to carry that name, and it was not built.
+- **Skipping terms** was the first fix. A member that had heard three seats call the roll added up to 65,536 to the term of its next campaign. That hit a forgotten term once in 65,536 times for each
+  forgotten election. And it skipped none after a further restart, or if the candidate had missed the roll calls. It has been deleted.
+- **A draw for each campaign** was not built. Two candidates of one election would have different terms, and the loser's could unseat the winner.
 
 ## Cost
 
-`kedge status` and `kedge_term` show a jump after three members of a committee have restarted together. If two candidates skip at once, the later term can depose the winner, which costs one more election.
+- Two winners of one election pick the same term once in 2^30 times, about a billion. That takes three damaged seats first. Only a wider position in every format would make it rarer.
+- A liar needs 27 years at the default heartbeat to use the terms up, where it needed thousands ([rule 11](../docs/rejoining.md#the-rules)). Once it has driven the term past 2^24, an empty disk
+  takes a heartbeat to join for every two elections since.
+- Each member writes its ballot once more in an election, as a rule with the winner's first entry.
+- The old disks' term is no longer nearly always the later. A true disk that returns with a later term costs one election. If its log is also the longer, it can be elected. The old disks then keep what they
+  have committed since, and raise the alarm, and the committee stops until an operator has chosen a history.
+- Messages are version 6. A data folder is read as before, and the terms that it already holds all show as 1.
 
 ## Tests
 
 - `a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries`. As an expected failure it also asserted that the term had been used twice, and that line is gone.
-- `old_disks_that_follow_a_paused_leader_skip_terms_when_they_replace_it`, `only_the_first_election_after_three_restarts_skips_terms`
-- Expected to fail: `old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart`
+- `old_disks_that_follow_a_paused_leader_use_a_new_term_when_they_replace_it`, and `old_disks_that_follow_a_paused_leader_use_a_new_term_after_another_restart`, which skipping failed
+- `a_committee_that_has_gone_past_a_true_log_does_not_elect_it`, `old_disks_that_elect_a_longer_true_log_keep_what_they_have_committed_since`
+- `the_number_of_a_term_counts_elections`, in place of `only_the_first_election_after_three_restarts_skips_terms`
+- `every_winner_leads_after_its_election_and_before_the_next`
+
+The committee's harness and the simulator's oracle allow one winner for each election, and not merely one leader for each term. The oracle forgets the winners when a story puts disks back.
 
 ## Review
 
-An independent review read the skip, and found no fault in it. The term is changed before any message or write is taken from Raft, so the requests wait for the
-ballot of the new term, and a vote that comes before that is synced is dropped. Only the candidate's own vote has been counted by then. A hand-over takes the same path.
-Two candidates that skip at once cost the one election that is named above.
-
-The lab counts elections as a difference of terms. No scenario that limits them restarts three members together, and the alert counts changes of the term.
-But every drill printed that difference as "changes of leader", which was false after a committee's restart. The note now says that it is the rise in terms.
+An independent review read the first fix, and found no fault in the skip itself. It did not see the present one.

@@ -8,8 +8,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{SEATS, Seat};
 
-use crate::log::Term;
 use crate::message::BootId;
+use crate::term::Term;
 
 /// Counts from zero in each boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

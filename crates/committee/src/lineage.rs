@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::log::{Position, Term};
+use crate::log::Position;
 use crate::message::could_exist;
+use crate::term::Term;
 
 /// Two for each term. Older ones are forgotten.
 const MAX_POSITIONS: usize = 256;

@@ -26,6 +26,14 @@ impl Replica {
             .any(|(index, term)| self.position(index).term != term)
     }
 
+    /// Whether this asks a vote for a log that beats ours, and yet cannot hold all that has committed.
+    pub(crate) fn is_vote_against_committed(&self, body: &RaftBody) -> bool {
+        let (RaftBody::AskPreVote { last } | RaftBody::AskVote { last, .. }) = body else {
+            return false;
+        };
+        *last > self.last() && last.index <= self.known_committed()
+    }
+
     /// Whether following this would take any entry out of our log.
     pub(crate) fn would_lose_any(&self, body: &RaftBody) -> bool {
         let held = self.base().index.next().0..=self.last().index.0;

@@ -144,7 +144,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::log::Term;
+    use crate::term::Term;
 
     #[test]
     fn an_entry_that_has_changed_in_memory_is_not_executed_sent_or_written() {

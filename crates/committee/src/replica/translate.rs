@@ -6,8 +6,9 @@ use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
 
 use crate::checksum::Checksum;
-use crate::log::{Entry, LogIndex, Position, Term};
+use crate::log::{Entry, LogIndex, Position};
 use crate::message::RaftBody;
+use crate::term::Term;
 
 /// `raft` keeps the id 0 for "nobody".
 pub(super) fn raft_id(seat: Seat) -> u64 {

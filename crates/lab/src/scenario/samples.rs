@@ -98,7 +98,6 @@ impl Samples {
     }
 
     /// By how much the committees' terms rose in all, which is how many elections there were.
-    /// It is far more if three members have restarted together, since they then skip terms.
     pub fn elections(&self) -> u64 {
         self.elections_since(0.0)
     }

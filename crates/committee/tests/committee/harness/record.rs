@@ -9,7 +9,8 @@ use kedge_ledger::MAJORITY;
 pub(crate) struct Record {
     /// Every entry that any member has handed out.
     pub(crate) committed: Vec<Entry>,
-    pub(crate) leaders: BTreeMap<Term, BootId>,
+    /// The winner of each election.
+    pub(crate) leaders: BTreeMap<u64, BootId>,
     /// For each entry, the seats on whose disks it has ever been.
     synced_by: BTreeMap<Position, BTreeSet<usize>>,
     /// For each read, how much had been handed out when it began, and how it has ended.
@@ -51,7 +52,7 @@ impl Record {
     }
 
     pub(crate) fn lead(&mut self, term: Term, boot: BootId) {
-        let first = *self.leaders.entry(term).or_insert(boot);
+        let first = *self.leaders.entry(term.number()).or_insert(boot);
         assert_eq!(first, boot, "term {term} has two leaders");
     }
 

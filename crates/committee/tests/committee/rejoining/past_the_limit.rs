@@ -296,6 +296,42 @@ fn a_member_refuses_a_leader_whose_term_was_used_before_for_other_entries() {
     assert_eq!(cluster.status(4).last, last, "it follows another history");
 }
 
+/// The old disks have forgotten more elections than they have held since, so seat 4's log beats theirs.
+/// After `then`, seat 4 returns. Its term unseats their leader, and it is the first to stand.
+fn with_a_true_log_that_stands(then: fn(&mut Cluster)) -> (Cluster, Position) {
+    let (mut cluster, last) = with_three_old_disks(|cluster| {
+        (1..10).for_each(|nth| cluster.elect(nth % 2, ALL, any));
+        cluster.settle();
+        cluster.record.leaders.clear();
+    });
+    then(&mut cluster);
+    cluster.restart(4);
+    cluster.wait(&[4], ms(300), any);
+    cluster.wait(OLD, ms(300), any);
+    assert!(cluster.member(4).is_ready() && cluster.leader().is_none());
+    cluster.elect(4, ALL, any);
+    cluster.wait(ALL, ms(5000), any);
+    (cluster, last)
+}
+
+#[test]
+fn a_committee_that_has_gone_past_a_true_log_does_not_elect_it() {
+    let (cluster, last) = with_a_true_log_that_stands(|it| (0..20).for_each(|_| it.settle()));
+    assert_eq!(cluster.status(4).last, last);
+    assert!(cluster.status(4).is_contradicted && cluster.leader().is_some());
+}
+
+/// Neither history may be overwritten, so the committee stops.
+#[test]
+fn old_disks_that_elect_a_longer_true_log_keep_what_they_have_committed_since() {
+    let (cluster, last) = with_a_true_log_that_stands(|_| {});
+    let since = cluster.record.committed.last().expect("they have settled").position;
+    assert!(cluster.copy_disk(4).holds(last));
+    for &at in OLD {
+        assert!(cluster.copy_disk(at).holds(since) && cluster.status(at).is_contradicted);
+    }
+}
+
 /// Seat 0 leads, and is paused. The others elect seat 1, and then seats 1 to 3 go back and follow
 /// seat 0 again. After `then`, seat 1 is elected once more, and seat 4 returns with its true disk.
 fn assert_no_term_is_used_twice_after_a_paused_leader(then: fn(&mut Cluster)) {
@@ -332,14 +368,12 @@ fn assert_no_term_is_used_twice_after_a_paused_leader(then: fn(&mut Cluster)) {
 }
 
 #[test]
-fn old_disks_that_follow_a_paused_leader_skip_terms_when_they_replace_it() {
+fn old_disks_that_follow_a_paused_leader_use_a_new_term_when_they_replace_it() {
     assert_no_term_is_used_twice_after_a_paused_leader(|_| {});
 }
 
-/// A member does not store that it has terms to skip.
 #[test]
-#[should_panic(expected = "one term has had two leaders")]
-fn old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart() {
+fn old_disks_that_follow_a_paused_leader_use_a_new_term_after_another_restart() {
     assert_no_term_is_used_twice_after_a_paused_leader(|cluster| {
         cluster.restart(1);
         cluster.settle();
@@ -347,15 +381,15 @@ fn old_disks_that_follow_a_paused_leader_skip_terms_after_another_restart() {
 }
 
 #[test]
-fn only_the_first_election_after_three_restarts_skips_terms() {
+fn the_number_of_a_term_counts_elections() {
     let mut cluster = Cluster::led_by_0(0);
     let elect_another = |cluster: &mut Cluster| {
         let (leader, term) = (cluster.leader().expect("one leads"), cluster.status(0).term);
         cluster.elect((leader + 1) % ALL.len(), ALL, any);
         cluster.settle();
-        cluster.status(0).term.0 - term.0
+        cluster.status(0).term.number() - term.number()
     };
-    assert_eq!((cluster.status(0).term.0, elect_another(&mut cluster)), (1, 1));
+    assert_eq!((cluster.status(0).term.number(), elect_another(&mut cluster)), (1, 1));
     for at in [0, 2, 3, 4] {
         cluster.restart(at);
         cluster.settle();
@@ -364,6 +398,6 @@ fn only_the_first_election_after_three_restarts_skips_terms() {
 
     ALL.iter().for_each(|&at| cluster.restart(at));
     cluster.settle();
-    assert!(cluster.status(0).term.0 > 4);
+    assert_eq!(cluster.status(0).term.number(), 4);
     (0..5).for_each(|_| assert_eq!(elect_another(&mut cluster), 1));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kedge_committee::{Entry, Position};
+use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, MAJORITY, NodeId,
     OrderId, Record, Sequence, ShardId, Ticket,
@@ -34,12 +34,19 @@ struct Copies {
 #[derive(Default)]
 pub(super) struct Logs {
     entries: BTreeMap<(Committee, Position), Copies>,
+    /// The term of the entry at each index in each election, which has only one winner.
+    terms: BTreeMap<(Committee, u64, LogIndex), Term>,
     positions: BTreeMap<(Committee, Item), Vec<Position>>,
     /// How far each receipt's source was anchored when the receipt first got into any log.
     pub(super) source_heights: BTreeMap<Ticket, Height>,
 }
 
 impl Logs {
+    #[cfg(test)]
+    pub(super) fn forget_elections(&mut self) {
+        self.terms.clear();
+    }
+
     /// Gives the anchors in the entry, the first time that it is seen.
     pub(super) fn synced(
         &mut self,
@@ -54,7 +61,9 @@ impl Logs {
         if copies.payload.as_ref() == Some(payload) || liars::is_corrupted(payload) {
             return Ok(Vec::new());
         }
-        let is_first = copies.payload.replace(payload.clone()).is_none();
+        let Position { term, index } = *position;
+        let first_term = *self.terms.entry((committee, term.number(), index)).or_insert(term);
+        let is_first = copies.payload.replace(payload.clone()).is_none() && first_term == term;
         require!(is_first, "P3", "{node} has synced another entry {position} than a colleague has");
 
         let (items, shown) = contents(committee, payload);

@@ -189,7 +189,7 @@ fn a_main_shard_that_is_bootstrapped_by_mistake_starts_no_shard_whose_disks_are_
 
 /// No disk of the ledger has any trace of the payment, so no node can know better.
 #[test]
-#[should_panic(expected = "has synced another entry")]
+#[should_panic(expected = "it is denied")]
 fn a_false_bootstrap_is_noticed_though_no_shard_has_kept_an_anchor() {
     let story = || -> Check {
         let mut run = Run::started(Plan::quiet(1))?;

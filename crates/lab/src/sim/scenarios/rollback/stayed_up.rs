@@ -14,6 +14,7 @@ use crate::sim::{
 impl Run {
     /// Puts those of `nodes`, which are off, back to `disks`.
     pub(super) fn put_back(&mut self, nodes: &[NodeId], disks: &[MemoryDisk; 5]) {
+        self.world.oracle.forget_elections();
         for &node in nodes {
             let (machine, seat) = (self.world.machine(node), node.seat().map_or(0, Seat::index));
             (machine.disk, machine.index) = (disks[seat].fork(), Default::default());
