@@ -23,6 +23,7 @@ A command, a request and the counter `vouches` are gone. A machine that speaks, 
 - `the_last_resort_beside_a_disk_with_a_flipped_bit_loses_no_payment`
 - `four_members_wait_for_the_one_that_set_their_floor_until_it_is_named`
 - The simulator's fault `switched_off` takes the place of vouching in its storms. It also names machines that are only cut off, beside old and empty disks.
+- `status_answers_when_a_shard_is_down_and_the_operator_can_vouch_for_a_disk` is now `status_answers_when_a_shard_is_down_and_the_operator_has_a_last_resort`. It has the same steps, and the new command must succeed.
 
 ## Review
 

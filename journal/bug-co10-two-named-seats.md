@@ -24,6 +24,8 @@ So it does if two machines were replaced, and power failed before a leader had s
 - The tests that named two seats now demand that the committee refuses and says whom it waits for, and then follow each way out:
   `every_committee_comes_back_without_a_machine_that_died_in_a_power_cut`, `a_committee_that_waits_for_two_dead_machines_goes_on_by_itself_when_they_return`,
   `the_last_resort_brings_back_a_committee_without_two_dead_machines` and `random_faults_break_no_promise_when_dead_machines_are_named`.
+- `three_go_on_from_the_only_copy_and_the_named_may_wake_with_entries_of_their_own` named two seats. Its story and its demands are now those of `the_last_resort_goes_on_from_the_only_copy_and_the_dead_may_wake_with_entries_of_their_own`,
+  beside `three_that_wait_for_two_go_on_by_themselves_when_both_return` and `three_that_wait_for_two_go_on_when_one_returns_even_empty_and_the_other_is_named`.
 
 ## Review
 

@@ -21,6 +21,8 @@ that has just been bootstrapped answers at once a shard that is as new, on the o
 After a loss of all power, a shard that stays down now holds up the other shards too, until it is back or the operator runs `kedge
 last-resort serve` for the main shard. Before, they answered reads, and took orders until their unanchored blocks were full. No rule has both:
 to the others, a silent shard that knows better looks just like one that is down. A shard in which a member stayed up is not affected.
+- `committees_that_need_more_are_listed_and_the_rest_come_back` had a shard serve while the main shard's word could not be trusted. It is now `committees_that_need_more_are_listed_and_the_rest_go_on_once_those_are_back`.
+  That a shard which needs nothing more comes back, and is not listed, is demanded by `a_shard_that_needs_more_is_listed_and_one_that_does_not_comes_back_meanwhile`.
 
 ## Review
 

@@ -24,6 +24,7 @@ One more step after a power cut. A stand-in is still a twin of the old machine, 
 
 - `a_machine_that_was_replaced_without_a_leader_loses_no_entry_when_it_wakes` plays the new order of steps in the committee.
 - The command's refusal is checked by `without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names`.
+  It was `without_a_leader_a_new_machine_takes_over_the_generation_that_the_log_names`, and has all of its steps, with the stand-in in place of `kedge replace`.
 
 ## Review
 
