@@ -17,7 +17,7 @@ A committee that has halted overwrites nobody ([CO2](bug-co2-an-old-log-excuses-
 - **Each write to the log names the newest entry that is known to have committed.** That takes no further sync, and covers the main shard too.
 - **A leader that sends a member for a checkpoint shows its *lineage*:** the committed entries on either side of each change of term. Terms never fall along a log, so
   that fixes the term of every entry which the checkpoint replaces. A member whose newest committed entry does not fit refuses, which mends CO24. The lineage is written to the
-  file `lineage` ahead of each checkpoint, and a member that fetches a checkpoint takes its leader's. It replaces the memory of which leader was refused ([CO40](bug-co40-a-forgotten-refusal.md)).
+  file `lineage` ahead of each checkpoint, and a member that fetches a checkpoint takes its leader's, as far as a second seat shows the same. It replaces the memory of which leader was refused ([CO40](bug-co40-a-forgotten-refusal.md)).
 
 **This bug is open** for the entries that committed after the member's last write, **and there it cannot be mended.** In one run A writes an entry, B and C do too, the client is
 answered, and all power fails before A writes again. B and C go back. In the other run B and C never got the entry. A's disk and every later message are the same in both, and
@@ -33,7 +33,7 @@ so a bounded store would lose it to the next. Nor can any command put a tail to 
 
 - 16 bytes in each record of the log, at most 4 KiB in each notice that a checkpoint is needed, and a small file that is synced with the first checkpoint of a term.
 - More members refuse a committee that has gone on without their entries. Each raises an alarm, and takes no part until it is given an empty disk.
-- A leader's word on what has committed now outlasts a restart, and its word on the lineage is taken as it is for the log. So a leader that lies about either can leave a member
+- A leader's word on what has committed now outlasts a restart. So a leader that lies about that can leave a member
   refusing honest leaders, with that alarm, until it is given an empty disk ([CO43](bug-co43-a-false-commit-outlasts-the-liar.md)).
 
 ## Tests

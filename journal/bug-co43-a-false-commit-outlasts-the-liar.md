@@ -1,6 +1,6 @@
 # CO43. A false commit or lineage outlasts the liar
 
-**This bug is open.**
+**This bug is open** for a false commit. A false lineage no longer outlasts the liar.
 
 ## How it showed
 
@@ -13,19 +13,39 @@ Each such member raises the alarm of rule 12, and takes no part. A liar that doe
 
 ## Cause
 
-Rule 12 keeps what a member was told had committed, now across a restart too. The word of a leader is all that it has for that, and for a lineage.
+Rule 12 keeps what a member was told had committed, now across a restart too. The word of a leader is all that it has for that, and was all that it had for a lineage.
+
+## Fix
+
+A member that is sent for a checkpoint asks its other colleagues for their lineages. Of its leader's, it keeps only the positions that a second seat shows too, or that it knew itself.
+An honest member's lineage then holds only true positions, however long one liar speaks: each was seen by that member, or was shown by two seats, of which one is honest.
+A liar can still show a false lineage itself, but that is refused only while it leads.
 
 ## What was tried
 
-No fix was built, because **the member cannot tell.** In one run the entry did commit, and three disks then went back. In the other the leader lied. The member's disk and every
-later message are the same in both, so to give way in the second is to overwrite the last true copy in the first. The same goes for a lineage that is at odds with its log.
-Both runs are outside [the faults that are assumed](../docs/guarantees.md#the-faults-that-are-assumed), and a member that refuses loses nothing.
+It was first argued that neither lie could be mended, because the member cannot tell. A second reading found that **wrong for the lineage.** The member that refuses cannot tell, but the one that passed the lie on could have asked.
+To pass no lineage on would also have ended it, but a leader that began from a checkpoint would then overwrite a true copy ([CO24](bug-co22-co24-the-last-true-copy.md)).
 
-Only evidence would part them: signed acknowledgements with every commit, and a lineage that the anchored header vouches for. Those would make Raft a protocol for liars, as [CO23](bug-va3-co23-a-false-seating.md) would need.
+**For a false commit the argument stands,** in a narrower form. In one run an entry commits on A, B and M, and M writes that down. All power fails. A stays off, B goes back to an older disk, and B, C and D go on by the
+last resort, without M. In the other run A lies to M, no other seat gets the entry, and the same power cut and start follow. M then returns. All disks but A's are the
+same in both runs, and so is every later message. To give way in the second is to overwrite the last true copy in the first. These ways round it were weighed, and none was built:
 
-An empty disk mends the member. A false lineage stays with those who have taken it, but it misleads only a member whose log ends within it.
+- **Hearing all other seats** shows only that none of them has the entry, which is so in both runs. A's word counts for nothing in the second.
+- **The shard's own evidence** is the same in both, since the entry was not final. If it had been, the others would have halted.
+- **Boots do part some runs,** which the first argument missed. Three seats that have run without a restart since before the entry have forgotten nothing, so if none has it, it never committed. One restart spoils that.
+  And M has executed the entry, and may have answered a client from it. To give way in silence would hide a wrong answer.
+- **Moving the log aside, and going on empty,** would overwrite nothing. But one false append raises the same alarm, so a liar could then empty three members, and lose payments where it now only stalls.
+
+Only signed acknowledgements with every commit would part all runs. That would make Raft a protocol for liars, as [CO23](bug-va3-co23-a-false-seating.md) would need.
+The lie is outside [the faults that are assumed](../docs/guarantees.md#the-faults-that-are-assumed), a member that refuses loses nothing, and [an empty disk mends it](../docs/runbook.md#a-leader-has-lied).
+
+## Cost
+
+While a member waits for a checkpoint, three colleagues each send it up to 4 KiB at every heartbeat. If none of them has answered when the checkpoint has arrived, its lineage has a gap, which only shows less.
 
 ## Tests
 
-- Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`, `a_false_lineage_is_not_passed_on_to_a_member_that_never_heard_the_liar`
-- `an_empty_disk_mends_a_member_that_was_told_of_a_false_commit`, `an_empty_disk_mends_a_member_that_is_shown_a_false_lineage`
+- `a_false_lineage_is_not_passed_on_to_a_member_that_never_heard_the_liar`. The test that an empty disk mends such a member is gone, since there is nothing to mend.
+- `a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces` shows that a true lineage is still passed on
+- `an_empty_disk_mends_a_member_that_was_told_of_a_false_commit`
+- Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`

@@ -1,6 +1,7 @@
 //! Which terms a checkpoint replaces (rule 12).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{SEATS, Seat};
 
 use crate::log::Position;
 use crate::message::could_exist;
@@ -42,6 +43,34 @@ impl Lineage {
         self.0.len() <= MAX_POSITIONS
             && self.0.iter().all(|known| could_exist(*known, term))
             && self.0.is_sorted_by(|before, after| before <= after && !before.excludes(*after))
+    }
+}
+
+/// What colleagues have shown to a member that is sent for a checkpoint.
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// The last leader that sent it for one.
+    leader: Option<Seat>,
+    shown: [Lineage; SEATS],
+}
+
+impl Offers {
+    pub(crate) fn hear(&mut self, from: Seat, lineage: Lineage) {
+        self.shown[from.index()] = lineage;
+    }
+
+    pub(crate) fn hear_leader(&mut self, leader: Seat, lineage: Lineage) {
+        self.leader = Some(leader);
+        self.hear(leader, lineage);
+    }
+
+    /// As much of the leader's lineage as a second seat has shown too, or as is in our `own`. This member
+    /// will pass it on, so one seat's lie must not get in.
+    pub(crate) fn seconded(&self, own: &Lineage) -> Lineage {
+        let Some(leader) = self.leader else { return own.clone() };
+        let others = || leader.others().map(|seat| &self.shown[seat.index()]).chain([own]);
+        let is_seconded = |known: &&Position| others().any(|it| it.0.binary_search(known).is_ok());
+        Lineage(self.shown[leader.index()].0.iter().filter(is_seconded).copied().collect())
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a member knows to have committed, and so gives up for no leader (rule 12).
 
 use super::Replica;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, Offers};
 use crate::log::{LogIndex, Position};
 use crate::message::RaftBody;
 
@@ -59,8 +59,8 @@ impl Replica {
         &self.lineage
     }
 
-    pub(crate) fn offered_lineage(&self) -> &Lineage {
-        self.offered.as_ref().unwrap_or(&self.lineage)
+    pub(crate) fn offered_lineage(&self) -> Lineage {
+        self.offers.seconded(&self.lineage)
     }
 
     /// Call this before any entry is handed out.
@@ -68,9 +68,8 @@ impl Replica {
         self.lineage = lineage.through(self.base());
     }
 
-    /// Keeps a leader's lineage, for the checkpoint that is about to be fetched.
-    pub(crate) fn expect_checkpoint_of(&mut self, lineage: Lineage) {
-        self.offered = Some(lineage);
+    pub(crate) fn offers(&mut self) -> &mut Offers {
+        &mut self.offers
     }
 
     /// Counts the entries through `index` as handed out.
