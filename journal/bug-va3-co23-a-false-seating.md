@@ -34,6 +34,10 @@ Others were not built:
 Sending different entries at one position is a lie about replication, which [the guarantees](../docs/guarantees.md#the-faults-that-are-assumed) do not cover. With quorums
 of three, a leader can have one entry commit with two followers and another with the other two, and nothing shows which is the true one.
 
+**The operator has a way back,** with no new command ([the runbook](../docs/runbook.md#a-leader-has-lied)). The best honest log is kept, and stand-ins take the generations that it names. A false seating
+that has machines is as good as a true one. That works also if the liar said that its entry had committed. It does not if the liar left no member active in its own log, or named a generation that none can
+follow. Only a backup helps then.
+
 ## Cost
 
 None.
@@ -43,6 +47,7 @@ None.
 - `a_seating_with_generations_that_no_machine_has_does_not_end_the_committee`
 - `a_committee_goes_on_when_a_new_machine_that_only_its_leader_has_heard_dies` is the story that the fix broke
 - `false_epochs_hold_up_commits_only_while_the_liar_speaks` shows that false epochs, unlike a false seating, do not outlast the liar
+- `stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_payment` follows the runbook with real processes
 - Expected to fail: `a_false_seating_that_differs_for_each_follower_does_not_end_the_committee`
 
 ## Review
