@@ -42,6 +42,7 @@ Within the limit there is no such log, since one that beats the voter's holds al
 - `old_disks_that_follow_a_paused_leader_use_a_new_term_when_they_replace_it`, and `old_disks_that_follow_a_paused_leader_use_a_new_term_after_another_restart`, which skipping failed
 - `a_committee_that_has_gone_past_a_true_log_does_not_elect_it`, `old_disks_that_elect_a_longer_true_log_keep_what_they_have_committed_since`
 - `the_number_of_a_term_counts_elections`, in place of `only_the_first_election_after_three_restarts_skips_terms`
+- `random_faults_past_the_limit_mix_no_histories`. In 6,000 seeds, 6,808 elections were won again, and no term was used again.
 - `every_winner_leads_after_its_election_and_before_the_next`
 
 The committee's harness and the simulator's oracle allow one winner for each election, and not merely one leader for each term. The oracle forgets the winners when a story puts disks back.

@@ -60,6 +60,11 @@ impl Disk {
         position.index <= self.checkpoint.index || self.has_entry(position)
     }
 
+    /// The newest entry here that a write has given as committed, or else genesis.
+    pub(crate) fn known_committed(&self) -> Position {
+        if self.has_entry(self.committed) { self.committed } else { Position::default() }
+    }
+
     fn has_entry(&self, position: Position) -> bool {
         self.entries.binary_search_by_key(&position, |entry| entry.position).is_ok()
     }

@@ -5,12 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use kedge_committee::{BootId, Entry, LogIndex, Position, ReadId, Seating, Term};
 use kedge_ledger::MAJORITY;
 
+use super::Histories;
+
 #[derive(Default)]
 pub(crate) struct Record {
     /// Every entry that any member has handed out.
     pub(crate) committed: Vec<Entry>,
     /// The winner of each election.
     pub(crate) leaders: BTreeMap<u64, BootId>,
+    /// Present if any number of seats may be damaged. It takes the place of the promises that then lapse.
+    pub(crate) past_the_limit: Option<Histories>,
     /// For each entry, the seats on whose disks it has ever been.
     synced_by: BTreeMap<Position, BTreeSet<usize>>,
     /// For each read, how much had been handed out when it began, and how it has ended.
@@ -35,6 +39,7 @@ impl Record {
     }
 
     pub(crate) fn sync(&mut self, seat: usize, entries: &[Entry]) {
+        self.past_the_limit.iter_mut().for_each(|histories| histories.sync(entries));
         for entry in entries {
             self.synced_by.entry(entry.position).or_default().insert(seat);
         }
@@ -46,12 +51,16 @@ impl Record {
         let seats = self.synced_by.get(&entry.position).map_or(0, BTreeSet::len);
         assert!(seats >= MAJORITY, "an entry is handed out when only {seats} seats have synced it");
         match self.committed.get(entry.position.index.0 as usize - 1) {
+            Some(_) if self.past_the_limit.is_some() => {}
             Some(earlier) => assert_eq!(*earlier, entry, "a committed entry was lost"),
             None => self.committed.push(entry),
         }
     }
 
     pub(crate) fn lead(&mut self, term: Term, boot: BootId) {
+        if let Some(histories) = &mut self.past_the_limit {
+            return histories.lead(term, boot);
+        }
         let first = *self.leaders.entry(term.number()).or_insert(boot);
         assert_eq!(first, boot, "term {term} has two leaders");
     }
@@ -61,9 +70,10 @@ impl Record {
         ReadId(self.reads.len() as u64 - 1)
     }
 
-    pub(crate) fn end_read(&mut self, id: ReadId, served_at: Option<LogIndex>) {
+    pub(crate) fn end_read(&mut self, id: ReadId, served_at: Option<LogIndex>, is_in_doubt: bool) {
         let (at_least, ending) = &mut self.reads[id.0 as usize];
-        assert!(served_at.is_none_or(|index| index >= *at_least), "a read was stale");
+        let is_fresh = served_at.is_none_or(|index| index >= *at_least);
+        assert!(is_fresh || (is_in_doubt && self.past_the_limit.is_some()), "a read was stale");
         assert_eq!(*ending, None, "a read ended twice");
         *ending = Some(if served_at.is_some() { Ending::Served } else { Ending::Failed });
     }
