@@ -47,4 +47,10 @@ Both are in the simulator's `scenarios/moves/chase.rs`.
   Behind 1, 5 and 11 moves, the payment took 3.3, 9.9 and 19.7 s. It now takes 3.3, 3.5 and 3.5 s.
 - `a_bucket_stays_in_use_until_its_adoption_is_final_and_then_moves_though_a_shard_is_down`.
 
-`dear_proofs` of `python -m review.promises` showed the bug only by chance.
+`dear_proofs` of `python -m review.promises` showed the bug only by chance. It was told twice with the fix, on four shared cores of a machine whose load average was about 190 on 32.
+
+- **The first run failed B22,** with 13.8, 20.6 and 29.3 s. Its record shows no chase. A single wait for shard 0 took up to 20 s, in a block whose proof costs 5 s of CPU. The two slowest payments were
+  returns: each waited for shard 0 once to leave it, and once more because its payer's bucket had left meanwhile, in one move. The fix does not remove that second wait, since nobody may act on a hand-over before it is anchored.
+- The second passed, with 9.9, 27.4 and 23.0 s. That does not undo the first.
+
+So the story fails whenever a shortage of CPU takes one wait past 12.5 s and such a return ends in its last third. It has not been told with the fix on a quiet machine.
