@@ -1,6 +1,8 @@
 # Scrapes a Kedge ledger. Put the ledger's authority.pem beside this file, and a token:
 #
 #     kedge token read > token
+#
+# Copy authority.pem again after each `kedge replace`, so that the old machine is not believed.
 
 global:
   scrape_interval: 15s

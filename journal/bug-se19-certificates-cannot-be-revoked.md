@@ -18,17 +18,34 @@ Clients, and nodes of other committees, checked only that the authority issued t
 
 Open connections are cut, and sessions of TLS are not resumed, since that would skip the check.
 
+Clients with plain TLS know nothing of generations, so they are told in TLS's own terms. Each certificate has a third name, which spells its generation in bits,
+and `replace` writes `operator/authority.pem` again with name constraints that exclude the node's earlier generations. OpenSSL, Go and rustls all enforce those in the handshake,
+so `curl`, Prometheus and the Python client need only that file. A list of revoked serial numbers would not do: Prometheus reads none, and no copy of the folder knows all that were issued.
+The Python client also reads `[retired]`, as the Rust client does.
+
 **Some of this is open.**
 
-- A client with plain TLS knows nothing of generations: `curl`, Prometheus, a browser and the Python client. It believes a thief who has the node's address, and shows him its token.
-  A Rust client with an old cluster file does so too, until it reads the roster. So does a node [that has not heard](bug-se18-revoked-token-at-a-lone-node.md).
-- The seat keeps its signing key, because evidence is checked against the genesis alone and never expires. The thief has no link to send a signature on, but it counts
-  as one of the three if others who lie carry it. A restore makes every key new.
+- A client that has been given neither file believes the old machine, unless it is a Rust client that has read the roster. So does a node [that has not heard](bug-se18-revoked-token-at-a-lone-node.md).
+  Nothing can tell a client that hears only from the thief.
+- A certificate that was issued before the third name existed cannot be excluded, so `curl` and Prometheus believe it until it expires.
+- The seat keeps its signing key. The thief has no link to send a signature on, but it counts as one of the three if a member that lies carries it.
+  So one liar and the keys of two machines that its committee has ever had can do what three members can. A restore makes every key new.
+
+## What was tried
+
+No change of keys was built. Half of it is impossible, and the other half is a new feature:
+
+- **Evidence.** It is checked against the genesis alone, and never expires. So a main block that three of the first keys have signed must pass for ever. Whoever holds those keys can sign
+  one at any height from before the replacement, and the checker's input is then just what it would be in a ledger where that block is true. No format can tell the two apart.
+  Keys that are erased as they age do not help, because the theft comes first. Only a checker that is given something newer than the genesis can refuse.
+- **The running ledger** could refuse an old key: an amendment would name the new one, and hold from a given height. But a shard checks main blocks while it executes, and verifiers do so again, with the
+  genesis alone. The keys would have to become part of each shard's state, witness and checkpoint, and every anchor would need the enrolment of its time.
 
 ## Cost
 
 Each replacement is an amendment, which counts against [the revocations' limit](bug-se14-revocations-use-up-amendments.md). A machine that was replaced by mistake
 is shut out at once, and needs `kedge renew` to return. Calls to a node that are under way when its replacement is heard of end as unknown.
+`authority.pem` grows by about 4 KB for each node that has ever been replaced, and a node of an earlier build refuses a certificate with three names.
 
 ## Tests
 
@@ -37,7 +54,10 @@ is shut out at once, and needs `kedge renew` to return. Calls to a node that are
 - `a_machine_is_replaced_while_the_main_shard_is_down_and_revoked_once_that_is_back`
 - `a_replaced_machine_that_wakes_is_not_heard_by_other_committees`
 - `a_revoked_certificate_loses_its_links_to_another_committee_and_gets_no_new_ones`
-- `a_client_with_plain_tls_does_not_believe_a_replaced_machine` and `the_signing_key_of_a_replaced_machine_is_good_for_nothing` are expected to fail.
+- `a_client_with_plain_tls_does_not_believe_a_replaced_machine`
+- `an_authority_rules_out_just_the_earlier_generations_of_a_retired_node`
+- `test_a_replaced_machine_is_shown_no_token` and `test_curl_believes_the_other_nodes_and_not_a_replaced_machine`, beside the Python client
+- `the_signing_key_of_a_replaced_machine_is_good_for_nothing` is expected to fail.
 
 ## Review
 

@@ -11,7 +11,7 @@ The command said that the old certificate was revoked, and it was not.
 
 ## Fix
 
-The new generation is also later than that of the certificate in the operator's folder. A renewal that another copy of the folder made is covered only if its clock was right.
+The new generation is also later than that of the certificate in the operator's folder. A renewal that another copy of the folder made is [SE42](bug-se42-a-renewal-that-replace-cannot-see.md).
 
 ## Cost
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use kedge_ledger::Generation;
 use rustls::{
-    DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
     client::{
         WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -75,11 +75,12 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, Error> {
         let now = self.trust.clock.get().and_then(|clock| clock.current_time()).unwrap_or(now);
         let authority = self.trust.authority()?;
-        let verified = authority.verify_server_cert(certificate, chain, name, ocsp, now)?;
-        if certified_generation(certificate) < *self.least.borrow() {
-            return Err(Error::General(REVOKED.into()));
+        let is_retired = certified_generation(certificate) < *self.least.borrow();
+        match authority.verify_server_cert(certificate, chain, name, ocsp, now) {
+            Ok(_) if is_retired => Err(Error::General(REVOKED.into())),
+            Err(error) if is_ruled_out(&error) => Err(Error::General(REVOKED.into())),
+            verdict => verdict,
         }
-        Ok(verified)
     }
 
     fn verify_tls12_signature(
@@ -105,4 +106,10 @@ impl ServerCertVerifier for Verifier {
         let usual = |_| vec![SignatureScheme::ECDSA_NISTP256_SHA256];
         self.trust.authority().map_or_else(usual, |it| it.supported_verify_schemes())
     }
+}
+
+/// Whether the authority's certificate excludes a name, which it does only for replaced machines.
+fn is_ruled_out(error: &Error) -> bool {
+    let Error::InvalidCertificate(CertificateError::Other(cause)) = error else { return false };
+    matches!(cause.0.downcast_ref(), Some(webpki::Error::NameConstraintViolation))
 }

@@ -2,7 +2,6 @@
 
 import random
 import re
-import ssl
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -17,6 +16,7 @@ from pydantic import ValidationError
 
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
+from .trust import context
 
 # These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
 HOLD = 2.0
@@ -39,14 +39,17 @@ class Cluster:
     nodes: dict[str, str]
     authority: Path
     token: str = field(repr=False)
+    retired: dict[str, int] = field(default_factory=dict)
+    """For each node that has been replaced, the least generation that its certificate must have."""
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
         try:
             file = tomllib.loads(Path(path).read_text())
             authority = (Path(path).parent / file["authority"]).resolve(strict=True)
-            return cls(file["nodes"], authority, file["token"])
-        except (OSError, ValueError, KeyError) as error:
+            retired = {node: int(least) for node, least in dict(file.get("retired", {})).items()}
+            return cls(file["nodes"], authority, file["token"], retired)
+        except (OSError, ValueError, KeyError, TypeError) as error:
             raise InvalidArgument(f"{path} is not the path of a cluster.toml: {error!r}") from None
 
 
@@ -67,7 +70,7 @@ class Nodes:
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
         self.http = httpx.Client(
-            verify=ssl.create_default_context(cafile=cluster.authority),
+            verify=context(cluster.authority, cluster.retired),
             headers={"Authorization": f"Bearer {cluster.token}"},
             limits=httpx.Limits(max_connections=None),
             transport=transport,

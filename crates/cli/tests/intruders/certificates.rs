@@ -1,8 +1,12 @@
 //! Machines that have been replaced, and clocks by which certificates have expired.
 
-use std::process::{Command, Stdio};
+use std::{
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
 
 use kedge_api::proto::{self, ledger_client::LedgerClient, node_client::NodeClient};
+use kedge_ledger::Generation;
 use kedge_service::Request;
 use rustix::process::Signal;
 
@@ -108,9 +112,7 @@ fn a_replaced_machine_that_wakes_is_not_heard_by_other_committees() {
     assert!(soon(|| log().contains("certificate was revoked")), "{}", log());
 }
 
-/// A known issue. Such a client knows nothing of generations.
 #[test]
-#[should_panic(expected = "plain TLS believes a machine that has been replaced")]
 fn a_client_with_plain_tls_does_not_believe_a_replaced_machine() {
     let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
     let _thief = replace_and_steal(&dev, node, || _ = replace_with_fence(&dev, node));
@@ -134,7 +136,7 @@ fn the_signing_key_of_a_replaced_machine_is_good_for_nothing() {
     assert!(listed != Some(stolen), "the old machine's key still signs for the seat");
 }
 
-/// Puts the wall clock of the process that loads it three years ahead.
+/// Puts the wall clock of the process that loads it `DAYS` ahead.
 const WRONG_CLOCK: &str = r#"
     #define _GNU_SOURCE
     #include <dlfcn.h>
@@ -143,17 +145,64 @@ const WRONG_CLOCK: &str = r#"
         static int (*real)(clockid_t, struct timespec *);
         if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
         int result = real(clock, time);
-        if (clock == CLOCK_REALTIME) time->tv_sec += 3 * 365 * 86400;
+        if (clock == CLOCK_REALTIME) time->tv_sec += DAYS * 86400;
         return result;
     }
 "#;
 
+/// Builds that library.
+fn clock_ahead(dev: &Dev, days: u32) -> PathBuf {
+    let (source, library) = (dev.path().join("clock.c"), dev.path().join(format!("{days}.so")));
+    fs::write(&source, format!("#define DAYS {days}\n{WRONG_CLOCK}")).unwrap();
+    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]));
+    library
+}
+
+/// Renews a certificate from `folder` with the clock so many `days` ahead, and gives its generation.
+fn renew_ahead(dev: &Dev, folder: &Path, node: &str, days: u32) -> Generation {
+    succeed(kedge(["renew", node, "--dir"]).arg(folder).env("LD_PRELOAD", clock_ahead(dev, days)));
+    let pem = fs::read_to_string(folder.join("nodes").join(node).join("certificate.pem"));
+    kedge_node::generation_in(&pem.unwrap()).unwrap()
+}
+
+fn assert_replacement_revokes(dev: &Dev, node: &str, renewed: Generation) {
+    dev.node(node).kill();
+    replace_dead(dev, node);
+    let least = dev.cluster().retired[&node.parse().unwrap()];
+    assert!(least > renewed, "the renewed certificate of {node} is not revoked");
+}
+
+#[test]
+fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead() {
+    let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
+    let copy = dev.copy_of_operators_files();
+    for node in ["shard-0-4", "verifier-5"] {
+        assert_replacement_revokes(&dev, node, renew_ahead(&dev, copy.path(), node, 30));
+    }
+}
+
+/// Three years on, every node's certificate seems to have expired, so no node answers.
+#[test]
+fn a_replacement_revokes_what_was_renewed_with_the_clock_ahead_and_then_renewed_again() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let renewed = renew_ahead(&dev, dev.path(), node, 3 * 365);
+    renew_ahead(&dev, dev.path(), node, 0);
+    assert_replacement_revokes(&dev, node, renewed);
+}
+
+/// A known issue. It is just the certificate that this copy would rightly issue three years on.
+#[test]
+#[should_panic(expected = "is not revoked")]
+fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead_and_no_node_to_ask() {
+    let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let copy = dev.copy_of_operators_files();
+    assert_replacement_revokes(&dev, node, renew_ahead(&dev, copy.path(), node, 3 * 365));
+}
+
 #[test]
 fn a_front_door_whose_clock_is_years_ahead_forwards_calls() {
     let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
-    let (source, library) = (dev.path().join("clock.c"), dev.path().join("clock.so"));
-    fs::write(&source, WRONG_CLOCK).unwrap();
-    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]));
+    let library = clock_ahead(&dev, 3 * 365);
     let runtime = Runtime::new().unwrap();
     for door in ["verifier-5", "main-0"] {
         dev.node(door).kill();

@@ -1,0 +1,35 @@
+# SE42. `kedge replace` did not revoke a renewal that it could not see
+
+## How it showed
+
+Another copy of the operator's folder renewed a node's certificate with its clock a month ahead. `kedge replace` then said that the node's certificates were revoked, and that one was not.
+The same happened in one folder, if it was renewed again after its clock had been set.
+
+## Cause
+
+`renew` always put the time in a certificate as its generation, and `replace` outranks only the generations that it knows of, and its own time.
+Since [SE32](bug-se32-a-renewal-from-the-future.md) it reads the certificate in its folder, but a second renewal overwrote that with an earlier generation.
+
+## Fix
+
+If a node shows it the roster, `renew` reads no clock for the generation. It takes the greatest that the roster, two colleagues or its own folder name, and a later replacement outranks those.
+It also keeps the generation of the certificate that it overwrites.
+
+**A little of this is open.** If no node answers, `renew` must still [go by its clock](bug-to6-ed8-renewing-shuts-a-machine-out.md), and warns of that. A clock that is past the certificates' end is such a case.
+If that clock is ahead, a replacement from another copy does not revoke the result. So it is if that copy has given out a machine by such a clock, and the roster never heard.
+
+## What was tried
+
+Nothing can mend that and keep TO6 mended. A copy that hears nobody issues the same certificate whether its clock is right, and a replacement came before, or ahead, and one comes after.
+Nodes must accept the first and refuse the second.
+
+## Cost
+
+If a replacement was made while the main shard was down, and `kedge revoke NODE` has not been run, another copy can renew that node for too early a generation.
+A member refuses such a certificate with an alarm. A verifier or a stand-in takes it, and is shut out once the revocation is made. A second `kedge renew` then mends either.
+
+## Tests
+
+- `a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead`
+- `a_replacement_revokes_what_was_renewed_with_the_clock_ahead_and_then_renewed_again`
+- `a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead_and_no_node_to_ask` is expected to fail.
