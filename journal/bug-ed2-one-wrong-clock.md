@@ -25,7 +25,7 @@ is no better. It is one leader's clock, a verifier has none, and a floor cannot 
 | most running clocks of its committee are past the certificates' end | the certificates have truly expired |
 | its clock is past only its peers' certificates | its clock is right, and thieves have its colleagues' expired certificates |
 
-Both refuse, and their logs say why. Links that stand are not cut.
+Both refuse, and their logs say why. Links that stand are not cut. The time that a node [has noted](bug-li12-expired-nodes-accept-each-other.md#fix) does not help, since the machine may have been off for years.
 
 ## What was tried
 

@@ -39,6 +39,8 @@ pub mod file {
     pub const STATE: &str = "state";
     /// The mark that a member leaves when it first takes part in its committee.
     pub const HAS_RUN: &str = "state/has-run";
+    /// The latest time that the node is sure of, in seconds since 1970.
+    pub const TIME: &str = "state/time";
 }
 
 /// `node.toml`, as it is written.

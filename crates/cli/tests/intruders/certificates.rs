@@ -200,6 +200,22 @@ fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead_and_no_n
 }
 
 #[test]
+fn a_node_remembers_the_time_across_a_start_with_a_wrong_clock() {
+    let (dev, name) = (Dev::start(&["--shards", "1"]), "shard-0-4");
+    let path = dev.path().join("nodes").join(name).join("state/time");
+    let noted = || fs::read_to_string(&path).ok()?.strip_suffix('\n')?.parse::<u64>().ok();
+    let before = eventually("it notes the time", noted);
+    dev.node(name).kill();
+    // With no end to the line, this is not taken for the next process's note.
+    fs::write(&path, before.to_string()).unwrap();
+
+    let mut command = dev.node(name).command();
+    command.env("LD_PRELOAD", clock_ahead(&dev, 3 * 365)).stderr(Stdio::null());
+    let _running = Process(command.spawn().unwrap());
+    assert!((before..before + 86_400).contains(&eventually("it notes it again", noted)));
+}
+
+#[test]
 fn a_front_door_whose_clock_is_years_ahead_forwards_calls() {
     let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
     let library = clock_ahead(&dev, 3 * 365);

@@ -109,6 +109,42 @@ fn what_wrong_clocks_once_said_does_not_make_a_sound_node_turn_a_peer_away() {
     }
 }
 
+/// Starts the judge once with each skew. It notes the time in one file, as a node does.
+fn judge_after(network: &mut Network, skews_days: &[i64]) -> Process {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let start = |&skew_days| {
+        let judge = network.with(730, skew_days).start("shard-0-0");
+        judge.links.endpoint.tls.clock.recall(file.path());
+        judge.links.endpoint.tls.clock.note(file.path()).unwrap();
+        judge
+    };
+    Vec::from_iter(skews_days.iter().map(start)).pop().unwrap()
+}
+
+#[test]
+fn thieves_do_not_take_an_expired_node_back_behind_a_time_that_it_has_seen() {
+    let mut network = Network::new();
+    let mut judge = judge_after(&mut network, &[700, 731, 732]);
+    assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES), 0);
+}
+
+#[test]
+fn a_clock_that_falls_decades_behind_turns_away_what_it_had_seen_expire() {
+    let mut network = Network::new();
+    let mut judge = judge_after(&mut network, &[100, DECADES_BEHIND]);
+    assert!(!judge.accepts(network.with(30, 0), "main-0"));
+    assert!(judge.accepts(network.with(730, 100), "main-1"));
+}
+
+#[test]
+fn what_its_own_wrong_clock_once_read_does_not_make_a_node_turn_a_peer_away() {
+    for skews_days in [&[0, 3 * YEAR, 3 * YEAR][..], &[700, 0], &[700, 0, DECADES_BEHIND]] {
+        let mut network = Network::new();
+        let mut judge = judge_after(&mut network, skews_days);
+        assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES), 4, "{skews_days:?}");
+    }
+}
+
 /// A known issue. It sees just what a sound node sees of thieves who have expired certificates.
 #[test]
 #[should_panic(expected = "it turns them away")]
