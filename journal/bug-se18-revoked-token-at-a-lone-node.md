@@ -1,7 +1,5 @@
 # SE18. A node that is cut off takes a revoked token
 
-**This bug is open.**
-
 ## How it showed
 
 A verifier was down while a token was revoked, and came back when no other node was up. It answered that token.
@@ -10,18 +8,36 @@ A verifier was down while a token was revoked, and came back when no other node 
 
 A node learns of revocations from its peers, and cannot tell having none from not having heard.
 
+## Fix
+
+A node that is alone gives no account, history or evidence, and takes no payment: each of those needs three of its committee. It gives its status, its metrics, the roster and the map of buckets.
+One that has started since it was cut off takes no instruction either. That left two ways to get something of value, and both are closed:
+
+- **A node that its clients reach and its peers do not.** `kedge revoke` only watched it. The command now hands it the roster through the same port that a thief would use,
+  with the new instruction `inform`. The node checks the roster as it would a peer's, and keeps it.
+- **A follower that has just come back** answered reads before it had heard: [SE43](bug-se43-a-follower-reads-before-it-has-heard.md).
+
+The fixes of [SE31](bug-se31-revocations-were-not-relayed.md) and [ED5](bug-ed5-prepared-nodes.md) had narrowed it before.
+
+**Some of this is open.** `kedge revoke` fails, and names each node that neither it nor any node that knows can reach. Until one of them does:
+
+| Those nodes | give a revoked token |
+|---|---|
+| one or two of a committee, or a verifier | their status, metrics, roster and map. If they have not restarted, they take the instructions that its key signs |
+| three or more of one shard | all that it could do there before, for as long as the shard can go on with no anchor |
+
+A roster of more than about 30,000 revocations is too long for one request, and spreads only from node to node.
+
 ## What was tried
 
-No fix was built, because we know of no sound one. A node could turn every token away unless it has lately heard from the main shard. But then a stopped
-main shard would stop all reads, and `kedge switched-off` and the last resort could not reach the nodes that they are for, which have no majority.
-Tokens that expire would shorten the time, but would make those commands depend on clocks.
+What is left cannot be mended. Such nodes see just what they would see if there were no revocation and the other machines were down. They can refuse the revoked token only by refusing every token then.
+A stopped main shard would stop every shard, against P12, and a member that waits after a power cut would hide the status that says what it waits for. Tokens that expire would only shorten the time.
 
-It is narrower than it was. A node needed a path to the main shard within its own committee, and now any node that it reaches will do
-([SE31](bug-se31-revocations-were-not-relayed.md)). A node that is not admitted asks the main shard about each token ([ED5](bug-ed5-prepared-nodes.md)).
-To do that at every node that has just started would pass the test below, but would hide the metrics of a member that waits after a power cut, which its alerts need.
+## Cost
 
-`kedge revoke` fails, and names each node that has not confirmed. A token without its key [cannot instruct](bug-se7-nodes-are-shown-the-operators-token.md) such a node.
+One more kind of instruction. `kedge revoke` sends the roster to each node that answers and has not yet heard.
 
 ## Tests
 
-`a_node_that_is_cut_off_turns_a_revoked_token_away` is expected to fail.
+- `a_revocation_reaches_nodes_that_only_their_clients_can_reach`
+- `a_node_that_is_cut_off_turns_a_revoked_token_away` is expected to fail. It asks for the status of a verifier that nobody has told.
