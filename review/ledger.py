@@ -60,7 +60,7 @@ class Ledger:
         self.cluster_file, self.genesis = folder / "cluster.toml", folder / "operator/genesis.bin"
         #: How to start each node, and the process of each that should be running.
         self.argv, self.pids = {}, {}
-        self.children, self.shard_flags = [], []
+        self.children, self.shard_flags, self.main_flags = [], [], []
 
     def command(self, *words):
         return [self.kedge, *map(str, words)]
@@ -114,6 +114,7 @@ class Ledger:
 
     def start(self, node, *flags):
         flags = [*flags, *self.shard_flags] if node.startswith("shard") else flags
+        flags = [*flags, *self.main_flags] if node.startswith("main") else flags
         self.pids[node] = self.spawn([*self.argv[node], *flags], node)
 
     def send(self, node, number):

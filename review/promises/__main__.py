@@ -19,13 +19,13 @@ from pathlib import Path
 
 from .load import Load
 from .run import record
-from .stage import APART, STORIES
+from .stage import APART, HALVES, STORIES
 from .timing import at_once
 from .users import Users
 from .verdict import ROOT, pronounce
 
 #: The stories of `--quick`, which cut no link.
-QUICK = ["kills", "leaders_lose_their_majorities", "odd_input"]
+QUICK = ["kills", "leaders_lose_their_majorities", "odd_input", "silent_payees", "unknown_fields"]
 #: With `--quick`, a slow machine must not pass for a ledger that hangs.
 QUICK_PATIENCE = 10
 ENDINGS = ["every promise that was checked held", "a promise is BROKEN", "the run itself FAILED"]
@@ -38,6 +38,7 @@ def parse():
     parser = argparse.ArgumentParser(prog="python -m review.promises", description=__doc__)
     add = parser.add_argument
     add("stories", nargs="*", help="tell only these, in this order")
+    add("--half", choices=HALVES, help="tell only its stories; the two can run side by side")
     add("--list", action="store_true", help="name the stories")
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--save", action="store_true", help="write the result to docs/results/promises-COMMIT.txt")
@@ -53,10 +54,11 @@ def parse():
     flags = parser.parse_args()
     if unknown := set(flags.stories) - set(STORIES):
         parser.error(f"--list has no such stories: {' '.join(unknown)}")
-    # Those that are told apart are registered first, and told last.
-    flags.stories = flags.stories or (
-        QUICK if flags.quick else sorted(STORIES, key=APART.__contains__)
-    )
+    if chosen := flags.stories or QUICK * flags.quick:
+        flags.rounds = {"loaded": chosen}
+    else:
+        flags.rounds = {it: HALVES[it] for it in HALVES if flags.half in (None, it)}
+    flags.stories = [it for names in flags.rounds.values() for it in names]
     flags.patience = flags.patience or (QUICK_PATIENCE if flags.quick else 1)
     flags.wallet = None if flags.no_rust else flags.kedge.parent / "examples/obedient_wallet"
     needs = [flags.kedge, *[flags.wallet] * (not flags.no_rust)]
@@ -77,6 +79,7 @@ def save(flags, verdict, seconds):
     commit = version.rpartition("(")[2].rstrip(")")
     options = [f"--patience {flags.patience}", f"--storm {flags.storm:g}"]
     options += [f"--set {it}" for it in flags.set]
+    options += [f"--half {flags.half}"] * bool(flags.half)
     options += ["--quick"] * flags.quick + ["--no-rust"] * flags.no_rust
     head = f"{version}\npython -m review.promises {' '.join(options)}\n"
     head += f"{seconds / 60:.0f} minutes on {len(os.sched_getaffinity(0))} cores, "
@@ -97,10 +100,11 @@ def run(flags):
     flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-promises-"))
     flags.dir.mkdir(exist_ok=True)
     print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
-    if loaded := [it for it in flags.stories if it not in APART]:
-        record(flags, flags.dir / "loaded", loaded)
-    if apart := APART & set(flags.stories):
-        at_once(lambda it: record(flags, flags.dir / it, [it]), apart)
+    for name, stories in flags.rounds.items():
+        if loaded := [it for it in stories if it not in APART]:
+            record(flags, flags.dir / name, loaded)
+        if apart := APART & set(stories):
+            at_once(lambda it: record(flags, flags.dir / it, [it]), apart)
     with redirect_stdout(io.StringIO()) as verdict:
         code = pronounce(flags)
         print(f"\n{ENDINGS[code]}")

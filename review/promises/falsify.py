@@ -3,15 +3,18 @@
 import multiprocessing
 
 from ..api import payments
-from .judge import Judge
+from .cast import SAVER
+from .judge import AT_A_LIMIT, Judge
 
 LIES = {}
 entries = []
 
 
-def lie(ids):
+def lie(ids, story=None):
+    """With `story`, it is told only of a record that has that one."""
+
     def register(tell):
-        LIES[tell.__name__] = tell, ids.split()
+        LIES[tell.__name__] = tell, ids.split(), story
         return tell
 
     return register
@@ -115,6 +118,37 @@ def clients_that_mislead():
         found("belief", lambda it: it["client"] == client and it["paid"])[0]["paid"] = False
 
 
+@lie("D89", "silent_payees")
+def success_for_a_payment_that_came_back():
+    found("belief", lambda it: it["client"] == "early pay" and it["paid"] is False)[0]["paid"] = True
+
+
+@lie("D60", "through_followers")
+def a_payment_through_a_follower_denied():
+    found("belief", lambda it: it["client"] == "through a follower" and it["paid"])[0]["paid"] = False
+
+
+@lie("D57", "saved_transfers")
+def a_saved_transfer_paid_twice():
+    reference = found("belief", lambda it: it["client"] == "saved transfer")[0]["reference"]
+    own = [it for page in found("feed") for it in page["records"] if it["kind"] == "paid"
+           and it["transfer"]["payer"] == SAVER]  # fmt: skip
+    own[-1]["transfer"]["reference"] = reference
+
+
+@lie("D67", "main_shard_stops_and_members_restart")
+def a_refusal_with_no_time():
+    entry = next(it for it in entries if (it.get("reply") or {}).get("reason") in AT_A_LIMIT)
+    entry["reply"] = {"reason": entry["reply"]["reason"]}
+
+
+@lie("D93", "main_shard_prunes")
+def a_false_height_beside_pruning():
+    began = found("story", lambda it: it["name"] == "main_shard_prunes")[0]
+    entry = found("balances", lambda it: it["ended"] < began["ended"])[-1]
+    entry["reply"]["standings"][2]["nonce"] += 1
+
+
 def broken_by(name):
     LIES[name][0]()
     return {key: len(it) for key, it in Judge(entries).run().broken.items()}
@@ -122,8 +156,10 @@ def broken_by(name):
 
 def all_are_caught(record, judge):
     entries[:], is_sharp = record, True
+    told = {None, *(it["name"] for it in judge.stories)}
+    names = [name for name, it in LIES.items() if it[2] in told]
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
-        for name, broken in zip(LIES, pool.map(broken_by, LIES, 1)):
+        for name, broken in zip(names, pool.map(broken_by, names, 1)):
             missed = [
                 it for it in LIES[name][1] if broken.get(it, 0) <= len(judge.broken.get(it, ()))
             ]

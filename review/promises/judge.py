@@ -16,6 +16,10 @@ PASSING = {
 }  # fmt: skip
 CLIENTS = {"pay": "D9", "identical pays": "D9", "stdin": "D10", "file": "D11", "python": "D13",
            "rust": "D14"}  # fmt: skip
+#: Those that pay only in one story.
+GUESTS = {"early pay": "D89 D9", "through a follower": "D60 D9", "saved transfer": "D57"}
+#: Refusals at a limit.
+AT_A_LIMIT = {"queue_full", "block_full", "proving_behind", "disk_full"}
 UNSETTLED = (*UNDECIDED, "conflict", "not_kept")
 
 
@@ -90,8 +94,11 @@ class Judge(Books):
                 self.is_old(entry, entry)
             elif reason == "pruned":
                 self.right("D17 B19", self.is_pruning(entry), "pruned with no retention", entry)
-            else:
+            elif reason != entry.get("may_be", ...):
                 self.right("D50", reason in PASSING, f"a valid call was refused as {reason}", entry)
+            if reason in AT_A_LIMIT:
+                says_when = {"retry_after_ms", "retry_after_us"} & set(entry["reply"])
+                self.need("D67", says_when, "a refusal did not say when to try again", entry)
 
     def is_old(self, entry, order):
         """Blocks are at least 250 ms apart, so a kept outcome is kept for that long at the least."""
@@ -103,18 +110,18 @@ class Judge(Books):
         self.right("D17 B19", is_old, "an outcome was given up too soon", entry)
 
     def beliefs(self):
-        groups = defaultdict(list)
+        groups, clients = defaultdict(list), CLIENTS | GUESTS
         for it in self.calls["belief"]:
             groups[it["payer"], it["reference"]].append(it)
             # Exit 1 is an error that says nothing of the payment.
             if it["paid"] is None and it["steps"] != ["exit 1"]:
                 what = f"{it['client']}: never learned the outcome, though nothing was pruned"
-                self.need(f"{CLIENTS[it['client']]} D2", self.is_pruning(it), what, it)
+                self.need(f"{clients[it['client']]} D2", self.is_pruning(it), what, it)
         for key, group in groups.items():
             paid = sum(it.state == "credited" for it in self.by_reference[key])
             count, client = Counter(it["paid"] for it in group), group[0]["client"]
             steps = " ".join(step for it in group for step in it["steps"])
-            ids = CLIENTS[client] + " D2" * any(it in steps.lower() for it in ("exit 6", "unknown"))
+            ids = clients[client] + " D2" * any(it in steps.lower() for it in ("exit 6", "unknown"))
             longest = max((it["steps"] for it in group if not it["paid"]), key=len, default=[])
             last = (longest or max((it["steps"] for it in group), key=len) or ["at once"])[-1]
             got = (

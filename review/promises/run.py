@@ -1,6 +1,7 @@
 """Runs one ledger: its nodes, its callers and its stories. All that happens goes into a record."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -10,11 +11,15 @@ import traceback
 
 from ..api import Api, Record
 from ..ledger import DevLedger, SeparateLedger, statuses
-from .apart import Apart
+from .callers import Callers
 from .cast import SHARDS
+from .intruders import Intruders
 from .judge import CLIENTS
+from .operations import Operations
+from .rollbacks import Rollbacks
 from .stage import APART, HEALS_S, Stuck
 from .stories import Stories
+from .trials import Trials
 
 #: Small, so that a light load makes checkpoints and archive files, fills channels, and copies ahead.
 SETTINGS = {
@@ -26,6 +31,20 @@ SETTINGS = {
 }
 #: Ledgers take their subnets one at a time.
 BUILDING = threading.Lock()
+
+
+class Loaded(Stories, Callers, Intruders, Operations):
+    pass
+
+
+class Unloaded(Rollbacks, Trials):
+    pass
+
+
+def watch_the_machine(record, over):
+    """So that a starved machine can be told from a hang. `late_s` is how long this overslept."""
+    while (began := time.monotonic()) and not over.wait(1):
+        record.write("machine", load=os.getloadavg()[0], late_s=time.monotonic() - began - 1)
 
 
 def close_books(stories):
@@ -136,11 +155,13 @@ def record(flags, folder, names):
     """One ledger, and its stories. One that is told apart makes its own payments."""
     is_loaded = names[0] not in APART
     folder.mkdir()
-    ledger = new_ledger(flags, folder / "ledger")
+    ledger, over = new_ledger(flags, folder / "ledger"), threading.Event()
+    notes = Record(folder / "machine.jsonl")
+    threading.Thread(target=watch_the_machine, args=[notes, over], daemon=True).start()
     try:
         ledger.open(len(SHARDS))
         api = Api(ledger.cluster_file, Record(folder / "faults.jsonl"))
-        stories = (Stories if is_loaded else Apart)(ledger, folder, api, flags)
+        stories = (Loaded if is_loaded else Unloaded)(ledger, folder, api, flags)
         tell(stories, names, is_loaded)
         close_books(stories)
         look_at_logs(stories)
@@ -149,4 +170,5 @@ def record(flags, folder, names):
     except Exception:  # The verdict says so, and the other ledgers are still run and judged.
         Record(folder / "flaws.jsonl").write("flaw", text=traceback.format_exc())
     finally:
+        over.set()
         ledger.close()

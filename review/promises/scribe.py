@@ -19,6 +19,10 @@ class Scribe:
         while not over.wait(1):
             self.catch_up()
 
+    def add(self, shard):
+        with self.pen:
+            self.cursors[shard] = "0.0"
+
     def save_books(self, compare=False):
         """With `compare`, it also copies all that each member still has."""
         self.catch_up()
@@ -26,7 +30,7 @@ class Scribe:
             self.api.reload()
             at_once(
                 lambda it: self.copy(*it),
-                [(it, f"shard-{it}-{seat}") for it in SHARDS for seat in range(5)],
+                [(it, f"shard-{it}-{seat}") for it in self.cursors for seat in range(5)],
             )
 
     def page(self, shard, cursor, **options):
@@ -35,7 +39,7 @@ class Scribe:
     def catch_up(self):
         """Whether all that has been acknowledged is final, and saved."""
         with self.pen:
-            return all([self.save(it) for it in SHARDS])
+            return all([self.save(it) for it in self.cursors])
 
     def save(self, shard):
         while (entry := self.page(shard, self.cursors[shard], timeout=2))["outcome"] == "answered":

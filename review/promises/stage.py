@@ -9,10 +9,11 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import product
 
+from ..api import BROKEN
 from ..ledger import is_running, statuses
 from ..rpc import Rpc
 from .cast import CROWD, MOVABLE, PROBES, SHARDS
@@ -26,21 +27,27 @@ COMMITTEES, PAIRS = ["main", *SHARDS], list(product(SHARDS, SHARDS))
 GOES_ON_S, HEALS_S = 25, 40
 #: Those that are told in turn under load, and those that each get a ledger with no other load.
 STORIES, APART = {}, set()
+#: The stories of each half of the check. The halves share no ledger, so they can run side by side.
+HALVES = {"first": [], "second": []}
 
 
 class Stuck(Exception):
     """The ledger cannot be brought back, so no more stories can be told."""
 
 
-def story(ids, is_apart=False):
+def story(ids, is_apart=False, half="first"):
     """A wrong answer or a hang during the story breaks these promises too."""
 
     def register(tell):
         STORIES[tell.__name__] = tell, ids
         APART.update([tell.__name__] * is_apart)
+        HALVES[half].append(tell.__name__)
         return tell
 
     return register
+
+
+second = partial(story, half="second")
 
 
 def flip(path):
@@ -58,6 +65,8 @@ class Stage:
         self.ledger, self.folder, self.api, self.record = ledger, folder, api, api.record
         self.ids, self.users = "", Users(ledger.kedge, folder, name="visitors")
         self.visitors, self.nonce, self.rpc = [], 0, Rpc(ledger.cluster_file, api.record)
+        #: A rebalance needs the buckets to itself, and moves even those of the probes.
+        self.is_rebalancing = self.have_probes_moved = False
 
     def limit(self, seconds):
         """How long to wait for what a machine with cores to spare does in that many seconds."""
@@ -196,7 +205,8 @@ class Stage:
 
     def watch(self, nodes):
         with (self.folder / "watch").open("a") as file:
-            print(*nodes, file=file)
+            # The watchers know no account of a shard that was added.
+            print(*(it for it in nodes if not it.startswith(f"shard-{len(SHARDS)}")), file=file)
 
     def damaged(self, *nodes):
         self.record.write("damaged", nodes=nodes)
@@ -267,6 +277,29 @@ class Stage:
         if not count:
             self.record.write("flaw", text=f"{self.name}: no {what}")
 
+    def fetch(self, node, path, token=""):
+        """The status and the body of a page outside the API, or None and nothing."""
+        with suppress(*BROKEN), closing(self.api.connect(node, self.limit(2))) as connection:
+            connection.request("GET", path, headers=self.api.headers(token))
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+        return None, ""
+
+    def said(self, committee):
+        return statuses(self.ledger.status()[committee])
+
+    def edition(self):
+        return max(it["edition"] for it in self.said("main").values())
+
+    def main_height(self):
+        return max(it["main_height"] for it in self.said("main").values())
+
+    def new_token(self, scope):
+        return self.ledger.insist("token", scope).strip()
+
+    def next_nonce(self, account):
+        return self.api.read(None, f"/accounts/{account}")["nonce"]
+
     def copy_disks(self, nodes):
         with self.paused(*nodes):
             time.sleep(0.1)
@@ -280,7 +313,7 @@ class Stage:
 
     def ask_for_the_past(self, node):
         """One account's whole statement, from this member alone, which needs its index and archive."""
-        if node.startswith("shard"):
+        if node.startswith("shard") and not self.have_probes_moved:
             account, cursor = PROBES[int(node.split("-")[1]), random.choice(SHARDS)], "0.0"
             while cursor:
                 question = {"statement": {"account": account, "from": cursor, "limit": 1000}}
@@ -302,6 +335,6 @@ class Stage:
                 if done.stdout:
                     self.record.write("audit", reply=(reply := json.loads(done.stdout)))
                     newest = max(newest, reply["height"])
-            else:
+            elif not self.is_rebalancing:
                 account = random.choice(MOVABLE + [CROWD[0]] * 2)
                 self.ledger.cli("move", account, "--to", random.choice(SHARDS), "--timeout", 2)

@@ -36,6 +36,18 @@ def print_counts(judge):
         print("longest credits while proofs lagged, by thirds, in s:", judge.delays)
 
 
+def print_machine(judge):
+    """The worst of the whole run, and of each story in which something was late or broken."""
+    calls = judge.calls
+    troubled = {it[1] for found in judge.broken.values() for it in found}
+    troubled |= {judge.story(it)["name"] for it in calls["late"]}
+    for name in [None, *sorted(troubled)]:
+        if notes := [it for it in calls["machine"] if name in (None, judge.story(it)["name"])]:
+            load, late = (max(it[key] for it in notes) for key in ("load", "late_s"))
+            where = f"in {name}" if name else "on that ledger"
+            print(f"  {where}: load average up to {load:.0f}, the check up to {late:.1f} s late")
+
+
 def print_breaches(broken):
     kinds = defaultdict(lambda: defaultdict(list))
     for key, found in broken.items():
@@ -85,6 +97,7 @@ def pronounce(flags):
             print_counts(judge)
             if calls["closed"] and not flags.no_falsify:
                 is_fit &= falsify.all_are_caught(entries, judge)
+        print_machine(judge)
     print_breaches(broken)
     print_promises(checks, broken)
     return 1 if broken else 0 if is_fit else 2
