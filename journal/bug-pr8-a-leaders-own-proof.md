@@ -1,0 +1,33 @@
+# PR8. A block that a shard's leader had proved itself was never anchored over a lost link
+
+**This bug is open.**
+
+## How it showed
+
+In `python -m review.promises`, at a84b6c6, the story `cuts_between_committees` cuts each member from one member of each other committee, and leaders from leaders.
+Shard 0 had nothing anchored for 46 s, and shard 1 for the last 12 s. Both refuse orders after ten. Nothing was lost.
+
+The load average was 130, but that was not the cause. Shard 2 went on throughout. As soon as the links were back, the 16 waiting blocks of shard 0 were anchored in one main block, so they had been proved long before.
+
+## Cause
+
+A prover sends its candidate to all five main members, and only their leader can use it. The main followers keep it, and pass nothing on. In case that link is lost, the shard's leader relays its colleagues' candidates
+(`Anchoring::relay`). Nobody relays the leader's own, and it is also the leader that sends a candidate again (`Anchoring::advance`). So every copy takes the lost link.
+
+A lead would move if some colleague could reach more nodes. Here none can, so the shard stops for as long as the link is lost.
+
+A leader proves only if followers are dead or slow. That is why the story had passed on quieter machines. In the simulator, one slow follower is enough, and the shard stops at the leader's first proof.
+
+## What was tried
+
+Nothing yet. Followers already get the leader's candidate, as `ToShard::Proved`, so they could pass it on to the main shard. The leader would have to tell them again when it resends.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader` is expected to fail.
+
+## Review
