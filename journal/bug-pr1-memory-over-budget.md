@@ -29,11 +29,24 @@ the budget that the members reported. Even so, none reached the 354 MB of a quie
 | the largest follower's | 265 | 276 | 294 | 298 | 317 | 317 |
 | the budget that the leader reported | 392 | 392 | 427 | 412 | 424 | 420 |
 
+The third line of the record is a run of 45 minutes, of a84b6c6 with the default settings and whole proofs, on four cores that it shared with tests. **Memory levelled off within the budget.**
+These are of all five members, read every 15 s, for the five minutes up to each time:
+
+| minutes | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| least resident | 119 | 217 | 230 | 243 | 242 | 247 | 242 | 245 | 242 |
+| median | 209 | 239 | 250 | 257 | 260 | 265 | 263 | 265 | 260 |
+| the leader's peak so far | 265 | 281 | 294 | 296 | 296 | 303 | 311 | 314 | 314 |
+| the highest budget that a follower reported | 393 | 388 | 391 | 404 | 400 | 410 | 413 | 422 | 404 |
+
+The peak did rise by 18 MB after the 25th minute, while the largest blocks grew and the budget rose by 22. No member's peak came within 80 MB of the budget that it reported, or within 40 MB of 354.
+One run of this length cannot rule out a growth of a few megabytes an hour. It had one shard, so no receipts, and nobody read the past.
+
 ## What was tried
 
 Delays of 1 or 25 ms before a page is given back, and other ways for threads to share pages, gave no clear gain.
 
-The peaks were still rising after half an hour, and so were the blocks' sizes, so the run cannot tell the two apart. That takes hours on quiet cores.
+In the run of half an hour the peaks were still rising at the end, and so were the blocks' sizes, so it could not tell the two apart.
 `dear-proofs` was not run again at its full size, which needs 32 cores. With one shard at the same load, its halves were 180 and 196 MB before, and 126 and 134 after. Both meet the target.
 
 ## Cost
@@ -58,4 +71,4 @@ with proofs of 1 s and with the index's memtable and cache cut to 1 MiB each. Th
 | budget | 286 | 287 | 331 | 332 | 333 | 332 |
 
 So the bug is taken to be fixed: the overshoot does not come again, and nothing was seen to grow with time. That is one run with other settings, with no raw record.
-**Nobody has run the default settings for more than half an hour** since the fix, and their peaks were then still rising.
+The run of 45 minutes came after this review.

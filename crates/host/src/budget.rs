@@ -59,12 +59,15 @@ mod tests {
         assert!(budget <= 400_000_000, "{budget}");
     }
 
-    /// A member takes many minutes to get there, so this goes by the record of a run of half an hour.
+    /// A member takes many minutes to get there, so this goes by the record of long runs.
+    /// The first of them is from before the fix of PR1.
     #[test]
     fn the_budget_covers_what_members_held_under_proofs_of_four_seconds() {
         let record = include_str!("../../../docs/results/memory.jsonl");
-        let (_, last) = record.rsplit_once(r#""peak_mb": ["#).unwrap();
-        let peaks = last.split_once(']').unwrap().0.split(", ");
+        let peaks = record.lines().skip(1).flat_map(|run| {
+            let (_, last) = run.rsplit_once(r#""peak_mb": ["#).unwrap();
+            last.split_once(']').unwrap().0.split(", ")
+        });
         let peak_mb = peaks.map(|it| it.parse::<u64>().unwrap()).max().unwrap();
 
         // A block is in memory for its interval, its proof and its anchoring: 5.5 s at most.
