@@ -14,12 +14,12 @@ It came with the fix of ED2. A node whose own certificate was invalid by its clo
 Such a node now believes its clock, unless two colleagues outvote it. [ED2](bug-ed2-one-wrong-clock.md) has the rule. A stolen certificate has one vote at most, and none once a later
 certificate of that seat has been seen.
 
-A node also notes in `state/time`, at its start and each hour, what its clock read when it was last believed, plus the time that it has run since. When its clock is not believed, neither that clock
-nor any votes take it back behind that. So thieves cannot revive what had expired while the node ran, and nor can a clock that falls back to 1970.
+A node also notes in `state/time`, at its start and each hour, what its clock read when it was last believed, plus the time that it has run since. When its clock is not believed, no votes
+take it back behind that, unless the clock itself reads less ([ED22](bug-ed22-a-noted-time-overruled-a-right-clock.md)). So thieves cannot revive what had expired while the node ran, and nor can a clock that falls back to 1970.
 
 **A little of this is open.** It concerns certificates that expired after the last time that the node noted: while it was off, or in the hour before it stopped.
 
-- A node whose clock is years behind accepts those until it has heard two colleagues with sound clocks. To refuse everybody instead would keep a committee down whose five clocks had all gone back to 1970.
+- A node whose clock is years behind accepts those until it has heard two colleagues with sound clocks. If it reads 2000 or later, that goes for all that were valid by it, whatever it has noted. To refuse everybody instead would keep a committee down whose five clocks had all gone back to 1970.
 - Two such certificates of its committee outvote a node whose own has truly expired, because it sees just what a node sees whose clock is years ahead.
 
 And a clock that is behind by less than the age of the node's own certificate is believed, and so accepts whatever had not expired by then.
@@ -32,6 +32,7 @@ A test forbids that, and the node cannot tell it from a clock that has fallen a 
 ## Cost
 
 Nodes whose certificates have all expired no longer link to each other. `kedge renew` mends that, with no restart. Each node writes one small file an hour.
+If that file is ahead, by damage or by a clock that was wrong, colleagues cannot make up for a clock that is years ahead or at 1970. Setting the clock mends it.
 
 ## Tests
 
@@ -49,3 +50,5 @@ Nodes whose certificates have all expired no longer link to each other. `kedge r
 
 An independent review found that three expired certificates could outvote even a sound node, and [undid that](bug-ed2-one-wrong-clock.md#what-was-tried). It added the last two
 expected failures, and saw the tests over real links fail when the votes, the check of expiry or the rule about later certificates were taken out.
+
+Another read the noted time. Only the node's own clock can raise it, so liars cannot, and a file that is torn or missing only loses it. It found [ED22](bug-ed22-a-noted-time-overruled-a-right-clock.md).

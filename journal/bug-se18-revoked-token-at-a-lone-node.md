@@ -41,3 +41,8 @@ One more kind of instruction. `kedge revoke` sends the roster to each node that 
 
 - `a_revocation_reaches_nodes_that_only_their_clients_can_reach`
 - `a_node_that_is_cut_off_turns_a_revoked_token_away` is expected to fail. It asks for the status of a verifier that nobody has told.
+
+## Review
+
+An independent review read `inform` at main members for false halts, and found none: it takes the same checks and the same path as a roster that any peer may send.
+The hostile simulator had made room for it by drawing fewer amendments, and now draws as many as before. The argument about what is left holds, as long as P12 does.

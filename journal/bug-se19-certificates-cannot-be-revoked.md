@@ -45,7 +45,7 @@ No change of keys was built. Half of it is impossible, and the other half is a n
 
 Each replacement is an amendment, which counts against [the revocations' limit](bug-se14-revocations-use-up-amendments.md). A machine that was replaced by mistake
 is shut out at once, and needs `kedge renew` to return. Calls to a node that are under way when its replacement is heard of end as unknown.
-`authority.pem` grows by about 4 KB for each node that has ever been replaced, and a node of an earlier build refuses a certificate with three names.
+`authority.pem` grows by about 4 KB for each node that has ever been replaced, up to [a limit](bug-se44-an-authority-too-long-to-read.md), and a node of an earlier build refuses a certificate with three names.
 
 ## Tests
 
@@ -64,3 +64,7 @@ is shut out at once, and needs `kedge renew` to return. Calls to a node that are
 An independent review read `replace` against two copies of the folder, a repeated or interrupted command, a stand-in, `renew`, `restore` and the limit on amendments.
 It found [SE32](bug-se32-a-renewal-from-the-future.md) and [SE33](bug-se33-prepared-with-a-revoked-certificate.md). Only the operator's key can sign a retirement, and a write
 that one cuts ends as unknown.
+
+Another read the name constraints against an interrupted or repeated command, a stand-in and `restore`, and found [SE44](bug-se44-an-authority-too-long-to-read.md).
+A thief gains nothing by another of his names, because one excluded name condemns the certificate. A client that keeps the old `authority.pem` beside the new still believes him.
+The argument about evidence holds. That about the running ledger shows only that a change of keys is large, so that half is open and was not attempted.

@@ -23,3 +23,8 @@ After a token is revoked, the first read at a follower can wait one more heartbe
 ## Tests
 
 - `a_member_that_was_cut_off_answers_no_read_until_it_has_heard_of_a_revocation`
+
+## Review
+
+An independent review read the fix for stale reads and for waits without end, and found none. A question that is dropped is asked again under a new number. A follower that lies about its edition
+changes only its own reads, and a true one can always check the roster that it is sent. A leader that has restarted knows no follower's edition at first, so that too can cost a first read one heartbeat.

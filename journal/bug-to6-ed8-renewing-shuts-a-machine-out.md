@@ -16,7 +16,7 @@ which generations another has given out.
 A generation is the time at which it was given out, so `kedge renew` certifies all up to now, and any later one that its folder or two
 colleagues name. A later replacement outranks them. A node keeps its old certificate, and raises an alarm, if a new one is for an earlier
 generation than its own.
-Since [SE42](bug-se42-a-renewal-that-replace-cannot-see.md), it goes by the clock only if no node shows it the roster, which names the replacements.
+Since [SE42](bug-se42-a-renewal-that-replace-cannot-see.md), it goes by the clock only if it has no roster from [three main members](bug-se45-a-renewal-without-the-main-shard.md), which names the replacements.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 //! A clock by which the node's own certificate is valid is believed, whatever anybody says. Any other
 //! cannot tell an expiry from being wrong itself. So each hello carries its speaker's clock, and such
 //! a node goes by the median of those of its witnesses: its colleagues, or for a verifier the main
-//! shard. A stolen certificate that has expired can vote too, so it takes two. Nobody can take it
+//! shard. A stolen certificate that has expired can vote too, so it takes two. No vote can take it
 //! back behind what its own clock read when that was last believed, and the time that has passed since.
 
 use std::{
@@ -118,7 +118,9 @@ impl Clock {
 
     /// The time to go by, when this machine's clock reads `own`.
     pub(crate) fn read(&self, own: Duration) -> UnixTime {
-        let time = if self.is_believed(own) { own } else { self.vote(own).max(self.earliest()) };
+        // The note may be from a wrong clock, so it never overrules one that could be right.
+        let earliest = if own < LONG_AGO { self.earliest() } else { self.earliest().min(own) };
+        let time = if self.is_believed(own) { own } else { self.vote(own).max(earliest) };
         UnixTime::since_unix_epoch(time)
     }
 

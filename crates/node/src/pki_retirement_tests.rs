@@ -31,3 +31,30 @@ fn an_authority_rules_out_just_the_earlier_generations_of_a_retired_node() {
         assert!(is_believed(other, 0));
     }
 }
+
+#[test]
+fn an_authority_stays_readable_however_many_nodes_are_retired_and_rules_out_the_latest() {
+    let authority = Authority::generate(Setup::new(1, vec![1]).build().genesis.id()).unwrap();
+    let mut retired = BTreeMap::new();
+    for index in 0..60 {
+        let node = format!("shard-{}-{}", 100 - index / 5, index % 5).parse().unwrap();
+        let least = 1_799_159_314_000 + index * 86_400_123;
+        retired.insert(node, Generation(least));
+        let pem = authority.certificate_without(&retired).unwrap();
+        let issue = |generation| authority.issue_for(node, Generation(generation), 1).unwrap();
+        assert!(believes(&pem, &issue(least).certificate), "{index}");
+        assert!(!believes(&pem, &issue(least - 1).certificate), "{index}");
+    }
+}
+
+/// A known issue. Kedge's own clients go by `[retired]`, which has no such limit.
+#[test]
+#[should_panic(expected = "the first is believed again")]
+fn an_authority_rules_out_the_first_of_sixty_retired_nodes() {
+    let authority = Authority::generate(Setup::new(1, vec![1]).build().genesis.id()).unwrap();
+    let node = |index: u64| format!("shard-{index}-0").parse().unwrap();
+    let retired = (0..60).map(|index| (node(index), Generation(1_799_159_314_000 + index)));
+    let pem = authority.certificate_without(&retired.collect()).unwrap();
+    let stolen = authority.issue(node(0)).unwrap();
+    assert!(!believes(&pem, &stolen.certificate), "the first is believed again");
+}

@@ -181,6 +181,17 @@ fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead() {
     }
 }
 
+/// The nodes that answer have not heard of the replacement, and a verifier has no colleagues to name it.
+#[test]
+fn an_old_copy_that_renews_while_the_main_shard_is_down_shuts_no_replacement_out() {
+    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
+    let copy = dev.copy_of_operators_files();
+    ["main-0", "main-1", "main-2", node].iter().for_each(|it| dev.node(it).kill());
+    assert!(replace_dead(&dev, node).contains("have not been told"));
+    let least = dev.cluster().retired[&node.parse().unwrap()];
+    assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
+}
+
 /// Three years on, every node's certificate seems to have expired, so no node answers.
 #[test]
 fn a_replacement_revokes_what_was_renewed_with_the_clock_ahead_and_then_renewed_again() {

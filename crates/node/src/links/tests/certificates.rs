@@ -145,6 +145,14 @@ fn what_its_own_wrong_clock_once_read_does_not_make_a_node_turn_a_peer_away() {
     }
 }
 
+/// Every clock was years ahead when its certificate was renewed, so the true time is before that.
+#[test]
+fn a_clock_that_has_been_set_right_is_not_overruled_by_the_time_that_it_noted_before() {
+    let mut network = Network::new();
+    let mut judge = judge_after(&mut network, &[100, -3 * YEAR]);
+    assert_eq!(judge.accepts_of(network.with(30, -3 * YEAR), &COLLEAGUES), 4);
+}
+
 /// A known issue. It sees just what a sound node sees of thieves who have expired certificates.
 #[test]
 #[should_panic(expected = "it turns them away")]

@@ -1,0 +1,29 @@
+# SE44. After some twenty replacements, no command could read `authority.pem`
+
+## How it showed
+
+An independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md) retired one node after another. rustls then refused the authority's certificate as badly encoded.
+Every command and Rust client loads that file, `kedge replace` among them.
+
+## Cause
+
+Each node that has ever been replaced adds about 3 KB of name constraints, and rustls reads no certificate of more than 64 KiB.
+
+## Fix
+
+The certificate names the latest replacements that fit, and `kedge replace` warns of the nodes that it leaves out.
+
+**A little of this is open.** A client that has only `authority.pem` believes the old certificates of those nodes again, until they expire. Nodes go by the roster, and Kedge's clients by `[retired]`, and neither has this limit.
+
+## What was tried
+
+Nothing more was built. Shorter names would only move the limit, and a second certificate in the file would vouch for all that the first rules out.
+
+## Cost
+
+None beyond that.
+
+## Tests
+
+- `an_authority_stays_readable_however_many_nodes_are_retired_and_rules_out_the_latest`
+- `an_authority_rules_out_the_first_of_sixty_retired_nodes` is expected to fail.
