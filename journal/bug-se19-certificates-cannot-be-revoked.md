@@ -66,5 +66,5 @@ It found [SE32](bug-se32-a-renewal-from-the-future.md) and [SE33](bug-se33-prepa
 that one cuts ends as unknown.
 
 Another read the name constraints against an interrupted or repeated command, a stand-in and `restore`, and found [SE44](bug-se44-an-authority-too-long-to-read.md).
-A thief gains nothing by another of his names, because one excluded name condemns the certificate. A client that keeps the old `authority.pem` beside the new still believes him.
+A thief gains nothing by another of his names, because one excluded name condemns the certificate. A client that keeps the old `authority.pem` beside the new can still believe him.
 The argument about evidence holds. That about the running ledger shows only that a change of keys is large, so that half is open and was not attempted.
