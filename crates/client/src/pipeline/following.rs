@@ -22,6 +22,7 @@ pub(super) struct Following {
     /// Those that some other member or route will tell of, by id.
     orders: FxHashMap<u64, Followed>,
     next_id: u64,
+    /// The word of the present stream alone, so that a lie does not outlast the member that told it.
     final_height: Height,
     unfinal: BTreeMap<Height, Unfinal>,
     /// No deadline is earlier, by more than [`SWEEP`].
@@ -176,12 +177,22 @@ impl Following {
         }
     }
 
-    /// The shard is final up to `height`. Gives whether that is news.
+    /// The stream says that the shard is final up to `height`. Gives whether that is news.
     pub(super) fn finalize(&mut self, height: Height, at: Instant, out: &mut Reports) -> bool {
         if height <= self.final_height {
             return false;
         }
         self.final_height = height;
+        self.report_final(height, at, out);
+        true
+    }
+
+    pub(super) fn stream_lost(&mut self) {
+        self.final_height = Height(0);
+    }
+
+    /// Reports the orders that now wait for blocks up to `height`, and keeps nothing for later ones.
+    pub(super) fn report_final(&mut self, height: Height, at: Instant, out: &mut Reports) {
         while let Some(block) = self.unfinal.first_entry().filter(|it| *it.key() <= height) {
             let Unfinal { last_stage, ids } = block.remove();
             for Run { sink, tag, indices, .. } in last_stage {
@@ -193,7 +204,6 @@ impl Following {
                 }
             }
         }
-        true
     }
 
     /// The order's receipt has arrived. That proves it final, however late this shard says so.
