@@ -23,3 +23,5 @@ One flag. Whoever chooses his own nonces must add it after a restore. `kedge can
 `a_bare_nonce_from_before_a_restore_does_not_pay_what_has_been_signed_again`
 
 ## Review
+
+An independent review looked for every use of `--nonce` in the documents, the tutorial, the Python client and the independent checks. None is on a restored ledger without a salt, so none is turned away.

@@ -25,5 +25,8 @@ If the payer has moved since, it reads the whole statement. `--timeout` applies 
 
 - `a_resend_with_a_nonce_that_the_first_run_lost_finds_the_payment_under_its_later_one`, for both kinds of winner, and after a move
 - `a_resend_that_lost_its_nonce_does_not_take_a_later_payment_of_another_caller_for_its_own`, which passes without the fix too
+- `a_resend_does_not_call_a_payment_unpaid_if_later_orders_are_pruned`
 
 ## Review
+
+An independent review hid the later order in a home that had pruned it. The resend exited 7, and one whose later orders were all kept exited 4. That is now a test.

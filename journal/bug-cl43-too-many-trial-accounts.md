@@ -22,3 +22,6 @@ In a ledger that was made before this, the genesis confirms no number. There `--
 `a_cluster_file_that_counts_too_many_trial_accounts_is_not_believed_about_a_payee`
 
 ## Review
+
+An independent review read how the salt is made. A restored ledger keeps its mark and 16 random bytes, so it still gets an identity of its own, and `restore` lowers the number to what the backup has before it
+goes into the salt. An older genesis is read as before.

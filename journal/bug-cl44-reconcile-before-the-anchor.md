@@ -19,6 +19,9 @@ Neither gives a verdict on a ledger that is in use or cannot anchor.
 
 ## Tests
 
-`reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored`. The change to `--check` has no test of its own.
+`reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored`, and `a_check_goes_by_payments_that_the_drain_did_not_see_anchored`.
 
 ## Review
+
+An independent review added the test of `--check`. By reading, its new wait ends after 60 s and the last read, and the figures are printed all the same. It already refused a ledger in use before its run,
+and `kedge bench` without the flag is unchanged.

@@ -22,3 +22,5 @@ An honest download that takes over half its timeout is made twice from then on, 
 `a_member_that_never_finishes_a_download_does_not_fail_the_audit`
 
 ## Review
+
+An independent review read the fix and ran its test again. It mended a sentence of the limits page that the fix had made false.

@@ -300,6 +300,15 @@ fn reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored() {
 }
 
 #[test]
+fn a_check_goes_by_payments_that_the_drain_did_not_see_anchored() {
+    let dev = Dev::start(&["--shards", "1"]);
+    fs::write(dev.path().join("trace.csv"), "at_us,from,to,amount\n0,1,3,5\n").unwrap();
+    dev.ask("proof-cost 8000");
+    let report = ask(&dev, "bench --trace trace.csv --drain-seconds 5 --check");
+    assert_eq!((&report["credited"], &report["check"]["ok"]), (&json!(1), &json!(true)));
+}
+
+#[test]
 fn a_shard_that_is_down_at_the_start_holds_up_only_its_own_payments() {
     let dev = Dev::start(&[]);
     write_trace(&dev, ["0,1,3,5", "0,2,4,5"]);

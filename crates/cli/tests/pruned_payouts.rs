@@ -142,3 +142,21 @@ fn a_confirmation_for_some_payers_does_not_fit_a_file_that_has_been_edited() {
     let again = say(&dev, &pay);
     assert_eq!(balance(&dev, 1), BALANCE - 7001, "{again}");
 }
+
+#[test]
+fn a_resend_does_not_call_a_payment_unpaid_if_later_orders_are_pruned() {
+    let dev = pruning();
+    succeed(kedge(["dev-grow", "--shards", "2", "--dir"]).arg(dev.path()));
+    dev.ask("move 1 --to 1");
+    dev.ask("pay 1 4 1");
+    // As if a first run had lost nonce 0, and gone on in a home that prunes sooner.
+    let resend = |nonce| format!("pay 1 2 250 --nonce {nonce} --salt {}", "5f".repeat(16));
+    dev.ask("move 1 --to 0");
+    dev.ask(&resend(1));
+    forget_shard_0_so_far(&dev);
+    dev.ask("pay 1 4 1");
+    dev.ask("pay 1 4 1");
+
+    let (hidden, whole) = (say(&dev, &resend(0)), say(&dev, &resend(2)));
+    assert_eq!((hidden.code, whole.code), (7, 4), "{hidden}{whole}");
+}

@@ -4,15 +4,77 @@
 //! that the first run lost and went on from.
 
 use kedge_client::{Client, Error};
-use kedge_ledger::{Nonce, Order, Transfer};
+use kedge_ledger::{Genesis, Nonce, Order, Record, Transfer};
 use kedge_service::{Cursor, MAX_PAGE, Recorded, Refusal};
 
-/// The nonce that an order with `salt` has taken, which is that of `resent` or a later one.
-pub(super) async fn find(
-    client: &Client,
-    resent: Transfer,
+use super::{
+    salt,
+    trail::{FirstRun, Trail},
+};
+use crate::output::{self, Explained, Unpaid};
+
+const OTHER_TERMS: &str = "the payment that has the nonce was sent with this salt, so it is your own, \
+    with another payee, amount or reference; do not pay anew. Its own terms tell how it ended";
+const LATER_NONCE: &str = "the first run lost this nonce, and sent the payment with a later one, so do \
+    not pay anew. The same with that nonce tells how it ended";
+const OUT_OF_SIGHT: &str = "cannot tell: another order has the nonce, but the first run may go on with a \
+    later one, and it ran on another machine or has left no trace here. Pay anew only if that run has \
+    ended, this is the last nonce that it printed, and you never sent the payment without --salt";
+
+/// A payment that is sent with the nonce and salt that the user names.
+pub(super) struct Resend {
+    transfer: Transfer,
     salt: [u8; 16],
-) -> Result<Option<Nonce>, Error> {
+    first_run: FirstRun,
+}
+
+impl Resend {
+    /// Call it before anything is sent.
+    pub(super) fn begin(transfer: Transfer, salt: [u8; 16], genesis: &Genesis) -> Self {
+        let first_run = if salt::is_picked(salt, genesis) {
+            Trail::open().stop(salt, transfer.nonce)
+        } else {
+            FirstRun::Stopped
+        };
+        Self { transfer, salt, first_run }
+    }
+
+    /// How it ends, given that another batch has its nonce. That alone would make it `unpaid`.
+    pub(super) async fn judge(self, client: &Client, unpaid: Unpaid) -> Result<Unpaid, Explained> {
+        let Transfer { payer, nonce, .. } = self.transfer;
+        let found = match self.first_run {
+            FirstRun::WentOn(later) => Ok(Some(later)),
+            _ => find(client, self.transfer, self.salt).await,
+        };
+        let doubt = match found {
+            Ok(None) if self.is_over(client).await => return Ok(unpaid),
+            Ok(None) => OUT_OF_SIGHT,
+            Ok(Some(found)) if found == nonce => OTHER_TERMS,
+            Ok(Some(found)) => {
+                let salt = hex::encode(self.salt);
+                output::remark!(
+                    "it went on as {payer}/{found}; to send it again, add --nonce {found} --salt {salt}"
+                );
+                LATER_NONCE
+            }
+            Err(Error::Refused(Refusal::NotKept)) => return Ok(Unpaid::NotKept),
+            Err(_) => return Ok(Unpaid::Unknown),
+        };
+        Err(Explained(Unpaid::Lookalike, doubt))
+    }
+
+    /// Whether the first run is sure to send nothing more. None goes on from a cancellation.
+    async fn is_over(&self, client: &Client) -> bool {
+        matches!(self.first_run, FirstRun::Stopped)
+            || matches!(
+                client.order(self.transfer.id()).await,
+                Ok(Some(Recorded { record: Record::Cancelled(_), .. }))
+            )
+    }
+}
+
+/// The nonce that an order with `salt` has taken, which is that of `resent` or a later one.
+async fn find(client: &Client, resent: Transfer, salt: [u8; 16]) -> Result<Option<Nonce>, Error> {
     if client.was_salted_with(resent.id(), salt).await? {
         return Ok(Some(resent.nonce));
     }

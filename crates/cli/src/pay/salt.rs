@@ -7,7 +7,7 @@ use kedge_ledger::Genesis;
 
 use crate::output::{self, Explained, Unpaid};
 
-/// The start of a ledger's id.
+/// The start of a ledger's id, or the name of a trail.
 pub(super) type Mark = [u8; 4];
 
 const OF_OLD_LEDGER: &str = "nothing was sent: this ledger was restored, and that salt is not its \
@@ -19,10 +19,19 @@ const OF_ANY_LEDGER: &str = "nothing was sent: this ledger was restored, and a n
 const OF_OTHER_LEDGER: &str = "nothing was sent: --ledger names another ledger than this one. If that was \
     restored as this, go by the runbook's list of lost payments, and by your own books";
 
-pub(super) fn new(genesis: &Genesis) -> [u8; 16] {
-    let mut salt: [u8; 16] = rand::random();
-    salt[..size_of::<Mark>()].copy_from_slice(&mark(genesis));
-    salt
+/// The ledger's mark, that of the run's [trail](super::trail), and eight random bytes.
+pub(super) fn new(genesis: &Genesis, trail: Mark) -> [u8; 16] {
+    let marks = [mark(genesis), trail, rand::random(), rand::random()];
+    marks.as_flattened().try_into().expect("four marks have 16 bytes")
+}
+
+pub(super) fn trail(salt: [u8; 16]) -> Mark {
+    salt.as_chunks().0[1]
+}
+
+/// Whether a run that picks its nonces made `salt`. One that the user made up has had no such run.
+pub(super) fn is_picked(salt: [u8; 16], genesis: &Genesis) -> bool {
+    salt.starts_with(&mark(genesis))
 }
 
 pub(super) fn parse(text: &str) -> Result<[u8; 16]> {
