@@ -1,26 +1,28 @@
-# CL46. One member can fill an auditor's memory with invented accounts
-
-**This bug is open.**
+# CL46. One member could fill an auditor's memory with invented accounts
 
 ## How it showed
 
 A member of a shard of 101 accounts answered a download with 524,288, and `kedge audit` kept them all before it found them false. It then asked another member, and gave the right answer.
-A liar can go on until the timeout, or until the command has no memory left. No answer is false.
+A liar could go on until the timeout, or until the command had no memory left. No answer was false.
 
 ## Cause
 
 A state can be checked only once it is whole, and no header says how many accounts it has.
 
-## What was tried
+## Fix
 
-Nothing was built. A bound needs a count that a header proves, or a proof with each bucket, and either changes a format. The counts that members give are only their word.
+A download of accounts or of bundles is dropped once it passes 8 MiB, and the next member is asked. At every second such download the limit becomes 16 times higher.
+So a liar can send 8 MiB, or 16 times what an honest member would. It raises the limit alone only while all the others fail, and the download then has no honest source anyway.
 
 ## Cost
 
-Run the command again, which may begin at another member, and switch the liar off.
+A shard of over about 150,000 accounts is asked for three times, and two of those end at 8 MiB. Above about 2,400,000 two more end at 128 MiB. Each has a member make a snapshot.
+On four busy cores, three audits of one shard of 1,000,000 accounts took 1.2 to 1.6 s before, and 1.3 to 1.4 s after. Larger shards were not timed.
 
 ## Tests
 
-`a_member_cannot_fill_an_auditors_memory_with_invented_accounts` is expected to fail.
+- `a_member_cannot_fill_an_auditors_memory_with_invented_accounts`
+- `a_shard_whose_download_passes_the_first_limit_is_audited`, which passes without the fix too
+- `a_long_download_is_kept_once_two_have_been_as_long`
 
 ## Review

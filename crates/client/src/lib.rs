@@ -19,6 +19,7 @@
 //! first it is reported **unknown**.
 
 mod access;
+mod allowance;
 mod anchored;
 mod client;
 mod cluster;
