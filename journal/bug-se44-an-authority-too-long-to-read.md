@@ -1,9 +1,9 @@
-# SE44. After some twenty replacements, no command could read `authority.pem`
+# SE44. After twenty to thirty nodes were replaced, no command could read `authority.pem`
 
 ## How it showed
 
 An independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md) retired one node after another. rustls then refused the authority's certificate as badly encoded.
-Every command and Rust client loads that file, `kedge replace` among them.
+After 34 runs of `kedge replace`, `kedge status` could not reach a node that was running. Every command and Rust client needs that file for each handshake.
 
 ## Cause
 
