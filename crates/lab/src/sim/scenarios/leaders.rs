@@ -208,6 +208,25 @@ fn a_successor_that_is_slow_for_less_than_the_set_time_keeps_the_lead() -> Check
     Ok(())
 }
 
+/// Its newest round trips are often quick, which must not pass for a recovery.
+#[test]
+fn a_leader_whose_delay_comes_and_goes_still_hands_over() -> Check {
+    for stricken in both_kinds() {
+        for (slow_ms, quick_ms) in [(30, 30), (100, 100), (50, 200), (300, 150)] {
+            let mut run = Run::busy(Mode::Whole, seconds(5))?;
+            let (leader, end) = (run.leader(stricken)?, run.world.now + seconds(4));
+            while run.world.leader(stricken) == Some(leader) {
+                assert!(run.world.now < end, "{leader}, slow for {slow_ms} ms at a time");
+                run.afflict(leader, Ailment::Delay);
+                run.run_for(millis(slow_ms))?;
+                run.world.network.distances.retain(|&(from, _), _| from != leader);
+                run.run_for(millis(quick_ms))?;
+            }
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn nobody_is_elected_when_all_five_are_equally_slow_or_only_followers_are() -> Check {
     for (slow, ailment) in

@@ -107,22 +107,23 @@ fn a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks() -> 
 /// Their auditions fall in successive blocks, so the second begins before the first has ended.
 #[test]
 fn a_prover_that_has_mended_takes_turns_again_though_a_colleague_stays_slow() {
-    let cpu_once_mended = |nth: usize| {
+    let cpu_once_mended = |first: usize, nth: usize| {
         let mut steady = Steady::idle(Mode::Whole)?;
         steady.load(seconds(4))?;
-        let [one, other, ..] = steady.followers;
-        for node in [one, other] {
+        let slow = [steady.followers[first], steady.followers[first + 1]];
+        for node in slow {
             steady.run.world.machine(node).proof_percent = 3000;
         }
         steady.load(seconds(15))?;
-        let mended = steady.followers[nth];
+        let mended = slow[nth];
         steady.run.world.machine(mended).proof_percent = 100;
         steady.load(seconds(40))?;
         let stretch = steady.load(seconds(10))?;
         Check::Ok(steady.cpu_of(mended, &stretch))
     };
-    for nth in 0..2 {
-        let cpu = cpu_once_mended(nth).expect("the ledger goes on");
+    // Whether two auditions overlap depends on the order in which the two were found slow.
+    for (first, nth) in (0..3).flat_map(|first| [(first, 0), (first, 1)]) {
+        let cpu = cpu_once_mended(first, nth).expect("the ledger goes on");
         assert!(cpu > millis(200), "a prover that has mended still sits out: {cpu:?} a block");
     }
 }
