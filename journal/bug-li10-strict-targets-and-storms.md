@@ -40,3 +40,6 @@ Payments are slower than the target for a moment after a follower dies.
 `a_followers_death_leaves_credits_within_a_tenth_of_calm` plays it in the simulator, and is expected to fail: credit p99 is 2,045 ms, against 1,587 when calm.
 
 ## Review
+
+An independent review checked the sums, and they hold. A quarter of a block costs 362 ms at the least, and a fifth about 320 ms, so both are over the 300.
+They assume the drill's window of about 15 s, and that nothing of a proof outlives its prover. Sending parts ahead would be segments, which cost more CPU. The two attempts were not run again.

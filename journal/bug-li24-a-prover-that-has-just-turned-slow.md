@@ -11,7 +11,7 @@ Two blocks are shared out before the leader can know that the prover is slow. [S
 
 ## What was tried
 
-[LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) gives a prover that is behind less of the next block. That cannot help the first: 500 ms for the seal and 706 for an even share are over the bound already.
+[LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) gives a prover that is behind less of the next block. That cannot help the first: 475 ms for the seal and 706 for an even share leave 19 ms, which is too little for the verdicts and the anchor.
 So the segment must be taken over while it is being proved, and the leader can tell that it is late only after 362 ms. One colleague would end later than the slow prover does.
 
 So we built this: once a block's last segment is overdue, idle members share it among themselves, and whoever ends first counts.
@@ -35,3 +35,7 @@ Those blocks' credits took up to 1,354 ms in the simulator. Nothing is lost.
 ## Tests
 
 `credits_wait_under_1200_ms_whatever_share_a_prover_has_when_it_turns_slow` is expected to fail.
+
+## Review
+
+An independent review checked the sums, and corrected the wait for the seal. They show that no choice of shares meets the bound, not that no fix exists. The attempts were not run again.

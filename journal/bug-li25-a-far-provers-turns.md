@@ -21,3 +21,8 @@ Whole proofs are shared less evenly among followers at different distances, and 
 ## Tests
 
 `credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns`, which was an expected failure. The test that first showed it is unchanged, and passed with 12 other sets of dice.
+
+## Review
+
+An independent review saw the test fail without the fix. The new order only chooses among members that are free, so it cannot leave a block without a prover.
+Two runs of `kedge-lab chaos` on a crowded machine, with provers and verifiers killed and followers paused, broke no promise in 58 faults. Their waits and shares were not measured.

@@ -18,4 +18,8 @@ None. With segments, the bug had made credits take up to 1.53 s, against 0.99 s.
 
 ## Tests
 
-`a_prover_that_has_mended_takes_turns_again_though_a_colleague_stays_slow`, which was an expected failure.
+`a_prover_that_has_mended_takes_turns_again_though_a_colleague_stays_slow`, which was an expected failure. It tries three pairs of followers.
+
+## Review
+
+An independent review found that the test passed without the fix, once later changes had altered the order of turns. It added the two other pairs, with which the test fails without the fix.

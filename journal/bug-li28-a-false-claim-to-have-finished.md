@@ -14,8 +14,12 @@ Such a gatherer is marked as one whose proof was stranded (`Turns::replace_slow`
 
 ## Cost
 
-None for an honest member. A liar has another way, which is [LI30](bug-li30-a-false-audition.md).
+An honest member that cannot send its finished proof to the verifiers in time is marked in the same way. A liar has another way, which is [LI30](bug-li30-a-false-audition.md).
 
 ## Tests
 
 `a_prover_that_falsely_says_that_it_has_finished_loses_its_turns`.
+
+## Review
+
+An independent review saw the test fail without the fix, and corrected the cost.

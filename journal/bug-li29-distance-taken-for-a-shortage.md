@@ -21,3 +21,8 @@ None. A prover's wait for endorsements still counts, so a shortage can still be 
 ## Tests
 
 `distance_is_not_taken_for_a_shortage_of_cpu_that_has_ended`.
+
+## Review
+
+An independent review saw the test fail without the fix, and read what lost pulses do. If the first is lost, a task seems shorter by the 100 ms until the next, so a shortage may be noticed later.
+If all but the last are lost, the whole time counts, as before. Either way only the pace of blocks is affected.

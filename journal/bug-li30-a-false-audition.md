@@ -23,3 +23,7 @@ Auditions are 10 s apart at least, and each can cost one such block, and those b
 ## Tests
 
 `a_prover_that_falsely_says_that_it_has_finished_an_audition_still_sits_out` is expected to fail.
+
+## Review
+
+An independent review read the argument that a liar can pass any audition honestly, and agrees. The attempt was not run again.

@@ -26,3 +26,6 @@ A leader whose round trips are slow only now and then waits for the next slow on
 ## Review
 
 Before the fix, an independent review ran `a_slow_leader_transfers_once_and_promptly_and_leaves_no_outcome_unknown` with ten sets of dice. It delays the main leader too, and the lead never moved twice.
+
+After it, a second review saw the test fail without the fix, and delayed leaders on and off in six rhythms. Each handed over at the same time with the fix as without, in 1.6 to 3.9 s.
+`a_leader_whose_delay_comes_and_goes_still_hands_over` keeps four of them.

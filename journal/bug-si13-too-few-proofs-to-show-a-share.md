@@ -31,3 +31,6 @@ The second test first replaced the old one, but its long average would miss a sh
 Both fail if a laggard is passed over for 200 s more.
 
 A second review found the restored test the same as the original, word for word.
+
+A third saw the new test fail without the fix. The rota still holds every verifier, and a block still needs two of them, so only the order has changed.
+With six or eight verifiers it makes fixed pairs, so the review slowed both of a pair, for six pairs. They were passed over all the same, and gave 3 to 8% of the verdicts.
