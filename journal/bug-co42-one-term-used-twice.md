@@ -18,7 +18,7 @@ carries the name with no new field. Nothing has to be noticed or stored, so it d
 It is still Raft. Nobody stands in any term of a run but the first, so the whole run belongs to that election's one winner, and a voter refuses the same leaders as before.
 
 A true log can be of a later term than the old disks' log, and so win their votes. A member therefore votes for no log that beats its own, and yet ends within what it knows to have committed.
-Within the limit there is no such log, since one that beats the voter's holds all that the voter knows to have committed, and a later entry too.
+Such a log lacks a committed entry, so within the limit it could not have won, and the refusal costs nothing.
 
 ## What was tried
 
@@ -34,7 +34,8 @@ Within the limit there is no such log, since one that beats the voter's holds al
 - Each member writes its ballot once more in an election, as a rule with the winner's first entry.
 - The old disks' term is no longer nearly always the later. A true disk that returns with a later term costs one election. If its log is also the longer, it can be elected. The old disks then keep what they
   have committed since, and raise the alarm, and the committee stops until an operator has chosen a history.
-- Messages are version 6. A data folder is read as before, and the terms that it already holds all show as 1.
+- A member that refuses a vote in this way raises no alarm. If the others cannot elect a leader without it, only the lack of a leader shows.
+- Messages are version 6.
 
 ## Tests
 

@@ -18,7 +18,7 @@ Rule 12 keeps what a member was told had committed, now across a restart too. Th
 ## Fix
 
 A member that is sent for a checkpoint asks its other colleagues for their lineages. Of its leader's, it keeps only the positions that a second seat shows too, or that it knew itself.
-An honest member's lineage then holds only true positions, however long one liar speaks: each was seen by that member, or was shown by two seats, of which one is honest.
+However long one liar speaks, each position in an honest member's lineage was then handed out by some honest member, since one of two seats is honest. It is true, unless that member was told of a false commit.
 A liar can still show a false lineage itself, but that is refused only while it leads.
 
 ## What was tried

@@ -36,7 +36,7 @@ of three, a leader can have one entry commit with two followers and another with
 
 **The operator has a way back,** with no new command ([the runbook](../docs/runbook.md#a-leader-has-lied)). The best honest log is kept, and stand-ins take the generations that it names. A false seating
 that has machines is as good as a true one. That works also if the liar said that its entry had committed. It does not if the liar left no member active in its own log, or named a generation that none can
-follow. Only a backup helps then.
+follow. Only a backup helps then. Nor does it keep every acknowledged payment: the liar can pad a log that lacks one, so that it looks the best.
 
 ## Cost
 
