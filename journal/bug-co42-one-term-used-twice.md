@@ -50,4 +50,11 @@ The committee's harness and the simulator's oracle allow one winner for each ele
 
 ## Review
 
-An independent review read the first fix, and found no fault in the skip itself. It did not see the present one.
+An independent review read the first fix, and found no fault in the skip itself.
+
+Another read the present fix against the `raft` crate, and found no fault. A vote is synced before it leaves, and is counted only by the candidate of its own election. The winner's term
+stays within that election, and after a crash it can stand only in a later one. It corrected the argument for the refusal to vote: a member can learn of a commit before it has that leader's own
+entry, so such a log can exist within the limit, though it cannot win. Statuses, metrics and clients see only the number, which is below 2^34.
+
+Each test fails with its part of the fix taken out, and the committee's tests still catch the five planted bugs that touch it. The harness's boot ids only count up, so the review ran 6,000 fresh seeds
+of each random schedule with ids that pick the first and last terms of an election, 6,000 with scattered ids, and 3,000 past the limit. No promise was broken.

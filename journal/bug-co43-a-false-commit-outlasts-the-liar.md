@@ -49,3 +49,9 @@ While a member waits for a checkpoint, three colleagues each send it up to 4 KiB
 - `a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces` shows that a true lineage is still passed on
 - `an_empty_disk_mends_a_member_that_was_told_of_a_false_commit`
 - Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`
+
+## Review
+
+An independent review found no way for one liar to get a position into a lineage, short of a false commit, and saw the test fail without the fix. It agrees that no rule can mend every false commit.
+That does not cover the run of the expected failure, in which the colleagues have not restarted. The refusal to vote of [CO42](bug-co42-one-term-used-twice.md) adds no lasting harm, since a member that
+was lied to would take no entries from the winner either. The runbook now says that an empty disk leaves that member's acknowledgements undone.

@@ -53,3 +53,6 @@ None.
 ## Review
 
 An independent review read the refusal, and found no honest append that it drops. In 30,000 fresh seeds of each random schedule, no honest message was taken for nonsense.
+
+Another followed the runbook with real processes, after padding the log of a member that had missed an acknowledged payment. That log was kept and the payment was lost, while `kedge status` and `kedge audit`
+found nothing wrong. No choice of log avoids that, since a liar can also acknowledge what it never logs. The runbook and the README had said that no payment is lost, and now say what can be.
