@@ -25,4 +25,4 @@ Whole proofs are shared less evenly among followers at different distances, and 
 ## Review
 
 An independent review saw the test fail without the fix. The new order only chooses among members that are free, so it cannot leave a block without a prover.
-Two runs of `kedge-lab chaos` on a crowded machine, with provers and verifiers killed and followers paused, broke no promise in 58 faults. Their waits and shares were not measured.
+Three runs of `kedge-lab chaos` on a crowded machine, one with whole proofs only, killed provers and verifiers and paused followers. They broke no promise in 93 faults. Their waits and shares were not measured.
