@@ -16,7 +16,7 @@ A member that is short of disk first measures the checkpoint, and begins it only
 ## Cost
 
 Such a member encodes each checkpoint twice. One that is put off no longer counts in `writes_without_room`; the alarm "the disk is nearly full" is on meanwhile.
-On a file system that compresses, one may be put off that would have fitted ([LI36](bug-li36-a-disk-that-takes-more-than-it-reports.md)). One that only just fits can still leave the log no room.
+On a file system that compresses, one may be put off that would have fitted ([LI36](bug-li36-a-disk-that-takes-more-than-it-reports.md)). One that only just fitted could still leave the log no room ([VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md)).
 
 ## Tests
 

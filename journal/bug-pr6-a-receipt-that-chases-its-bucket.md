@@ -54,3 +54,13 @@ Both are in the simulator's `scenarios/moves/chase.rs`.
 - The second passed, with 9.9, 27.4 and 23.0 s. That does not undo the first.
 
 So the story fails whenever a shortage of CPU takes one wait past 12.5 s and such a return ends in its last third. It has not been told with the fix on a quiet machine.
+
+## Review
+
+An independent review saw both tests fail without the rule, and found that the rule widened [VA45](bug-va45-an-early-order-skipped-its-checks.md).
+
+It read the record of the run that failed B22, and found no backlog that grew. At every fifth second of the story, shard 0 had 5 to 7 blocks that were not final, with 882 to 1,220 records, and no trend.
+From a block's first record to its first credit took 11 to 20 s for those begun in the first third, 10 to 15 s in the second, and under 12 s in the last. Two such waits make the 29.3 s,
+and the check counts a payment in the third in which it ends, so one that long cannot count in the first. The record does not show what each proof was given of the CPU.
+
+With real processes under load, it moved one bucket nine times in a row, killed four rebalances and ran one to its end, and added a shard, while leaders were drained 60 times. Every move went through, and all 14,016 payments were credited.

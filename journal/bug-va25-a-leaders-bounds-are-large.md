@@ -50,3 +50,11 @@ In `member_limit_tests.rs`: `a_leader_cannot_leave_many_more_bytes_unanchored_th
 `a_bucket_that_needs_a_warrant_and_was_not_copied_arrives_once_it_is_anchored`.
 
 `a_leader_cannot_stage_more_than_its_colleague_is_set_to_hold_while_a_bucket_is_due` is expected to fail.
+
+## Review
+
+An independent review saw the three tests in `member_limit_tests.rs` fail without their rules. By reading, the list of sizes follows from the log alone, a checkpoint restores it as of its seal, and pruning does not touch it.
+With the limit cut to 1,500 bytes and a warrant demanded for every parcel, 500 fresh random schedules (200 plain, 200 harsh, 100 hostile) showed no divergence and no stall.
+It added `a_bucket_that_needs_a_warrant_arrives_though_both_leaders_die_on_the_way`. No bucket of the full size was moved.
+
+`a_leader_cannot_stage_any_number_of_accounts` now gives its liar a true order. That is as strict, since a liar without one is held to a quarter of that by another test.

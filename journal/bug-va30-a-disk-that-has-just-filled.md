@@ -31,7 +31,7 @@ Having the destination accept before the source lets go was not built. Its disks
 
 ## Cost
 
-A short shard may use up half of its reserve, and a follower that has less than the others goes further into its own. Up to `limits.window_receipts` receipts that are behind the bucket may be credited with it.
+A short shard may use up half of its reserve, and most of the rest for the checkpoint that follows ([VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md)). A follower that has less than the others goes further into its own. Up to `limits.window_receipts` receipts that are behind the bucket may be credited with it.
 A lying member of another shard can have a short shard take true receipts down to the same line, by offering buckets. Like all others there, the bucket's accounts can be read, but can neither pay nor be paid until there is room.
 
 Below the line nothing is lost. The bucket, and the payments behind it in its channel, arrive once the destination has room.
@@ -47,3 +47,7 @@ Below the line nothing is lost. The bucket, and the payments behind it in its ch
 
 An independent review saw the first test fail without the new pull. By reading, that pull keeps no dead source from being given up on, since a shortage comes and goes more slowly than a pull times out.
 That review came before a bucket was taken out of the reserve.
+
+A second independent review saw two of the tests fail with the reserve denied. Under a minute of false offers, every member stopped just below half of its reserve, and none exited
+(`false_offers_take_no_member_of_a_short_shard_down`). Buckets of many sizes showed [VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md). No real disk was filled.
+By reading, the bucket is also frozen if only the leader is below the line and its colleagues are all short, since it passes the lead only to one with ample room.

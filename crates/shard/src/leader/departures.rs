@@ -37,7 +37,11 @@ impl Departures {
         order: Arc<MoveOrder>,
         input: Checked,
     ) {
-        let has_work = due(chain, &order.signed.body).is_ok_and(|it| !it.is_empty());
+        // Were it to wait, it could become due past the checks below, which need its buckets.
+        let has_work = match due(chain, &order.signed.body) {
+            Ok(buckets) => !buckets.is_empty(),
+            Err(refusal) => return context.fail(id, refusal),
+        };
         if !input.as_ref().size().fits(super::room::share(context)) {
             context.fail(id, Refusal::TooLarge);
         } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {

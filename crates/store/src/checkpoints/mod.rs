@@ -89,15 +89,18 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// Whether the disk has room for a checkpoint of what `produce` writes. Nothing is stored. Where
-    /// that cannot be told, the answer is yes, and [`write`](Self::write) shows what is wrong.
+    /// Whether the disk has room for a checkpoint of what `produce` writes, and an eighth more for the
+    /// log. Nothing is stored. Where that cannot be told, the answer is yes, and
+    /// [`write`](Self::write) shows what is wrong.
     pub fn has_room_for(&self, produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>) -> bool {
         let mut length = Length(0);
         let (Ok(()), Ok(free_bytes)) = (produce(&mut length), self.disk.free_bytes()) else {
             return true;
         };
         let frames = length.0.div_ceil(self.settings.checkpoint_chunk_bytes).max(1);
-        HEADER_BYTES + length.0 + frames * (frame::OVERHEAD_BYTES as u64 + 1) <= free_bytes
+        let bytes = HEADER_BYTES + length.0 + frames * (frame::OVERHEAD_BYTES as u64 + 1);
+        // The five write alike, so one that took the last byte would stop them all together.
+        bytes + bytes / 8 <= free_bytes
     }
 
     /// Gives `consume` the stream, each chunk only once it has passed its check.
