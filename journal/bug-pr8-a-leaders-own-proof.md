@@ -1,7 +1,5 @@
 # PR8. A block that a shard's leader had proved itself was never anchored over a lost link
 
-**This bug is open.**
-
 ## How it showed
 
 In `python -m review.promises`, at a84b6c6, the story `cuts_between_committees` cuts each member from one member of each other committee, and leaders from leaders.
@@ -12,22 +10,26 @@ The load average was 130, but that was not the cause. Shard 2 went on throughout
 ## Cause
 
 A prover sends its candidate to all five main members, and only their leader can use it. The main followers keep it, and pass nothing on. In case that link is lost, the shard's leader relays its colleagues' candidates
-(`Anchoring::relay`). Nobody relays the leader's own, and it is also the leader that sends a candidate again (`Anchoring::advance`). So every copy takes the lost link.
+(`Anchoring::relay`). Nobody relayed the leader's own, and it is also the leader that sends a candidate again (`Anchoring::advance`). So every copy took the lost link.
 
-A lead would move if some colleague could reach more nodes. Here none can, so the shard stops for as long as the link is lost.
+A lead would move if some colleague could reach more nodes. Here none can, so the shard stopped for as long as the link was lost.
 
 A leader proves only if followers are dead or slow. That is why the story had passed on quieter machines. In the simulator, one slow follower is enough, and the shard stops at the leader's first proof.
 
-## What was tried
+## Fix
 
-Nothing yet. Followers already get the leader's candidate, as `ToShard::Proved`, so they could pass it on to the main shard. The leader would have to tell them again when it resends.
+When the leader sends its candidates again, it also repeats them to one follower, as `ToShard::Proved`. The followers take turns. A follower that gets from its leader a candidate which it already holds
+sends that to the main shard over its own links. No format has changed.
+
+Having followers pass on every candidate of the leader's at once would be quicker, but would add twenty messages to such a block on a calm ledger.
 
 ## Cost
 
-None.
+Nothing until a proved block has waited 150 to 300 ms for its anchor. From then on there are up to eleven messages for each waiting block every 150 ms, where there were five.
+Over the lost link, a block that the leader proves is anchored that much later, and 150 ms more for each turn that falls to the leader or to a dead follower.
 
 ## Tests
 
-`a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader` is expected to fail.
+`a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader`, which was an expected failure.
 
 ## Review
