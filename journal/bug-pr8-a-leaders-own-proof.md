@@ -30,6 +30,6 @@ Over the lost link, a block that the leader proves is anchored that much later, 
 
 ## Tests
 
-`a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader`, which was an expected failure.
+`a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader`, which was an expected failure. With the fix, and that of PR9, `cuts_between_committees` passed in one run.
 
 ## Review

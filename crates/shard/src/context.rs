@@ -1,11 +1,14 @@
 //! What all of a member's small machines share.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use kedge_committee::Moment;
 use kedge_ledger::{EditionEvidence, Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
 use kedge_service::{Counters, Failure, Reply, RequestId};
-use kedge_wire::{Message, Moving, ToMain, ToShard};
+use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
 
 use crate::{Action, Settings};
 
@@ -28,8 +31,18 @@ pub(crate) struct Context {
     pub(crate) is_spared: bool,
     /// The followers to choose from, while the lead is to be transferred.
     pub(crate) heirs: Option<Vec<Seat>>,
+    /// The shards whose leaders do not answer this one. It is empty in a follower.
+    pub(crate) bypasses: BTreeMap<ShardId, Bypass>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
+}
+
+/// The way round a lost link to another shard's leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Bypass {
+    pub(crate) leader: Seat,
+    /// The follower that answered last in its place.
+    pub(crate) follower: Seat,
 }
 
 impl Context {
@@ -51,7 +64,24 @@ impl Context {
     }
 
     pub(crate) fn tell_member(&mut self, (shard, seat): (ShardId, Seat), message: Moving) {
+        self.send_round((shard, seat), || Errand::Moving(message.clone()));
         self.send(NodeId::Shard(shard, seat), ToShard::Moving(message));
+    }
+
+    /// Sends a copy by way of a follower, if that member is a leader that does not answer.
+    pub(crate) fn send_round(
+        &mut self,
+        (shard, to): (ShardId, Seat),
+        errand: impl FnOnce() -> Errand,
+    ) {
+        if let Some(Bypass { follower, .. }) = self.bypass((shard, to)) {
+            let detour = Detour { from: (self.shard, self.seat), to, errand: errand() };
+            self.send(NodeId::Shard(shard, follower), ToShard::Detour(detour));
+        }
+    }
+
+    pub(crate) fn bypass(&self, (shard, seat): (ShardId, Seat)) -> Option<Bypass> {
+        self.bypasses.get(&shard).copied().filter(|it| it.leader == seat)
     }
 
     /// Tells every member of another shard, so that it does not matter which of them leads.

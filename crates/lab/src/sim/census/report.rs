@@ -80,7 +80,7 @@ fn kind(from: NodeId, message: &Message) -> &'static str {
         Message::Shard(ToShard::Receipts(_)) => "receipts",
         Message::Shard(ToShard::Pull(_) | ToShard::Nudge) => "pulls",
         Message::Main(_) | Message::Shard(ToShard::Anchors(_)) => "anchoring",
-        Message::Shard(ToShard::Moving(_)) => "moving",
+        Message::Shard(ToShard::Moving(_) | ToShard::Detour(_)) => "moving",
         Message::Shard(_) => "proving",
         _ => "other",
     }

@@ -62,6 +62,7 @@ pub(crate) enum Kind {
     WantLogged,
     Logged,
     LaterEdition,
+    Detour,
 }
 
 impl Kind {
@@ -106,6 +107,7 @@ impl Kind {
             ToShard::Receipts(_) => Self::Receipts,
             ToShard::Nudge => Self::Nudge,
             ToShard::Segment { .. } => Self::Segment,
+            ToShard::Detour(_) => Self::Detour,
             ToShard::PassOver => Self::PassOver,
             ToShard::WantLogged(_) => Self::WantLogged,
             ToShard::Moving(Moving::Offer(_)) => Self::Offer,

@@ -15,8 +15,8 @@ use kedge_ledger::{
 };
 use kedge_proof::Span;
 use kedge_wire::{
-    CatchUp, Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, Probe, ProofTask, Pull,
-    Pulse, Rank, Reach, Receipts, Report, ToMain, ToShard, ToVerifier,
+    CatchUp, Detour, Errand, Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, Probe,
+    ProofTask, Pull, Pulse, Rank, Reach, Receipts, Report, ToMain, ToShard, ToVerifier,
 };
 use strum::VariantArray;
 
@@ -125,6 +125,16 @@ impl<'a> Traitor<'a> {
                 let signed =
                     world.fixture.sign(order, &world.fixture.keys.member(destination, seat));
                 moving(Moving::Order(MoveOrder { signed, enrolment: None }.into()))
+            }
+            Kind::Detour => {
+                let kind =
+                    self.choices.pick(&[Kind::Pull, Kind::Offer, Kind::Accounts, Kind::Staged]);
+                let errand = match self.make(world, kind)? {
+                    Message::Shard(ToShard::Moving(message)) => Errand::Moving(message),
+                    _ => Errand::Pull(self.pull()),
+                };
+                let from = (self.choices.pick(&world.shards()), self.choices.pick(&Seat::ALL));
+                ToShard::Detour(Detour { from, to: seat, errand }).into()
             }
             Kind::WantAnchors => ToMain::WantAnchors(height).into(),
             Kind::MainSignature => ToMain::Signature(MainHeight(number), signature).into(),

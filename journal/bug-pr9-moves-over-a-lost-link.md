@@ -1,0 +1,61 @@
+# PR9. What only a leader can use never came over a lost link
+
+## How it showed
+
+After [PR8](bug-pr8-a-leaders-own-proof.md), every message between committees was traced under the same fault: each member has lost its link to one member of each other committee, and leaders to leaders.
+No lead moves then, because no member has better links.
+
+| message | how it got round the lost link |
+|---|---|
+| a candidate | through the leader, or a follower (PR8) |
+| anchors, and the request for them | the leader asks the main members in turn, and any answers |
+| a proof and its verdicts | the prover asks other verifiers, or a colleague proves the block |
+| a pull and its receipts | a follower serves; a nudge is lost, so a quiet channel takes up to 10 s to notice |
+| the evidence of what is settled | that follower passes it on (LI5) |
+| an edition | from colleagues, and from the main members in turn |
+| `WantLogged`, `NewestAnchor`, `PassOver` | sent to all five, and any answers |
+| the accounts of a bucket that has left | any member serves them |
+| **an offer, the operator's order, a copy's accounts, `Staged`** | **it did not** |
+| **a pull's word that disks are full** | **it did not** |
+| **`Epochs`, and so the news of a bucket's home** | **it did not** |
+| **`Stranded`** | **it did not** |
+
+Endorsements and segments stay within a committee. The simulator showed each of the last four rows, for as long as the links were lost:
+
+- A bucket that is large enough to be copied ahead never began to move.
+- A bucket left for a shard whose disks were full, where such a move should be refused.
+- A third shard never learned of a move, so its payments kept going by way of the old home.
+- Payments to a bucket on its way to a dead shard were not declined as busy, so the old home's backlog had no bound.
+
+No money was lost, and no answer was wrong.
+
+## Cause
+
+Only a leader sends these, and only a leader can use them. Some go to all five members, but the followers dropped them.
+
+## Fix
+
+A leader already knows when another shard's leader does not answer its pulls, and which follower answers instead. While that is so, it sends that follower a copy of each `Moving` message for the leader, and of each knock,
+as a `Detour`. The follower passes it on unchanged.
+
+The follower could have made it up. So a leader takes a detour only in the name of a leader that it cannot hear itself. None of these messages was believed without a check before, unless it could cost only time or a decline.
+
+## Cost
+
+A new message, within version 6. Nothing more is sent while leaders answer.
+
+A detour works only once both leaders have noticed the loss. That takes a second, or up to 10 s on a quiet channel. A move that is ordered in those seconds can still leave for full disks, and waits there for room.
+While the link is lost, a follower that lies can hold up moves between the two shards, or have payments to a moved bucket declined.
+
+## Tests
+
+In `sim/scenarios/moves/detours.rs`, each of which fails without the fix:
+
+- `a_bucket_that_must_be_copied_ahead_moves_though_the_leaders_cannot_meet`
+- `no_bucket_leaves_for_full_disks_though_the_leaders_cannot_meet`
+- `a_third_shard_learns_of_a_move_though_the_leaders_cannot_meet`
+- `what_is_forwarded_to_a_dead_shard_is_bounded_though_the_leaders_cannot_meet`
+
+`an_amendment_is_logged_and_answered_though_the_leaders_cannot_meet` passed before too. The simulator's traitor sends detours.
+
+## Review
