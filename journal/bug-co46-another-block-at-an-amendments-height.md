@@ -22,7 +22,7 @@ A checkpoint need not keep the entry: its block was sealed later, so its anchor 
 The main shard answers an amendment only once a shard has logged it. Old disks do not ask a shard whose admission they have lost, so an added shard counts only once it has made a block.
 `kedge admit` and `kedge relocate` send an amendment again if they find it in the roster, as `kedge revoke` does.
 
-[CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) is what is left: a main block that somebody has read, and that no shard has logged yet.
+[CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) is what is left: a main block that somebody has seen in a roster, and that no shard has logged yet.
 
 ## Cost
 
@@ -38,13 +38,21 @@ to lose it then takes a liar, old main disks, and no shard hearing of it. The me
 - `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_a_shard_knows`
 - `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_one_member_missed`
 - `old_main_disks_halt_though_every_node_has_lost_its_roster`
+- `true_main_disks_serve_again_though_every_node_has_lost_its_roster`
+- `old_main_disks_wait_for_the_one_shard_that_has_logged_an_amendment_and_then_halt`
 - `an_amendment_is_confirmed_only_once_a_shard_has_it_in_its_log`
 - `while_no_shard_works_a_node_can_be_moved_with_a_warning_and_none_is_admitted`
 
-`a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name` had an amendment confirmed while its only shard was cut off. It now has a second shard, which is not.
+`a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name` had an amendment confirmed while its only shard was cut off. It keeps that situation, and now demands that the amendment
+is in force and not confirmed. A sibling has a second shard, which confirms it.
 
 ## Review
 
 An independent review read the first part of the fix for false halts and waits without end, and found none. A true member that lags adopts the evidence, asks again with that edition, and
 halts only if the block is missing after a linearizable read. A newly admitted shard is asked like any other. The review wrote the test of a member that missed
 the amendment, which the first part failed.
+
+A second independent review read the rest. It tried an amendment that only one of two shards had logged, and true main disks after every node had lost its roster. The first halted, and the second served.
+A false halt takes three main members' signatures. Believing one member's `Logged` adds no trust, since one member's answer already ends the check for its shard. The new entry cannot
+reach an older build, which refuses a data folder of version 5. With real processes, `main_disks_go_back_and_hear_first_from_laggards` broke B6, B11 and D27 at a84b6c6, and now breaks none.
+The review put the stranger's test back in its first situation, and had the warning say that no shard is *known* to have logged the edition.

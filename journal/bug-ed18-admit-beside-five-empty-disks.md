@@ -20,3 +20,7 @@ It fails, after its timeout, while a shard that was added earlier is down. It ha
 ## Tests
 
 `admit_does_not_succeed_while_an_added_shard_has_five_empty_disks`
+
+## Review
+
+An independent review read the fix, and what `admit` says on each way out, and found nothing false.

@@ -20,3 +20,7 @@ A restore that fails can leave the list behind, without a ledger. The next one r
 ## Tests
 
 `a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger`
+
+## Review
+
+An independent review read the fix. Of two restores into one folder, only the one that has claimed it writes the list.

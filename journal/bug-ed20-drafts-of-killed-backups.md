@@ -20,3 +20,8 @@ A draft stays until the next backup into the same folder. So does one that is st
 ## Tests
 
 `a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs`
+
+## Review
+
+An independent review read the fix for a way to remove a draft that is in use. There is none on one machine, since a draft is locked before it has a cut. Backups from two machines
+into one folder need a file system whose locks both of them see.

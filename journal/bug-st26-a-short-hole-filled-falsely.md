@@ -37,3 +37,8 @@ If a member's cuts are spoiled all the same, clients ask another. To mend it, st
 - `one_colleague_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`
 - `the_last_copy_of_a_record_that_cannot_be_checked_is_taken_all_the_same`
 - `two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`, which is expected to fail
+
+## Review
+
+An independent review read the fix for ways to be asked twice running, by late, repeated or partial answers, and found none: a colleague has one answer for each request, and the turn
+passes on from whoever answered. A colleague that is silent for its second counts as one that cannot supply the record. The review ran no attack of its own.

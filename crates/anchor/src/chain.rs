@@ -140,6 +140,12 @@ impl Chain {
         &self.rounds.back().expect("the newest round is always kept").0
     }
 
+    /// Disks from before a shard was admitted do not ask it. It counts once it has made a block, since
+    /// that takes a bucket from an older shard, whose log then has an anchor from after the admission.
+    pub(crate) fn is_known_to_old_disks(&self, genesis: &Genesis, shard: ShardId) -> bool {
+        shard.index() < genesis.origins.len() || self.newest().tips.height(shard) > Some(Height(0))
+    }
+
     pub(crate) fn uncertified(&self) -> impl Iterator<Item = &Round> {
         let first = self.rounds.partition_point(|(_, signatures)| signatures.is_some());
         self.rounds.range(first..).map(|(round, _)| &**round)

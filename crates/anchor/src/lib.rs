@@ -16,6 +16,7 @@
 
 mod chain;
 mod checkpoint;
+mod cuts;
 mod leader;
 mod member;
 mod petitions;

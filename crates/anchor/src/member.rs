@@ -6,12 +6,13 @@ use kedge_committee::{self as committee, Committee, Moment, Seating};
 use kedge_ledger::{
     Amendment, Anchor, CandidateError, Format, Genesis, MainHeight, NodeId, Seat, SecretKey, Signed,
 };
-use kedge_service::{Counter, Counters, Failure, Gauges, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Counter, Counters, Failure, Gauges, Refusal, Reply, RequestId};
 use kedge_wire::{Message, ToMain, ToShard};
 
 use crate::{
     ArchivedRound, Chain, Checkpoint, Entry,
-    chain::{CutLookup, Diverged},
+    chain::Diverged,
+    cuts::Cuts,
     leader::{Leader, MAX_UNCERTIFIED},
     petitions::Petitions,
     pool::Pool,
@@ -19,10 +20,6 @@ use crate::{
 
 /// How often signatures are sent again while their main blocks are not certified.
 const RESEND: Duration = Duration::from_millis(100);
-/// How long a client waits for a main block that is made to be certified.
-const CUT_PATIENCE: Duration = Duration::from_secs(1);
-/// How many clients may. More are refused.
-const MAX_WAITING_CUTS: usize = 4096;
 /// With nothing in hand, there is nothing to wake for.
 const IDLE: Duration = Duration::from_secs(1);
 
@@ -54,7 +51,7 @@ pub struct Member {
     leader: Option<Leader>,
     may_lead: bool,
     signing: Signing,
-    waiting_cuts: Vec<(RequestId, MainHeight, Moment)>,
+    cuts: Cuts,
     petitions: Petitions,
     last_alarm: Option<(Moment, String)>,
     counters: Counters,
@@ -82,7 +79,7 @@ impl Member {
             leader: None,
             may_lead: true,
             signing: Signing::default(),
-            waiting_cuts: Vec::new(),
+            cuts: Cuts::default(),
             petitions: Petitions::default(),
             last_alarm: None,
             counters: Counters::default(),
@@ -148,7 +145,14 @@ impl Member {
                 }
             }
             (NodeId::Shard(shard, _), ToMain::Logged(edition)) => {
-                self.petitions.handle_logged((&self.genesis, &self.chain), shard, edition);
+                if self.chain.is_known_to_old_disks(&self.genesis, shard) {
+                    self.petitions.handle_logged(&self.chain, edition);
+                }
+            }
+            (NodeId::Shard(shard, _), ToMain::HasMainBlock(height)) => {
+                if self.chain.is_known_to_old_disks(&self.genesis, shard) {
+                    self.cuts.handle_logged(&self.chain, height);
+                }
             }
             (NodeId::Main(seat), ToMain::Signature(height, signature)) => {
                 if let Some(leader) = &mut self.leader {
@@ -164,12 +168,10 @@ impl Member {
     /// The newest is the newest that is *made*, even if its signatures are not in the log yet,
     /// because a shard may already have told a client that it is final.
     pub fn read_cut(&mut self, id: RequestId, height: Option<MainHeight>) {
-        if self.waiting_cuts.len() >= MAX_WAITING_CUTS {
-            let refusal = Refusal::Overloaded { cause: Overload::Queue, retry_after: RESEND };
-            return self.actions.push_back(Action::Answer(id, Err(refusal.into())));
-        }
         let height = height.unwrap_or(self.chain.newest().height());
-        self.waiting_cuts.push((id, height, self.now + CUT_PATIENCE));
+        if let Err(refusal) = self.cuts.wait(self.now, id, height) {
+            self.actions.push_back(Action::Answer(id, Err(refusal.into())));
+        }
     }
 
     /// Takes an amendment from the operator, and answers once it is certified, and in a shard's log.
@@ -213,7 +215,7 @@ impl Member {
         // Until its log has been checked, a block in it may not be the one that is final at that height.
         self.sign(committee.leader().filter(|_| self.may_lead));
         self.lead(committee);
-        self.answer_cuts();
+        self.cuts.answer(self.now, &self.chain, &mut self.actions);
         self.petitions.answer(self.now, &self.chain, &mut self.actions);
     }
 
@@ -223,6 +225,7 @@ impl Member {
             || !self.pool.is_empty()
             || !self.petitions.is_empty();
         let tick = self.now + if is_busy { RESEND / 2 } else { IDLE };
+        let tick = self.cuts.deadline(self.now).unwrap_or(tick);
         let next_block = self.leader.as_ref().filter(|_| is_busy).map(|leader| leader.next_block);
         next_block.filter(|&at| at > self.now).map_or(tick, |at| at.min(tick))
     }
@@ -254,7 +257,7 @@ impl Member {
             self.chain.uncertified().count() as u64,
             MAX_UNCERTIFIED,
         );
-        gauges.set("main.waiting_cuts", self.waiting_cuts.len() as u64, MAX_WAITING_CUTS as u64);
+        self.cuts.gauge(gauges);
     }
 
     /// How often things have happened.
@@ -306,19 +309,6 @@ impl Member {
                 self.actions.push_back(Action::Send(to, ToShard::Anchors(own.to_vec()).into()));
             }
         }
-    }
-
-    fn answer_cuts(&mut self) {
-        self.waiting_cuts.retain(|&(id, height, until)| {
-            self.actions.push_back(match self.chain.cut(height) {
-                CutLookup::Uncertified if self.now < until => return true,
-                CutLookup::Uncertified => Action::Answer(id, Err(Refusal::NoMajority.into())),
-                CutLookup::NotYet => Action::Answer(id, Err(Refusal::NotYet.into())),
-                CutLookup::Found(anchors) => Action::Answer(id, Ok(Reply::Cut(anchors))),
-                CutLookup::Archived => Action::Recall(id, height),
-            });
-            false
-        });
     }
 
     fn raise(&mut self, alarm: String) {

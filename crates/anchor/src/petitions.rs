@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::{Committee, Moment};
-use kedge_ledger::{Amendment, AmendmentError, Edition, Genesis, NodeId, Seat, ShardId, Signed};
+use kedge_ledger::{Amendment, AmendmentError, Edition, Genesis, NodeId, Seat, Signed};
 use kedge_service::{Failure, Overload, Refusal, Reply, RequestId};
 use kedge_wire::ToShard;
 
@@ -55,16 +55,8 @@ impl Petitions {
         self.waiting.is_empty()
     }
 
-    /// Disks from before a shard was admitted do not ask it. It counts once it has made a block, since
-    /// that takes a bucket from an older shard, whose log then has an anchor from after the admission.
-    pub(crate) fn handle_logged(
-        &mut self,
-        (genesis, chain): (&Genesis, &Chain),
-        shard: ShardId,
-        edition: Edition,
-    ) {
-        let has_blocks = chain.newest().tips.height(shard).is_some_and(|it| it.0 > 0);
-        if (shard.index() < genesis.origins.len() || has_blocks) && edition <= chain.edition() {
+    pub(crate) fn handle_logged(&mut self, chain: &Chain, edition: Edition) {
+        if edition <= chain.edition() {
             self.logged = self.logged.max(edition);
         }
     }

@@ -261,6 +261,7 @@ impl Applied for Chain {
     fn presence(&self, landmark: &Landmark) -> Presence {
         let is_present = match landmark {
             Landmark::Anchor(anchor) => self.has_reached(anchor),
+            Landmark::Main(block) => self.has_made(block),
             Landmark::Edition(edition, block) => *edition <= self.edition() && self.has_made(block),
         };
         if is_present { Presence::Present } else { Presence::Absent }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
-    Anchor, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel, Piece,
-    at_most, check_pieces, formats,
+    Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel,
+    Piece, at_most, check_pieces, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -28,6 +28,8 @@ pub enum Entry<I = Input> {
     /// This edition of the roster is made. No anchor shows the main block of an amendment, so only this
     /// can tell the main shard that its disks have lost one. Execution never reads it.
     Edition(Box<EditionEvidence>),
+    /// A client is to be shown this main block, and the shards that it anchors have not logged it.
+    Main(Box<Certified>),
     /// Parcels that may stage more than a leader can on its own word.
     Warranted(Warrant, #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
 }
@@ -85,6 +87,7 @@ impl Entry<Checked> {
                 Ok(Entry::Warranted(warrant, parcels)) => {
                     warrant.is_genuine(genesis).then_some(Self::Warranted(warrant, parcels))
                 }
+                Ok(Entry::Main(main)) => main.check(genesis).is_ok().then_some(Self::Main(main)),
                 Err(_) => None,
             };
             entries.push(entry);

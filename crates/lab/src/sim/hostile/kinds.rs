@@ -63,6 +63,9 @@ pub(crate) enum Kind {
     Logged,
     LaterEdition,
     Detour,
+    WantMainBlock,
+    HasMainBlock,
+    AnchorAndMainBlock,
 }
 
 impl Kind {
@@ -75,6 +78,8 @@ impl Kind {
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,
             Message::Main(ToMain::WantAnchors(_)) => Self::WantAnchors,
             Message::Main(ToMain::Signature(..)) => Self::MainSignature,
+            Message::Main(ToMain::HasMainBlock(_)) => Self::HasMainBlock,
+            Message::NewestAnchor(NewestAnchor::Beyond(..)) => Self::AnchorAndMainBlock,
             Message::Main(ToMain::Logged(_)) => Self::Logged,
             Message::NewestAnchor(NewestAnchor::Edition(_)) => Self::LaterEdition,
             Message::Gossip(Gossip::Edition(_)) => Self::Edition,
@@ -109,6 +114,7 @@ impl Kind {
             ToShard::Segment { .. } => Self::Segment,
             ToShard::Detour(_) => Self::Detour,
             ToShard::PassOver => Self::PassOver,
+            ToShard::WantMainBlock(..) => Self::WantMainBlock,
             ToShard::WantLogged(_) => Self::WantLogged,
             ToShard::Moving(Moving::Offer(_)) => Self::Offer,
             ToShard::Moving(Moving::WantAccounts(_)) => Self::WantAccounts,

@@ -159,6 +159,15 @@ impl<'a> Traitor<'a> {
             Kind::AnchorFromNew => NewestAnchor::FromNew(inquiry(world), self.anchor(world)).into(),
             Kind::WantLogged => ToShard::WantLogged(Edition(self.choices.around(0))).into(),
             Kind::Logged => ToMain::Logged(Edition(self.choices.around(0))).into(),
+            Kind::WantMainBlock => {
+                let main = self.anchor(world).map(|it| it.main.into());
+                ToShard::WantMainBlock(MainHeight(self.choices.around(0)), main).into()
+            }
+            Kind::HasMainBlock => ToMain::HasMainBlock(MainHeight(self.choices.around(0))).into(),
+            Kind::AnchorAndMainBlock => {
+                let main = self.anchor(world)?.main.into();
+                NewestAnchor::Beyond(inquiry(world), self.anchor(world), main).into()
+            }
             Kind::LaterEdition => {
                 let mut evidence = world.roster_evidence.as_ref()?.of_edition()?;
                 evidence.amendment.edition = Edition(self.choices.around(evidence.edition().0));

@@ -2,7 +2,7 @@
 
 use kedge_committee::MessageKind;
 use kedge_ledger::{Clause, testing::location};
-use kedge_service::{Failure, Reply, Request};
+use kedge_service::{Counter, Failure, Reply, Request};
 use kedge_store::Disk;
 
 use crate::sim::{
@@ -143,9 +143,51 @@ fn old_main_disks_halt_though_every_node_has_lost_its_roster() -> Check {
     Ok(())
 }
 
-/// A known issue. The other nodes are just as they would be had the amendment never been sent.
+/// The shards' logs are ahead of every roster then, and must not be taken for a sign of old disks.
 #[test]
-#[should_panic(expected = "a second block is signed at that height")]
+fn true_main_disks_serve_again_though_every_node_has_lost_its_roster() -> Check {
+    for load in [0, 3] {
+        let mut plan = Plan::quiet(1);
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+        run.insist(leader, amendment)?;
+        run.run_loaded(seconds(load))?;
+
+        let all = Vec::from_iter(run.world.roster.nodes());
+        run.cut_power(&all)?;
+        all.iter().for_each(|&node| drop(run.world.machine(node).disk.remove("roster")));
+        run.start_each(&all)?;
+        run.run_loaded(seconds(2))?;
+        run.calm()?;
+        assert_eq!(run.count(Counter::RollbacksFound), 0);
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn old_main_disks_wait_for_the_one_shard_that_has_logged_an_amendment_and_then_halt() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+    let (ignorant, informed) = (committee(0).members(), committee(1).members());
+    run.cut_power(&ignorant)?;
+    let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+    run.insist(leader, amendment)?;
+
+    run.cut_power(&[members, informed].concat())?;
+    run.put_back(&members, &old);
+    run.start_each(&[members, ignorant].concat())?;
+    run.run_for(seconds(10))?;
+    for &node in &members {
+        let rival = run.amendment_of(1);
+        assert!(matches!(run.call(node, rival)?, Some(Err(Failure::Refused(_)))));
+    }
+    run.start_each(&informed)?;
+    run.assert_halts_without_signing()
+}
+
+#[test]
 fn old_main_disks_sign_no_block_at_the_height_of_one_that_only_a_client_has_read() {
     let story = || -> Check {
         let mut run = Run::started(Plan::quiet(1))?;
@@ -158,6 +200,33 @@ fn old_main_disks_sign_no_block_at_the_height_of_one_that_only_a_client_has_read
             return Ok(());
         };
         assert_eq!(cut[0].main_height().0, 1);
+
+        run.cut_power(&members)?;
+        run.put_back(&members, &old);
+        run.world.network.heal();
+        run.start_each(&members)?;
+        let (leader, rival) = (run.leader(Committee::Main)?, run.amendment_of(1));
+        run.world.ask(leader, rival);
+        run.assert_halts_without_signing()
+    };
+    story().unwrap();
+}
+
+/// A known issue. The other nodes are just as they would be had the amendment never been sent.
+#[test]
+#[should_panic(expected = "a second block is signed at that height")]
+fn old_main_disks_sign_no_block_at_the_height_of_a_roster_that_only_a_client_has_read() {
+    let story = || -> Check {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+        let others = Vec::from_iter(run.world.roster.nodes().filter(|it| !members.contains(it)));
+        run.world.network.separate(&members, &others, Time::MAX);
+        let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+        run.call(leader, amendment)?;
+        let Some(Ok(Reply::Roster(it))) = run.call(leader, Request::Roster)? else {
+            return Ok(());
+        };
+        assert_eq!(it.main.block.height.0, 1);
 
         run.cut_power(&members)?;
         run.put_back(&members, &old);
