@@ -42,6 +42,7 @@ Nor was a member at the target, which has less of its budget to spare than an em
 
 One token can hold 36 MiB where it could hold 192. That is 24 streams that are held back with their windows full, or about 100 that each keep to 2,048 single orders, as a refused client should.
 A further one is broken off, and its client sends again what is unknown. Each token that holds all that it can leaves a quarter to the next, so three leave 750 KB, and it took four to leave so little. Revoke them.
+A stream whose replies are not being taken is charged 256 bytes for each order and receipt that it is owed. So one token's streams can be owed about 147,000 while they are held back, where its limits let them be owed 245,760.
 
 ## Tests
 
@@ -52,3 +53,7 @@ A further one is broken off, and its client sends again what is unknown. Each to
 Each fails without the limit. `with_fewer_pages_short_calls_leave_a_member_within_its_budget` shows the setting, and `as_many_short_calls_as_are_let_in_leave_a_member_within_its_budget` is expected to fail.
 
 ## Review
+
+An independent review read each charge. None waits, so none can deadlock; each is given back when it is dropped; and none calls refused what may have had an effect. One large charge could take all that was left,
+which is [SE39](bug-se39-one-lease-takes-all-buffers.md). It ran `floods --quick` twice each with this limit and without, on four busy cores. All four runs admitted every payment and had no election,
+and each missed two to four targets of time. It could not offer the 60,000 payments a second that the limits are sized for, and found no plain way to bound what is left.
