@@ -10,16 +10,18 @@ Each line asked the shard whether its payee exists, up to 4,096 at once. A dead 
 
 ## Fix
 
-At most 64 lines ask one shard at once, and the rest wait for a turn (`pay/payee.rs`). Each shard has its own turns, so a dead one holds up no other. What is said of a line is unchanged.
+At most 64 lines ask a silent shard at once, and the rest wait for a turn (`pay/turns.rs`). Each shard has its own turns, so a dead one holds up no other. What is said of a line is unchanged.
 
 The same 3,500 lines, with a timeout of 15 s on four busy cores, took 20 s of CPU before, and take 6 s now. That is one run of each.
 
 ## Cost
 
-A distant shard is asked about at most 64 payees in two round trips. The Rust client is unchanged, so a program that starts thousands of its own reads of a dead shard still pays for each.
+The Rust client is unchanged, so a program that starts thousands of its own reads of a dead shard still pays for each.
 
 ## Tests
 
 `a_stream_asks_a_dead_shard_about_few_of_its_payees_at_once` saw 300 without the fix.
 
 ## Review
+
+An independent review found no way to a false answer: a line that gets no turn ends as unknown. The turns held up a sound but distant shard too, which was [LI37](bug-li37-turns-at-a-distant-shard.md).

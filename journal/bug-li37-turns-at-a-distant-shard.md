@@ -1,0 +1,26 @@
+# LI37. A stream's questions for a sound but distant shard waited for each other
+
+## How it showed
+
+An independent review of [LI35](bug-li35-asking-a-dead-shard.md) put 4,096 questions that each take 200 ms, in simulated time. The last was answered after 12.8 s, and a line of `kedge pay --stdin` waits 10 s.
+So payments to sound payees would have been reported as unknown. No answer was false.
+
+## Cause
+
+At most 64 lines asked one shard at once, whether or not it answered.
+
+## Fix
+
+Questions take turns only while their shard has answered none for 2 s (`pay/turns.rs`). One answer lets all that wait go ahead, and they go back to waiting if the shard falls silent again.
+
+## Cost
+
+When a shard dies, all its questions go on for 2 s.
+
+## Tests
+
+`questions_for_a_distant_shard_do_not_wait_for_each_other` fails without the fix. `questions_take_turns_again_once_their_shard_has_died` guards LI35.
+
+## Review
+
+The reviewer of LI35 wrote this fix.
