@@ -27,3 +27,5 @@ Such a member stays short of disk when it might have freed some by itself. Keep 
 `a_checkpoint_is_not_put_off_on_a_disk_that_takes_more_than_it_reports` is expected to fail. Its disk is simulated. No real file system that compresses was tried.
 
 ## Review
+
+An independent review read the test and the argument, and tried nothing further.

@@ -72,3 +72,4 @@ with proofs of 1 s and with the index's memtable and cache cut to 1 MiB each. Th
 
 So the bug is taken to be fixed: the overshoot does not come again, and nothing was seen to grow with time. That is one run with other settings, with no raw record.
 The run of 45 minutes came after this review.
+A second review read its record. The median is level from the 25th minute, while the highest peak still rose from 296 to 314 MB. The test of the budget now goes by both later runs, so it still asks for 345.

@@ -25,6 +25,7 @@ whatever its blocks were. A verifier copied each proof, and read its sender's ne
 - A proof of over 32 MiB is not copied, and keeps its sender's turn until it has been judged or dropped.
 - A verifier too throws away a proof of over 96 MiB, unless another member of the same committee has announced one of at least half its length (`ProofLengths`).
   A block that gets no verdicts is given to another prover, so a length that is really needed is borne out by the second attempt. No message changes.
+  That needs [a second prover](bug-li38-a-long-proof-with-one-prover.md), and one that [does not pass on a liar's length](bug-se38-a-gatherer-vouches-for-a-liar.md).
 
 ## What was tried
 
@@ -74,11 +75,13 @@ Their verifiers passed over 13 and 19 proofs, all payments were admitted, and th
 
 ## Review
 
-This was written before a long proof had to be borne out.
-
 An independent review found no honest message but a segment that can pass 96 MiB. A checkpoint's chunk has at most 64 MiB, and the archive's records travel in parts.
 It ran a real ledger whose nodes were altered to pass over every segment. All 6,014 payments were credited, the slowest in 8.9 s, and the audit was clean.
 `a_block_none_of_whose_segments_arrive_is_proved_whole` now shows that in the simulator. No block was built that really has so long a segment.
 
 Two tests of [SE11](bug-se11-half-sent-frames.md) had come to prove less, since a colleague passes over their frames. Each now has a sibling at a verifier:
 `a_member_that_is_slow_with_a_large_proof_does_not_keep_another_waiting` fails if all peers share a turn, and `half_sent_proofs_of_a_member_hold_one_large_message_at_most` if there is none.
+
+A second review attacked the rule that a long proof be borne out, by altering the simulator's verifiers to apply it to every proof and to forget at each restart. Of 310 random runs, 100 of them harsh,
+two stalled for good. Both were [LI38](bug-li38-a-long-proof-with-one-prover.md). It also found [SE38](bug-se38-a-gatherer-vouches-for-a-liar.md). The four tests that now have a second member announce a length
+keep their limits and workloads. A verifier remembers a stolen member's claim until it restarts, so restart the verifiers after replacing one.

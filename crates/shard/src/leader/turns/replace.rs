@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::Seat;
+use kedge_ledger::{Height, Seat};
 use kedge_service::Counter;
 
 use super::{
@@ -112,6 +112,22 @@ impl Turns {
         context.counters.count(Counter::ProversSlow);
         turn.failed[slow.index()] = true;
         turn.dismiss(now, slow);
+    }
+
+    /// A follower that declines turns, for a block with which the leader has failed as the only prover.
+    /// Verifiers read a long proof only once two members have sent it, so it could fail for ever.
+    pub(super) fn second_opinion(
+        &self,
+        context: &Context,
+        height: Height,
+        followers: &[Seat],
+    ) -> Option<Seat> {
+        let failed = self.unproved[&height].failed;
+        let is_needed =
+            failed[context.seat.index()] && self.provers(context, followers).eq([context.seat]);
+        let can = |seat: &Seat| !failed[seat.index()] && self.executed[seat.index()] >= height;
+        let declines = |seat: &Seat| self.declines[seat.index()] && self.is_free(*seat);
+        followers.iter().copied().filter(can).find(declines).filter(|_| is_needed)
     }
 
     /// Whether `busy` is worth waiting for: it would prove a block in under half the time that `free`
