@@ -20,3 +20,8 @@ A clock that falls back by years, but not to before 2000, again accepts what was
 ## Tests
 
 - `a_clock_that_has_been_set_right_is_not_overruled_by_the_time_that_it_noted_before`
+
+## Review
+
+An independent review read each case of a clock that is not believed. One that is past the certificate's end, or before 2000, is bound by the note as before, so only the case under Cost changed.
+The node sees the same note, certificate and clock in that case as in this bug, and two thieves can vote as two colleagues would. It found nothing to mend but a comment.

@@ -27,3 +27,11 @@ None beyond that.
 
 - `an_authority_stays_readable_however_many_nodes_are_retired_and_rules_out_the_latest`
 - `an_authority_rules_out_the_first_of_sixty_retired_nodes` is expected to fail.
+
+## Review
+
+An independent review put forty retirements in a running ledger's topology, and then replaced a member, which gave a certificate of 63,472 bytes. The command, the Python client, `curl` and Prometheus all reached a node with it,
+and `curl` and Prometheus refused the old machine's certificate. `backup`, `restore`, `prepare`, `admit` and `renew` worked. Nodes' folders and a restored ledger get a certificate without constraints.
+
+The file is in no TLS message: the limit is that of rustls's reader of certificates. So a file without a limit would serve OpenSSL and Go, but no client that uses rustls could connect with it,
+and Kedge's own would need a second file. That was not built.

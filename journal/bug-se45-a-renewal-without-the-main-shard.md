@@ -20,3 +20,7 @@ What is left of SE42 also applies while the main shard is down.
 ## Tests
 
 - `an_old_copy_that_renews_while_the_main_shard_is_down_shuts_no_replacement_out`
+
+## Review
+
+An independent review found that the same can happen once the main shard is back, until it is told of the replacement: [SE46](bug-se46-a-replacement-that-is-in-no-roster.md).

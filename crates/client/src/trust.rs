@@ -1,8 +1,12 @@
 //! Which certificates a client believes: the authority's, unless they have expired or been revoked.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
-use kedge_ledger::Generation;
+use kedge_ledger::{Generation, NodeId};
+use parking_lot::Mutex;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
     client::{
@@ -36,6 +40,8 @@ pub(crate) struct Trust {
     authority: Result<Arc<WebPkiServerVerifier>, Error>,
     /// What tells the time, if the machine's clock does not.
     pub(crate) clock: OnceLock<Arc<dyn TimeProvider>>,
+    /// The generation of the certificate that was last believed of each node.
+    pub(crate) shown: Mutex<BTreeMap<NodeId, Generation>>,
 }
 
 impl Trust {
@@ -48,7 +54,8 @@ impl Trust {
         let provider = Arc::new(ring::default_provider());
         let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
         let unusable = |_| Error::General("the authority's certificate is unusable".into());
-        Arc::new(Self { authority: authority.map_err(unusable), clock: OnceLock::new() })
+        let authority = authority.map_err(unusable);
+        Arc::new(Self { authority, clock: OnceLock::new(), shown: Mutex::default() })
     }
 
     fn authority(&self) -> Result<&WebPkiServerVerifier, Error> {
@@ -59,6 +66,7 @@ impl Trust {
 /// Checks the certificate of one node.
 #[derive(Debug)]
 pub(crate) struct Verifier {
+    pub(crate) node: NodeId,
     pub(crate) trust: Arc<Trust>,
     /// The node's certificates of earlier generations are revoked.
     pub(crate) least: watch::Receiver<Generation>,
@@ -75,11 +83,14 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, Error> {
         let now = self.trust.clock.get().and_then(|clock| clock.current_time()).unwrap_or(now);
         let authority = self.trust.authority()?;
-        let is_retired = certified_generation(certificate) < *self.least.borrow();
+        let generation = certified_generation(certificate);
+        let is_retired = generation < *self.least.borrow();
         match authority.verify_server_cert(certificate, chain, name, ocsp, now) {
             Ok(_) if is_retired => Err(Error::General(REVOKED.into())),
             Err(error) if is_ruled_out(&error) => Err(Error::General(REVOKED.into())),
-            verdict => verdict,
+            verdict => verdict.inspect(|_| {
+                self.trust.shown.lock().insert(self.node, generation);
+            }),
         }
     }
 

@@ -4,7 +4,8 @@
 //! cannot tell an expiry from being wrong itself. So each hello carries its speaker's clock, and such
 //! a node goes by the median of those of its witnesses: its colleagues, or for a verifier the main
 //! shard. A stolen certificate that has expired can vote too, so it takes two. No vote can take it
-//! back behind what its own clock read when that was last believed, and the time that has passed since.
+//! back behind what its own clock read when that was last believed, and the time that has passed since,
+//! unless that clock now reads less, and 2000 or later.
 
 use std::{
     fs, io,

@@ -192,6 +192,35 @@ fn an_old_copy_that_renews_while_the_main_shard_is_down_shuts_no_replacement_out
     assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
 }
 
+/// Replaces the verifier without telling the main shard, as if that had been down at the time.
+/// It gives the least generation that is not revoked.
+fn replace_untold(dev: &Dev) -> Generation {
+    dev.node("verifier-5").kill();
+    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", "verifier-5"];
+    succeed(kedge(words).arg("--dir").arg(dev.path()));
+    dev.cluster().retired[&"verifier-5".parse().unwrap()]
+}
+
+#[test]
+fn an_old_copy_that_renews_shuts_out_no_running_replacement_that_the_roster_lacks() {
+    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
+    let copy = dev.copy_of_operators_files();
+    let least = replace_untold(&dev);
+    let _replacement = dev.node(node).restart();
+    eventually("it answers", || status(&dev, node).ok());
+    assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
+}
+
+/// A known issue. Nothing that this copy can reach has heard of the replacement.
+#[test]
+#[should_panic(expected = "it is revoked already")]
+fn an_old_copy_that_renews_shuts_out_no_stopped_replacement_that_the_roster_lacks() {
+    let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
+    let copy = dev.copy_of_operators_files();
+    let least = replace_untold(&dev);
+    assert!(renew_ahead(&dev, copy.path(), "verifier-5", 0) >= least, "it is revoked already");
+}
+
 /// Three years on, every node's certificate seems to have expired, so no node answers.
 #[test]
 fn a_replacement_revokes_what_was_renewed_with_the_clock_ahead_and_then_renewed_again() {

@@ -1,0 +1,28 @@
+# ED23. The independent check's tap did not know a new message
+
+## How it showed
+
+`python -m review --quick` failed now and then with "the tap must know each kind of frame". The ledger was not at fault.
+
+## Cause
+
+The fix of [CO46](bug-co46-another-block-at-an-amendments-height.md) added `ToShard::WantLogged`, and `review/impostor.py` keeps its own list of a shard's messages.
+That message is sent only while an operator waits for an amendment, so most runs never saw it at a tap.
+
+## Fix
+
+The list names it.
+
+## Cost
+
+None.
+
+## Tests
+
+None but the check itself. A run after the fix forged that frame, and passed.
+
+## Review
+
+An independent review compared both of the tap's lists with `Message` and `ToShard`, entry by entry, and its length of a hello with the node's. They agree.
+The other messages that are new since a84b6c6 (`AskLineage`, `Lineage`, `Moving::Order`, `ToMain::Logged` and `NewestAnchor::Edition`) lie within kinds that the tap knows, and it looks no deeper.
+The check still fails on a kind that it does not know, and nothing else in the tap changed. That review ran no `python -m review` of its own.
