@@ -55,4 +55,5 @@ the amendment, which the first part failed.
 A second independent review read the rest. It tried an amendment that only one of two shards had logged, and true main disks after every node had lost its roster. The first halted, and the second served.
 A false halt takes three main members' signatures. Believing one member's `Logged` adds no trust, since one member's answer already ends the check for its shard. The new entry cannot
 reach an older build, which refuses a data folder of version 5. With real processes, `main_disks_go_back_and_hear_first_from_laggards` broke B6, B11 and D27 at a84b6c6, and now breaks none.
+Since `kedge revoke` now tells cut-off nodes too (SE18), that story sends its amendment to the main shard itself.
 The review put the stranger's test back in its first situation, and had the warning say that no shard is *known* to have logged the edition.

@@ -4,14 +4,13 @@ import re
 import shutil
 import socket
 import ssl
-import struct
 import threading
 import time
 from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from ..api import is_decided, key_of, public, states, transfer
+from ..api import is_decided, key_of, states, transfer
 from ..impostor import HELLO_BYTES, peer_address, receive
 from ..ledger import committee_of
 from .cast import PROBED
@@ -194,19 +193,6 @@ class Intruders(Faults):
         self.expect("", not spoke.total(), "a node forwarded a call to the thief", +spoke)
         shutil.rmtree(loot)
         ledger.place(node, host)
-
-    def amend(self, key, edition, token_id):
-        """Offers the main shard a revocation. It gives the first definite answer."""
-        body = struct.pack("<QBQ", edition, 3, token_id)
-        signature = key.sign(b"\x0fkedge/amendment" + bytes.fromhex(self.api.ledger_id) + b"\1" + body)
-        question = {"amend": b"\1" + body + bytes.fromhex(public(key)) + signature}
-
-        def attempt():
-            entry = self.rpc.call(None, "Node/Ask", question, node=self.line_up("main")[0])
-            reason = (entry["reply"] or {}).get("reason")
-            return reason if reason == "bad_amendment" else entry["outcome"] == "answered" and "made"
-
-        return self.within(25, attempt)
 
     @second("D62")
     def amendments_out_of_turn(self):

@@ -114,7 +114,9 @@ class Rollbacks(Apart):
         last = self.within(25, is_at_rest)
         self.copy_disks(main)
         self.shut_out(hermits)
-        self.ledger.cli("revoke", 46, "--timeout", self.limit(3))
+        # `kedge revoke` would tell the hermits too, through their clients' ports.
+        made = self.amend(self.api.operator_key(), 1, 46)
+        self.tried(int(made == "made"), "amendment was confirmed")
 
         def have_heard():
             said = {name: it for each in SHARDS for name, it in self.said(each).items()}

@@ -7,13 +7,14 @@ import json
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import product
 
-from ..api import BROKEN
+from ..api import BROKEN, public
 from ..ledger import is_running, statuses
 from ..rpc import Rpc
 from .cast import CROWD, MOVABLE, PROBES, SHARDS
@@ -162,6 +163,19 @@ class Stage:
         raise Stuck
 
     # The means.
+
+    def amend(self, key, edition, token_id):
+        """Offers the main shard a revocation. It gives the first definite answer."""
+        body = struct.pack("<QBQ", edition, 3, token_id)
+        signature = key.sign(b"\x0fkedge/amendment" + bytes.fromhex(self.api.ledger_id) + b"\1" + body)
+        question = {"amend": b"\1" + body + bytes.fromhex(public(key)) + signature}
+
+        def attempt():
+            entry = self.rpc.call(None, "Node/Ask", question, node=self.line_up("main")[0])
+            reason = (entry["reply"] or {}).get("reason")
+            return reason if reason == "bad_amendment" else entry["outcome"] == "answered" and "made"
+
+        return self.within(25, attempt)
 
     def line_up(self, committee):
         """The members, with the leader first, once all five are active."""
