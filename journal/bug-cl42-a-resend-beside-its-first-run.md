@@ -1,6 +1,6 @@
 # CL42. A resend called a payment unpaid that its first run could still make
 
-**This bug is open** for a resend that leaves the salt out, and mended for one that gives it.
+**This bug is open** for a resend that leaves the salt out, and either runs on another machine or wins the nonce from a living first run. The rest is mended.
 
 ## How it showed
 
@@ -21,10 +21,16 @@ Nothing depends on whether the run is alive. It removes its links once the payme
 The folder has a random mark, which goes into each salt. A resend that finds another mark is on another machine, or the folder has been emptied. It exits 9, not 4, and says when paying anew is safe.
 Only a cancellation still gives it exit 4, since no run goes on from one.
 
+A run also makes a link that is named for the payment's terms. A resend with no salt goes by that one, once it has found its nonce taken, and looks for an identical payment with a later nonce.
+If it finds either, it exits 9 and asks for the salt.
+
 ## What was tried
 
-A resend with no salt names no run, and exit 4 is true of the order that it does name. To doubt it would take exit 4 from everybody who chooses his own nonces. Nothing was built for that case.
-By reading, such a resend can also win the nonce, and a first run that still lives then takes it for a rival, and pays again.
+A resend with no salt has no mark, so it cannot tell a first run on another machine from none at all. To doubt it would take exit 4 from everybody who chooses his own nonces.
+It exits 4, which is true of the order that it names, and says to give the salt before paying anew.
+
+Such a resend can also win the nonce. A first run that still lives takes it for a rival, and pays again, or exits 4 if it has been stopped. A rival who chose that nonce for an identical payment runs the very same command,
+and is owed two payments, so no rule is right for both. The second round of `a_resend_with_a_nonce_that_the_first_run_lost_finds_the_payment_under_its_later_one` is that story.
 
 These were weighed, and not built. A lock would not show an order on its way. A command that never takes another nonce would make commands that run at once [fail each other](035-whose-payment-is-it.md).
 A resend that cancels the payer's next nonce would end other callers' payments, and would not stop a stream, which signs nonces ahead.
@@ -32,7 +38,10 @@ A resend that cancels the payer's next nonce would end other callers' payments, 
 ## Cost
 
 - A resend on another machine, as another user, with another `TMPDIR`, or after the temporary folder was emptied, exits 9 where it exited 4. So does one with a salt from an earlier version.
-- Each resend with a printed salt leaves one link, and so does each lost nonce of a payment that was not acknowledged. Remove the folder whole, or not at all. A copy of it, as in a machine's image, passes for the original.
+- With no salt, a conflict reads the payer's later statement. It is exit 9 if an identical payment is there, whoever made it, and 6 or 7 if that cannot be read.
+- Each resend with a printed salt leaves one link, and so does each conflict of a nonce with no salt. Each lost nonce of a payment that was not acknowledged leaves two. The command never removes these.
+  Remove the folder whole, or not at all: a cleaner that takes only a resend's link frees a first run that has been paused for that long.
+- A run that can make no more links in its folder, as when the disk is full, exits 4 if it loses its nonce. One that never had a folder goes on as before.
 - A salt has 8 random bytes, and had 12.
 
 ## Tests
@@ -41,6 +50,13 @@ A resend that cancels the payer's next nonce would end other callers' payments, 
 - `a_resend_does_not_call_a_payment_unpaid_while_a_dead_runs_later_order_is_on_its_way`
 - `a_resend_on_another_machine_calls_a_payment_unpaid_only_if_it_was_cancelled`
 - `a_run_that_is_refused_does_not_call_a_payment_unpaid_that_its_resend_has_made`
-- `a_resend_with_no_salt_does_not_call_a_payment_unpaid_while_its_first_run_can_still_make_it` is expected to fail.
+- `a_resend_with_no_salt_does_not_call_a_payment_unpaid_while_its_first_run_can_still_make_it`
+- `a_resend_with_no_salt_does_not_call_a_payment_unpaid_that_took_a_later_nonce`
+- `a_resend_with_no_salt_does_not_call_a_payment_unpaid_whose_later_order_is_on_its_way`
+- `a_resend_with_no_salt_on_another_machine_does_not_call_a_payment_unpaid_that_can_still_be_made` is expected to fail.
 
 ## Review
+
+An independent review got a false exit 4 from [a copied folder](bug-cl49-a-copied-folder-of-links.md) and from [an emptied one](bug-cl50-an-emptied-folder-of-links.md), and mended both. It added the part for a resend with no salt, which nobody else has read.
+By reading, a folder that another user owns or can write, or that cannot be made, costs only exit 9 in place of 4. A payment that is acknowledged leaves no link of its own.
+A first run that is only ever refused still exits 4 if a resend on another machine pays while it lives, which the help forbids.

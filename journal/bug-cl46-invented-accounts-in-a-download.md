@@ -12,7 +12,7 @@ A state can be checked only once it is whole, and no header says how many accoun
 ## Fix
 
 A download of accounts or of bundles is dropped once it passes 8 MiB, and the next member is asked. At every second such download the limit becomes 16 times higher.
-So a liar can send 8 MiB, or 16 times what an honest member would. It raises the limit alone only while all the others fail, and the download then has no honest source anyway.
+So a liar can send 8 MiB, or 16 times what an honest member would. It raises the limit alone only while all the others fail, and [none says that it is busy](bug-cl51-a-liar-among-busy-members.md).
 
 ## Cost
 
@@ -26,3 +26,6 @@ On four busy cores, three audits of one shard of 1,000,000 accounts took 1.2 to 
 - `a_long_download_is_kept_once_two_have_been_as_long`
 
 ## Review
+
+An independent review found that one member could raise the limit again and again while the others were only busy (CL51). A long download still ends when a single member is left, which is now a test.
+By reading, one whose snapshot is slow to make, as of an old height, can need three or five times the `--timeout` that it did.

@@ -25,3 +25,6 @@ None that we know of. Every message of a stream gives the final height again.
 `a_followers_false_term_and_false_finality_are_forgotten_once_it_is_stopped`
 
 ## Review
+
+An independent review read each way in which a stream ends, and ran the test again. Orders that wait for finality are kept, and a new stream is asked for their height afresh, so no true answer is lost.
+Forgetting the height can only delay the word "final". It found nothing.

@@ -22,3 +22,6 @@ One method. A wallet without it still keeps nothing, as its documentation says.
 `a_program_that_dies_while_its_wallet_is_paying_settles_the_payment_by_what_it_saved`. It needs the new method, so it does not compile without the fix.
 
 ## Review
+
+An independent review read the documentation as a user would. It did not say to drop a saved batch once the wallet has called it safe to pay again. A refused batch is still valid, so sending it after a restart could pay beside its replacement.
+It now says so, and how to tell which call a batch is for. The example in the API's page uses the plain wallet, and the next line says when that will not do.

@@ -9,7 +9,7 @@ use kedge_service::{Cursor, MAX_PAGE, Recorded, Refusal};
 
 use super::{
     salt,
-    trail::{FirstRun, Trail},
+    trail::{self, FirstRun, Trail},
 };
 use crate::output::{self, Explained, Unpaid};
 
@@ -20,38 +20,49 @@ const LATER_NONCE: &str = "the first run lost this nonce, and sent the payment w
 const OUT_OF_SIGHT: &str = "cannot tell: another order has the nonce, but the first run may go on with a \
     later one, and it ran on another machine or has left no trace here. Pay anew only if that run has \
     ended, this is the last nonce that it printed, and you never sent the payment without --salt";
+const LATER_TWIN: &str = "cannot tell: another order has the nonce, but an identical payment may \
+    have gone on to a later one. If a first run printed a salt, do not pay anew: give --salt too, which tells. \
+    If you chose the nonce yourself, this order has had no effect, and never will";
+const NO_SALT: &str = "refused: the order has had no effect, and never will. But if its first run printed \
+    a salt, give --salt too before you pay anew, since a run on another machine may yet take a later nonce";
 
-/// A payment that is sent with the nonce and salt that the user names.
+/// A payment that is sent with the nonce that the user names.
 pub(super) struct Resend {
     transfer: Transfer,
-    salt: [u8; 16],
+    salt: Option<[u8; 16]>,
+    terms: [u8; 16],
     first_run: FirstRun,
 }
 
 impl Resend {
     /// Call it before anything is sent.
-    pub(super) fn begin(transfer: Transfer, salt: [u8; 16], genesis: &Genesis) -> Self {
-        let first_run = if salt::is_picked(salt, genesis) {
-            Trail::open().stop(salt, transfer.nonce)
-        } else {
-            FirstRun::Stopped
-        };
-        Self { transfer, salt, first_run }
+    pub(super) fn begin(transfer: Transfer, salt: Option<[u8; 16]>, genesis: &Genesis) -> Self {
+        let picked = salt.filter(|&salt| salt::is_picked(salt, genesis));
+        let first_run =
+            picked.map_or(FirstRun::Stopped, |it| Trail::open().stop(it, transfer.nonce));
+        Self { transfer, salt, terms: trail::terms(genesis, transfer), first_run }
     }
 
     /// How it ends, given that another batch has its nonce. That alone would make it `unpaid`.
     pub(super) async fn judge(self, client: &Client, unpaid: Unpaid) -> Result<Unpaid, Explained> {
         let Transfer { payer, nonce, .. } = self.transfer;
-        let found = match self.first_run {
+        // Most who give no salt have had no first run, so they leave a link only when they have lost.
+        let first_run = match self.salt {
+            Some(_) => self.first_run,
+            None => Trail::open().stop_any(self.terms, nonce),
+        };
+        let found = match first_run {
             FirstRun::WentOn(later) => Ok(Some(later)),
             _ => find(client, self.transfer, self.salt).await,
         };
         let doubt = match found {
+            Ok(None) if self.salt.is_none() => return Err(Explained(unpaid, NO_SALT)),
             Ok(None) if self.is_over(client).await => return Ok(unpaid),
             Ok(None) => OUT_OF_SIGHT,
             Ok(Some(found)) if found == nonce => OTHER_TERMS,
             Ok(Some(found)) => {
-                let salt = hex::encode(self.salt);
+                let salt =
+                    self.salt.map(hex::encode).ok_or(Explained(Unpaid::Lookalike, LATER_TWIN))?;
                 output::remark!(
                     "it went on as {payer}/{found}; to send it again, add --nonce {found} --salt {salt}"
                 );
@@ -74,8 +85,15 @@ impl Resend {
 }
 
 /// The nonce that an order with `salt` has taken, which is that of `resent` or a later one.
-async fn find(client: &Client, resent: Transfer, salt: [u8; 16]) -> Result<Option<Nonce>, Error> {
-    if client.was_salted_with(resent.id(), salt).await? {
+/// With no salt, any later order with the same terms counts.
+async fn find(
+    client: &Client,
+    resent: Transfer,
+    salt: Option<[u8; 16]>,
+) -> Result<Option<Nonce>, Error> {
+    if let Some(salt) = salt
+        && client.was_salted_with(resent.id(), salt).await?
+    {
         return Ok(Some(resent.nonce));
     }
     let Transfer { payer, payee, amount, .. } = resent;
@@ -95,7 +113,11 @@ async fn find(client: &Client, resent: Transfer, salt: [u8; 16]) -> Result<Optio
             if (order.id().payer, order.id().nonce) != (payer, next) {
                 continue;
             }
-            if is_alike(order) && client.was_salted_with(order.id(), salt).await? {
+            let is_own = match salt {
+                Some(salt) => is_alike(order) && client.was_salted_with(order.id(), salt).await?,
+                None => order == Order::Pay(Transfer { nonce: next, ..resent }),
+            };
+            if is_own {
                 return Ok(Some(next));
             }
             next = next.next();

@@ -3,6 +3,7 @@
 //! The ledger cannot show an order that is yet to be signed, or is on its way. So before a run takes
 //! another nonce, and before a resend sends anything, each makes a link that is named for the salt and
 //! the nonce. Only one of them can. The run's link gives its next nonce, and the resend's stops the run.
+//! For a resend that leaves the salt out, they do the same with a link that is named for the terms.
 
 use std::{
     env,
@@ -12,8 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use hex::FromHex;
-use kedge_ledger::Nonce;
+use kedge_ledger::{Genesis, Nonce, Transfer};
 use rustix::process::geteuid;
 
 use super::salt::{self, Mark};
@@ -21,7 +21,10 @@ use super::salt::{self, Mark};
 /// What a resend's link holds.
 const RESENT: &str = "resent";
 
-/// This user's folder of links, on this machine.
+/// Linux makes this up afresh at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// This user's folder of links, on this machine, as it was when a payment began.
 pub(super) struct Trail {
     /// Without it, a run goes on as it likes, and no resend knows its mark.
     folder: Option<PathBuf>,
@@ -47,15 +50,28 @@ impl Trail {
         }
     }
 
-    /// Whether the run may send `next` in place of `lost`.
-    pub(super) fn go_on(&self, salt: [u8; 16], lost: Nonce, next: Nonce) -> bool {
-        self.link(salt, lost).is_none_or(|link| symlink(next.to_string(), link).is_ok())
+    /// Whether the run may send `next` in place of `lost`. `names` are its salt and its [`terms`].
+    pub(super) fn go_on(&self, names: [[u8; 16]; 2], lost: Nonce, next: Nonce) -> bool {
+        let Some(folder) = &self.folder else { return true };
+        // An identical payment of another run may have gone on from the same nonce.
+        let is_free = |link: PathBuf| settle(&link, &next.to_string()).is_ok_and(|it| it != RESENT);
+        // The terms come first, so that a run which stops there leaves no false link for its salt.
+        // A folder that was emptied meanwhile may have held a resend's link.
+        names.into_iter().rev().filter_map(|name| self.link(name, lost)).all(is_free)
+            && mark_of(folder) == Some(self.mark)
     }
 
     /// Keeps the first run from going beyond `nonce`, unless it has done so.
     pub(super) fn stop(&self, salt: [u8; 16], nonce: Nonce) -> FirstRun {
-        let link = self.link(salt, nonce).filter(|_| salt::trail(salt) == self.mark);
-        match link.and_then(|link| settle(&link, RESENT).ok()) {
+        if salt::trail(salt) != self.mark {
+            return FirstRun::OutOfSight;
+        }
+        self.stop_any(salt, nonce)
+    }
+
+    /// The same for any run that uses this folder, and whose salt or [`terms`] are `name`.
+    pub(super) fn stop_any(&self, name: [u8; 16], nonce: Nonce) -> FirstRun {
+        match self.link(name, nonce).and_then(|link| settle(&link, RESENT).ok()) {
             Some(text) if text == RESENT => FirstRun::Stopped,
             Some(text) => text.parse().map_or(FirstRun::OutOfSight, FirstRun::WentOn),
             None => FirstRun::OutOfSight,
@@ -68,25 +84,42 @@ impl Trail {
     }
 
     /// The payment is in the ledger, where a resend will find it.
-    pub(super) fn forget(&self, salt: [u8; 16], lost: Nonce) {
+    pub(super) fn forget(&self, names: [[u8; 16]; 2], lost: Nonce) {
         // A link that stays is still true.
-        let _ = self.link(salt, lost).map(fs::remove_file);
+        let _ = names.map(|name| self.link(name, lost).map(fs::remove_file));
     }
 
-    fn link(&self, salt: [u8; 16], nonce: Nonce) -> Option<PathBuf> {
-        Some(self.folder.as_ref()?.join(format!("{}-{nonce}", hex::encode(salt))))
+    fn link(&self, name: [u8; 16], nonce: Nonce) -> Option<PathBuf> {
+        Some(self.folder.as_ref()?.join(format!("{}-{nonce}", hex::encode(name))))
     }
 }
 
+/// All that a resend with no salt knows of its first run, but for the nonce.
+pub(super) fn terms(genesis: &Genesis, transfer: Transfer) -> [u8; 16] {
+    let Transfer { payer, payee, amount, reference, .. } = transfer;
+    let numbers = format!("{payer} {payee} {amount}");
+    digest(&[&genesis.id().0.0, &reference.0, numbers.as_bytes()])
+}
+
 /// Makes the folder if need be. One that somebody else could change is of no use.
+///
+/// A copy must have another mark, since no run goes by its links. So must the folder after a crash of
+/// the machine, which may have lost some.
 fn mark_of(folder: &Path) -> Option<Mark> {
     let _ = DirBuilder::new().mode(0o700).create(folder);
     let found = fs::symlink_metadata(folder).ok()?;
     if !found.is_dir() || found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
         return None;
     }
-    let fresh = hex::encode(rand::random::<Mark>());
-    Mark::from_hex(settle(&folder.join("mark"), &fresh).ok()?).ok()
+    let link = folder.join("mark");
+    let random = settle(&link, &hex::encode(rand::random::<Mark>())).ok()?;
+    let made = fs::symlink_metadata(link).ok()?;
+    let place = format!("{:?}", (found.dev(), found.ino(), made.ctime(), made.ctime_nsec()));
+    Some(digest(&[random.as_bytes(), place.as_bytes(), &fs::read(BOOT_ID).unwrap_or_default()]))
+}
+
+fn digest<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    *blake3::hash(&parts.concat()).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 /// Makes `link` hold `text`, unless another process came first. Gives what it holds.

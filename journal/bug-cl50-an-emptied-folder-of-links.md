@@ -1,0 +1,25 @@
+# CL50. Emptying the temporary folder freed a stopped run, and stopped a free one
+
+## How it showed
+
+A resend stopped its paused first run, and exited 4. The folder was removed, and another command made it again. The first run woke, and paid with a later nonce.
+And once the folder was gone, a long `kedge pay --stdin` failed at each nonce that it lost.
+
+## Cause
+
+A run looked at [the folder](bug-cl42-a-resend-beside-its-first-run.md) only when it began.
+
+## Fix
+
+Each payment opens the folder afresh. It goes on from a lost nonce only if the folder still has its mark after the links are made.
+
+## Cost
+
+A few system calls for each payment. One that is under way when the folder is emptied exits 4 if it loses its nonce.
+
+## Tests
+
+- `a_run_that_its_resend_has_stopped_stays_stopped_if_the_folder_is_emptied`
+- `a_stream_that_has_outlived_the_folder_still_goes_on_from_a_lost_nonce`
+
+## Review
