@@ -30,4 +30,4 @@ In eight stories, two or three slow followers mended just as the quick ones hung
 In twenty random stories of followers that crash or take up to sixty times as long, credits always recovered, with the rule and without it. The oldest block never waited for a task that was 8 s overdue.
 
 Some of those stories held a block for a minute either way. In the two such that were traced, all four followers had been very slow together, and an older rule drew out the wait:
-the leader gives a prover three times as long as the latest proof took, even once a colleague is free. That rule is unchanged.
+the leader gives a prover three times as long as the latest proof took, even once a colleague is free. That is [LI31](bug-li31-patience-after-a-slow-proof.md).

@@ -7,6 +7,7 @@ mod failures;
 mod fallback;
 mod form;
 mod slowness;
+mod stalls;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

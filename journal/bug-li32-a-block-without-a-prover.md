@@ -1,0 +1,25 @@
+# LI32. A block had no prover while those who had not failed it were stuck
+
+## How it showed
+
+**This bug is open.** An independent review saw a block lie for 18 s without a prover. In a scripted story, three followers each begin a whole proof that takes a minute.
+The oldest block is taken from its prover and given to the fourth follower, which is as slow and loses it too. It then had no prover for 48 s, though two followers and the leader counted as free.
+
+## Cause
+
+`Turns::assign_whole` gives a block to those who have failed it only when all have. The two that had not were stuck on later blocks, and only the oldest block is ever taken from a slow prover.
+So the block waited until one of the four slow proofs ended. Nothing else set a limit.
+
+## What was tried
+
+In that story, letting the leader stand in brought credits down from 60.5 s to 14.5 s. That has not been through the other scenarios yet.
+
+## Cost
+
+Credits and finality wait. Nothing is lost.
+
+## Tests
+
+`a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck` is expected to fail.
+
+## Review
