@@ -33,3 +33,5 @@ Over the lost link, a block that the leader proves is anchored that much later, 
 `a_block_that_a_leader_has_proved_is_anchored_though_it_cannot_reach_the_main_leader`, which was an expected failure. With the fix, and that of PR9, `cuts_between_committees` passed in one run.
 
 ## Review
+
+An independent review saw the test fail without the repeat. By reading, a follower passes on only a candidate that it has checked, and only when its leader asks, so nothing loops.

@@ -44,8 +44,9 @@ The follower could have made it up. So a leader takes a detour only in the name 
 
 A new message, within version 6. Nothing more is sent while leaders answer.
 
-A detour works only once both leaders have noticed the loss. That takes a second, or up to 10 s on a quiet channel. A move that is ordered in those seconds can still leave for full disks, and waits there for room.
+A detour works only once both leaders have noticed the loss. That takes a second, or up to 10 s on a quiet channel. A move that is ordered in those seconds can still leave for full disks, and waits there for room ([PR10](bug-pr10-a-move-just-after-a-link-is-lost.md)).
 While the link is lost, a follower that lies can hold up moves between the two shards, or have payments to a moved bucket declined.
+It can also deny that the destination is short of disk, or say that a copy has arrived, and so let a bucket leave too soon. That outlasts the liar, until there is room or the accounts are fetched. A member of the destination could always do the same.
 
 ## Tests
 
@@ -59,3 +60,11 @@ In `sim/scenarios/moves/detours.rs`, each of which fails without the fix:
 `an_amendment_is_logged_and_answered_though_the_leaders_cannot_meet` passed before too. The simulator's traitor sends detours.
 
 ## Review
+
+An independent review saw the four tests fail with detours dropped. By reading, a detour makes two hops and no more, and each hop sends one message. It travels apart from consensus, and reaches only
+handlers that any member of the named shard can reach anyway. So it can move no money. The review added the harm that outlasts a liar to the cost above, by reading, and two tests:
+
+- `only_a_colleague_can_speak_for_a_leader_and_only_for_one_that_cannot_be_heard`, which fails without that rule.
+- `a_move_ends_once_a_follower_stops_speaking_for_the_source`.
+
+Fresh random schedules (200 each of plain, harsh and hostile) found nothing. No detour was tried with real processes.

@@ -24,4 +24,5 @@ None is known. The refusal comes sooner.
 
 ## Review
 
-The fix is the reviewer's own, and has had no second reader yet.
+The fix is the reviewer's own. A second independent review saw the test fail without it. By reading, the buckets of an order that waits can now only become fewer, so none goes unchecked.
+The destination can still become short of disk in that wait, which is [VA30](bug-va30-a-disk-that-has-just-filled.md).

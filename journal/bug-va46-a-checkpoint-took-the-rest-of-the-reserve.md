@@ -25,4 +25,5 @@ So a short shard can still go well below half of its reserve: where the checkpoi
 
 ## Review
 
-The fix is the reviewer's own, and has had no second reader yet.
+The fix is the reviewer's own. A second independent review saw the test fail without it, with 83 bytes left, and found no fault by reading.
+As before, only a member that is short of disk measures a checkpoint first. No real disk was filled.

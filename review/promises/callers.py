@@ -161,13 +161,15 @@ class Callers(Faults):
             saved.unlink()
         self.tried(crashes, "crashes")
 
-    def pay_until_revoked(self, api, payer, token, over):
+    def pay_until_revoked(self, api, payer, token, revoking, over):
         """What is only refused is given up, so the books show if it had an effect all the same."""
         key, nonce = key_of(payer), self.next_nonce(payer)
         while not over.is_set():
             orders = [transfer(payer, nonce, random.choice(WALLETS), 1)]
             stage = random.choice(["acknowledged", "credited"])
             entry = api.pay(key, orders, stage, token=token, may_be="token_revoked")
+            if (entry["reply"] or {}).get("reason") == "token_revoked":
+                self.expect("", revoking.is_set(), "a good token was called revoked", entry)
             if entry["outcome"] in ("refused", "unsent"):
                 time.sleep(0.05)
                 continue
@@ -181,7 +183,7 @@ class Callers(Faults):
         """Afterwards two disks of each committee are lost, and those are asked from their start."""
         tokens = [self.new_token("pay") for _ in range(4)]
         for token in tokens:
-            over = threading.Event()
+            revoking, over = threading.Event(), threading.Event()
 
             def follow():
                 for _ in self.api.events(0, "0.0", token):
@@ -189,11 +191,12 @@ class Callers(Faults):
 
             roles = [threading.Thread(target=follow, daemon=True)]
             for payer in PROBED:
-                given = random.choice([self.api, self.rpc]), payer, token, over
+                given = random.choice([self.api, self.rpc]), payer, token, revoking, over
                 roles.append(threading.Thread(target=self.pay_until_revoked, args=given))
             for it in roles:
                 it.start()
             nap(0.5, 1)
+            revoking.set()
             self.command("", "revoke", token, seconds=25)
             over.set()
             has_ended = self.within(25, lambda: not any(it.is_alive() for it in roles))

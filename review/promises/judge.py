@@ -81,7 +81,11 @@ class Judge(Books):
                         )
 
     def is_pruning(self, entry):
-        return any(it["ended"] < entry["ended"] for it in self.calls["retention"])
+        """The main shard's retention excuses only a read at one of its heights."""
+        settings = self.calls["retention"]
+        if entry["call"] == "balances":
+            settings = settings + self.calls["main_retention"]
+        return any(it["ended"] < entry["ended"] for it in settings)
 
     def refusals(self):
         for entry in self.attempts:

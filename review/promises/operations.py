@@ -226,7 +226,7 @@ class Operations(Faults):
         height = self.main_height
         self.within(90, lambda: height() > 2 * (KEPT + NEEDED))
         self.tried(max(0, height() - KEPT - NEEDED), "main blocks to prune")
-        self.record.write("retention", blocks=RETENTION)
+        self.record.write("main_retention")
         self.ledger.main_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
         self.everywhere(self.lose_power, ["main"])
         self.heal()
