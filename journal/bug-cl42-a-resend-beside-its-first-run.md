@@ -1,6 +1,7 @@
 # CL42. A resend called a payment unpaid that its first run could still make
 
-**This bug is open** for a resend that leaves the salt out, and either runs on another machine or wins the nonce from a living first run. The rest is mended.
+**This bug is open** for a resend that leaves the salt out, and either runs on another machine or wins the nonce from a living first run.
+With the salt, it is open only beside a living first run, in three cases that are listed under "What was tried". The links that the fix leaves are never removed.
 
 ## How it showed
 
@@ -32,6 +33,14 @@ It exits 4, which is true of the order that it names, and says to give the salt 
 Such a resend can also win the nonce. A first run that still lives takes it for a rival, and pays again, or exits 4 if it has been stopped. A rival who chose that nonce for an identical payment runs the very same command,
 and is owed two payments, so no rule is right for both. The second round of `a_resend_with_a_nonce_that_the_first_run_lost_finds_the_payment_under_its_later_one` is that story.
 
+With the salt, three cases are left. In each the user resends while the first run lives, which the help forbids, and no fix was built for them.
+
+- A cleaner takes the resend's link and spares the mark. The stopped run is free again, and pays after the resend has exited 4.
+- The resend runs on a clone of the running machine. It finds the right mark, and the first run never sees its link. That takes a virtual machine, so it has no test of its own. To both commands it looks like the cleaner.
+- A run that is only ever refused exits 4, while its resend pays from another machine. It cannot see that link, and to doubt every refusal would take exit 4 from all who are turned away.
+
+A resend leaves its link because it cannot tell whether the first run has ended.
+
 These were weighed, and not built. A lock would not show an order on its way. A command that never takes another nonce would make commands that run at once [fail each other](035-whose-payment-is-it.md).
 A resend that cancels the payer's next nonce would end other callers' payments, and would not stop a stream, which signs nonces ahead.
 
@@ -53,10 +62,17 @@ A resend that cancels the payer's next nonce would end other callers' payments, 
 - `a_resend_with_no_salt_does_not_call_a_payment_unpaid_while_its_first_run_can_still_make_it`
 - `a_resend_with_no_salt_does_not_call_a_payment_unpaid_that_took_a_later_nonce`
 - `a_resend_with_no_salt_does_not_call_a_payment_unpaid_whose_later_order_is_on_its_way`
-- `a_resend_with_no_salt_on_another_machine_does_not_call_a_payment_unpaid_that_can_still_be_made` is expected to fail.
+- `a_resend_with_no_salt_on_another_machine_does_not_call_a_payment_unpaid_that_can_still_be_made` is expected to fail, and so are the next three.
+- `a_run_that_its_resend_has_stopped_stays_stopped_if_a_cleaner_spares_only_the_mark`
+- `a_run_that_is_refused_does_not_call_a_payment_unpaid_that_was_made_from_another_machine`
+- `a_resend_of_a_payment_that_is_in_the_ledger_leaves_no_link`
+
+A resend with no salt that wins the nonce has no expected failure, since the test of the rival demands the opposite of the same story.
 
 ## Review
 
-An independent review got a false exit 4 from [a copied folder](bug-cl49-a-copied-folder-of-links.md) and from [an emptied one](bug-cl50-an-emptied-folder-of-links.md), and mended both. It added the part for a resend with no salt, which nobody else has read.
+An independent review got a false exit 4 from [a copied folder](bug-cl49-a-copied-folder-of-links.md) and from [an emptied one](bug-cl50-an-emptied-folder-of-links.md), and mended both. It added the part for a resend with no salt.
 By reading, a folder that another user owns or can write, or that cannot be made, costs only exit 9 in place of 4. A payment that is acknowledged leaves no link of its own.
-A first run that is only ever refused still exits 4 if a resend on another machine pays while it lives, which the help forbids.
+
+A second review read that part, and found no wrong answer that the fix had brought. It added the last three expected failures.
+It also undid a change that let the careless user of `review/promises` get over an exit 9 from a resend with no salt. That user names the last nonce of a payment that has no twin, so such an exit would be a bug.

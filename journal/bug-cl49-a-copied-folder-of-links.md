@@ -22,3 +22,6 @@ A resend after a reboot exits 9 where it exited 4.
 `a_copy_of_the_folder_does_not_pass_for_the_first_runs`. No test reboots.
 
 ## Review
+
+An independent review read the fix and ran its test, and found no new wrong answer. Whatever changes the mark by accident, such as a change of the link's owner, gives exit 9 or stops a run, whose exit 4 is then true.
+Where there is no boot id, as on macOS, a crash that loses links goes unseen. The clone of a running machine is among the known issues, under CL42.

@@ -23,3 +23,6 @@ A few system calls for each payment. One that is under way when the folder is em
 - `a_stream_that_has_outlived_the_folder_still_goes_on_from_a_lost_nonce`
 
 ## Review
+
+An independent review read the fix and ran its tests, and found no new wrong answer. A run checks the mark after it makes its links and before it signs, so one that stops has nothing on its way, and its exit 4 is true.
+A cleaner that spares the mark still frees a stopped run. That is an expected failure of CL42.

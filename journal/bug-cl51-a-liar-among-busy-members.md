@@ -1,5 +1,7 @@
 # CL51. One member could raise the limit of a download while the others were busy
 
+**This bug is open** while all the other members are down or lack the height. The rest is mended.
+
 ## How it showed
 
 Four members refused a download as overloaded. The fifth was asked in each round, and its long answer was kept at the third. A liar could have gone on so to any size.
@@ -13,6 +15,11 @@ Four members refused a download as overloaded. The fifth was asked in each round
 A member's second long download counts only if no other has said since its first that it is busy.
 It still counts if all the others are down or lack the height. A lone liar looks just like the last honest member then, and that one must be able to give a backup.
 
+## What was tried
+
+Nothing was built for the lone liar. Only a proven size would tell it from an honest member, and no header holds one.
+It has no expected failure, because the client sees the same from both until the download ends, and the second half of the test below demands that such a download is kept.
+
 ## Cost
 
 A download of over 8 MiB waits for a second member while any says that it is busy. So a liar that says so can hold up the last honest member, until it is stopped.
@@ -22,3 +29,6 @@ A download of over 8 MiB waits for a second member while any says that it is bus
 `one_member_does_not_raise_the_limit_of_a_download_while_the_others_are_only_busy`
 
 ## Review
+
+An independent review read the fix, and found no wrong answer: the limit decides only whether a download is dropped, and each that is kept is still checked against its anchor.
+The limit's own test asserts what it did before. The review added the lone liar to the known issues.

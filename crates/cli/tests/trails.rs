@@ -17,7 +17,7 @@ use rustix::process::{Signal, geteuid};
 
 const BARE: &str = "pay 1 3 250 --nonce 0";
 
-/// A run that is to pay 250 from 1 to 3. It is paused, and has lost nonce 0 without knowing it.
+/// A run that is to pay 250 from 1 to 3 with nonce 0, and is paused.
 struct Paused {
     first: Process,
     _said: Lines,
@@ -27,18 +27,25 @@ struct Paused {
 }
 
 impl Paused {
+    /// It has lost its nonce without knowing it.
     fn start() -> Self {
+        let it = Self::refused(400);
+        it.dev.ask("pay 1 2 5");
+        it
+    }
+
+    /// Its nonce is still free.
+    fn refused(timeout_s: u32) -> Self {
         let dev = Dev::start(&["--shards", "1"]);
         let proxy = Proxy::start(&dev);
         proxy.treat(|_| Treatment::Refuse);
-        let mut command = proxy.kedge("pay 1 3 250 --timeout 400");
+        let mut command = proxy.kedge(&format!("pay 1 3 250 --timeout {timeout_s}"));
         command.env("TMPDIR", temp(&dev, "here")).stderr(Stdio::piped());
         let mut first = Process(command.spawn().unwrap());
         let said = Lines::of(first.0.stderr.take().unwrap());
         let line = said.expect("to send it again");
         let resend = format!("pay 1 3 250 {}", line.rsplit_once("add ").unwrap().1.trim());
         first.signal(Signal::STOP);
-        dev.ask("pay 1 2 5");
         Self { first, _said: said, resend, proxy, dev }
     }
 
@@ -63,6 +70,11 @@ fn temp(dev: &Dev, place: &str) -> PathBuf {
 
 fn folder(dev: &Dev) -> PathBuf {
     temp(dev, "here").join(format!("kedge-pay-{}", geteuid().as_raw()))
+}
+
+fn links(dev: &Dev) -> Vec<PathBuf> {
+    let all = fs::read_dir(folder(dev)).unwrap().map(|it| it.unwrap().path());
+    all.filter(|it| !it.ends_with("mark")).collect()
 }
 
 #[test]
@@ -131,4 +143,38 @@ fn a_resend_with_no_salt_on_another_machine_does_not_call_a_payment_unpaid_that_
     let mut it = Paused::start();
     let again = it.run(BARE, "elsewhere");
     assert!(again.code != 4 || !it.wake(), "it was called safe to pay anew: {again}");
+}
+
+/// What is left of CL42. A clone of a running machine comes to the same: the mark is right, and the
+/// run does not see the resend's link.
+#[test]
+#[should_panic(expected = "it was called safe to pay anew")]
+fn a_run_that_its_resend_has_stopped_stays_stopped_if_a_cleaner_spares_only_the_mark() {
+    let mut it = Paused::start();
+    let again = it.run(&it.resend, "here");
+    links(&it.dev).iter().for_each(|link| fs::remove_file(link).unwrap());
+    assert!(again.code != 4 || !it.wake(), "it was called safe to pay anew: {again}");
+}
+
+/// What is left of CL42.
+#[test]
+#[should_panic(expected = "it was called unpaid")]
+fn a_run_that_is_refused_does_not_call_a_payment_unpaid_that_was_made_from_another_machine() {
+    let mut it = Paused::refused(30);
+    // It bears with refusals for nine seconds. A long pause could make it doubt for another reason.
+    it.first.signal(Signal::CONT);
+    assert_eq!(it.run(&it.resend, "elsewhere").code, 0);
+    let code = it.first.wait().code();
+    assert_eq!(balance(&it.dev, 3), BALANCE + 250);
+    assert_ne!(code, Some(4), "it was called unpaid");
+}
+
+/// What is left of CL42.
+#[test]
+#[should_panic(expected = "links are left")]
+fn a_resend_of_a_payment_that_is_in_the_ledger_leaves_no_link() {
+    let mut it = Paused::refused(400);
+    assert!(it.wake());
+    assert_eq!(it.run(&it.resend, "here").code, 0);
+    assert!(links(&it.dev).is_empty(), "links are left");
 }
