@@ -12,7 +12,9 @@ But orders are refused once a block has waited `limits.unanchored_ms`, so no mor
 
 ## What was tried
 
-In that story, allowing the latest proof's time only once brought credits down to 24.5 s. That has not been through the other scenarios yet.
+We counted the latest proof's time once: in `replace_slow`, `turn.cost.max(self.last_took) + 2 * turn.cost + DAWDLING`.
+With both changes, for LI31 and LI32, both stories pass, as do 300 plain and 400 harsh storms and the first 579 of kedge-lab's 623 tests.
+The other tests, which include most of those of slow provers, and the hostile storms had not finished, so the changes were left out.
 
 ## Cost
 
