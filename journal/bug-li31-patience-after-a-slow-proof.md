@@ -13,8 +13,8 @@ But orders are refused once a block has waited `limits.unanchored_ms`, so no mor
 ## What was tried
 
 We counted the latest proof's time once: in `replace_slow`, `turn.cost.max(self.last_took) + 2 * turn.cost + DAWDLING`.
-With both changes, for LI31 and LI32, both stories pass, as do 300 plain and 400 harsh storms and the first 579 of kedge-lab's 623 tests.
-The other tests, which include most of those of slow provers, and the hostile storms had not finished, so the changes were left out.
+With both changes, for LI31 and LI32, both stories pass, as do 300 plain, 400 harsh and 200 hostile storms, and 581 of kedge-lab's 623 tests.
+None failed, but the other 42 had not finished, among them 15 on proving in segments, so the changes were left out.
 
 ## Cost
 

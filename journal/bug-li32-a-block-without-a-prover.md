@@ -13,8 +13,8 @@ So the block waited until one of the four slow proofs ended. Nothing else set a 
 ## What was tried
 
 In `assign_whole`, we counted a follower that is 3 s overdue with any task as if it had failed the block. The block then goes to the best member that is free.
-With both changes, for LI31 and LI32, both stories pass, as do 300 plain and 400 harsh storms and the first 579 of kedge-lab's 623 tests.
-The other tests, which include most of those of slow provers, and the hostile storms had not finished, so the changes were left out.
+With both changes, for LI31 and LI32, both stories pass, as do 300 plain, 400 harsh and 200 hostile storms, and 581 of kedge-lab's 623 tests.
+None failed, but the other 42 had not finished, among them 15 on proving in segments, so the changes were left out.
 
 ## Cost
 
