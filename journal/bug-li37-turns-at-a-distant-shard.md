@@ -23,4 +23,5 @@ When a shard dies, all its questions go on for 2 s.
 
 ## Review
 
-The reviewer of LI35 wrote this fix.
+An independent review read it, and found no lost wake-up and no way to a false answer: only reads are dropped, and only an answer that the payee exists ends an inquiry early.
+A shard that takes over 2 s for every answer counts as silent, and is asked 64 questions at a time. Lines can then end as unknown.

@@ -11,18 +11,29 @@ A verifier reads a proof of over 96 MiB only once a second member has sent as mu
 
 ## Fix
 
-When the leader is the only prover and has failed with a block, a follower that declines turns is given that block (`Turns::second_opinion`).
+When the leader's own proof of a block has 95 MiB or more, and every prover has failed with it, each follower that declines turns is given that block in turn (`Turns::second_opinion`).
 
 ## Cost
 
-A drained member can now be given a proof, but only then. The leader cannot tell why there are no verdicts, so that also happens while the verifiers are down.
+A drained member can be given such a proof, which D61 did not foresee. It is given no other. The leader cannot tell why there are no verdicts, so that also happens to a long proof while the verifiers are down.
 
-A long proof still needs two members that reach the same two verifiers. It waits for as long as only one does, or while the only prover besides the leader lies and the rest are drained. Undrain them.
+A long proof still needs two provers that reach the verifiers, which is [LI39](bug-li39-a-long-proof-that-one-member-can-send.md).
 
 ## Tests
 
-`a_block_that_gets_no_verdicts_has_a_second_prover_though_all_followers_are_drained` fails without the fix. Both of those runs now pass.
+- `a_long_proof_goes_past_a_drained_member_that_ignores_it`
+- `a_long_proof_goes_to_drained_members_if_the_leaders_only_fellow_prover_lies`
+- `drained_members_are_asked_for_no_proof_that_verifiers_read_from_one_member`
+- `drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached`
+
+The first three drive a leader's turns with a feigned proof. No block was built that really has so long a one.
 
 ## Review
 
-The reviewer of SE25 wrote this fix.
+An independent review found three faults in the first fix, and mended them. Each of the tests above fails with that fix.
+
+- It gave drained members proofs of any length whenever the verifiers were out of reach, which broke D61 with no need.
+- It did nothing if the leader had one fellow prover, and that one lied.
+- A drained member that ignored its task was given it again for ever, and no other was asked.
+
+The two random runs passed with the first fix. They were not repeated, since their verifiers were altered to pass over short proofs too.

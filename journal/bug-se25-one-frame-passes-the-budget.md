@@ -52,6 +52,7 @@ A segment of over 96 MiB never reaches its gatherer, so its block is proved whol
 
 A shard's first proof of over 96 MiB is made twice, and so is one that is over twice as long as any before it, or the first since a verifier started. Its block waits until the leader gives up on the first prover,
 which takes at most three times the proof's cost and 3 s. Only a nearly full block beside millions of accounts has such a proof. The verifier logs what it passes over.
+The block waits for as long as only one prover reaches the verifiers. [LI39](bug-li39-a-long-proof-that-one-member-can-send.md) weighs that against this bug.
 
 ## Tests
 

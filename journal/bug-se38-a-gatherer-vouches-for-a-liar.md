@@ -22,4 +22,5 @@ A block that is cut, and whose segments have over 48 MiB together, is proved who
 
 ## Review
 
-The reviewer of SE25 wrote this fix.
+An independent review saw the test fail without the fix, and read the ways in which a proof is put together. A whole task uses no colleague's bytes, and a block that is not sent on is proved whole
+after its second timeout. The envelope is not counted, so a liar gains twice its length beyond 96 MiB. It found nothing else.

@@ -23,4 +23,4 @@ Three quarters of `gateway.buffer_bytes` must hold the longest reply.
 
 ## Review
 
-The reviewer of LI34 wrote this fix.
+An independent review checked the arithmetic and each caller, and found that two charges at once could get round it. That is [SE40](bug-se40-two-large-leases-at-once.md).

@@ -329,10 +329,7 @@ fn a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_i
     Ok(())
 }
 
-/// Verifiers that pass over a long proof look the same, and read it only once a second member sends it.
-fn a_block_that_gets_no_verdicts_has_a_second_prover_though_all_followers_are_drained(
-    mode: Mode,
-) -> Check {
+fn drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached(mode: Mode) -> Check {
     let mut story = Story::new(mode, 1, |_| ())?;
     let (leader, followers) = (story.leader(), story.followers());
     followers.iter().try_for_each(|&it| story.run.call(it, Request::Drain(true)).map(drop))?;
@@ -345,7 +342,7 @@ fn a_block_that_gets_no_verdicts_has_a_second_prover_though_all_followers_are_dr
     story.pay(1)?;
     story.run.world.network.separate(&[leader], &Committee::Main.members(), Time::MAX);
     story.run.run_for(seconds(12))?;
-    assert_eq!(story.count(&followers, Counter::ProofsMade), before + 1, "nobody else proves it");
+    assert_eq!(story.count(&followers, Counter::ProofsMade), before, "a drained member has proved");
     story.run.world.network.heal();
     story.end()
 }
@@ -477,7 +474,7 @@ in_both_modes!(
     a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader,
     slow_provers_sit_out_until_they_have_mended,
     a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can,
-    a_block_that_gets_no_verdicts_has_a_second_prover_though_all_followers_are_drained,
+    drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached,
     many_questions_about_one_archived_block_read_it_once,
     a_leader_whose_majority_is_killed_refuses_at_once,
     a_full_channel_declines_only_payments_to_its_destination,

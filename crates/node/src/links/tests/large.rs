@@ -22,6 +22,28 @@ fn a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard() {
     }
 }
 
+/// LI39. If its colleagues cannot reach the verifiers, its shard waits. A stolen member looks the same.
+#[test]
+#[should_panic(expected = "its long proof is never read")]
+fn a_long_proof_is_read_though_only_one_member_reaches_the_verifier() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    let proof = bulk(MAX_COLLEAGUE_BYTES);
+    sender.send("main-0", bulk(1));
+    receiver.expect_message("shard-0-0", &bulk(1));
+    let is_read = (0..3).any(|_| {
+        for message in [proof.clone(), bulk(1)] {
+            eventually(|| sender.links.send(name("main-0"), message.clone()).then_some(()));
+        }
+        let first = eventually(|| match receiver.poll()? {
+            Event::Message { message, .. } => Some(message),
+            _ => None,
+        });
+        first.encode().len() > MAX_COLLEAGUE_BYTES
+    });
+    assert!(is_read, "its long proof is never read");
+}
+
 #[test]
 fn a_proof_is_not_borne_out_by_one_of_less_than_half_its_length() {
     let mut network = Network::new();

@@ -13,7 +13,7 @@ use super::{
     GRACE, Turns,
     turn::{Task, Turn},
 };
-use crate::{context::Context, settings::millis};
+use crate::{context::Context, prover::Prover, settings::millis};
 
 /// A prover that has said nothing of its task for this long is replaced. That outlasts one TCP
 /// retransmission. If the log's connection to it has fallen silent too, half as long is enough.
@@ -114,20 +114,27 @@ impl Turns {
         turn.dismiss(now, slow);
     }
 
-    /// A follower that declines turns, for a block with which the leader has failed as the only prover.
-    /// Verifiers read a long proof only once two members have sent it, so it could fail for ever.
+    /// Gives a block with a long proof to a follower that declines turns, if every prover has failed
+    /// with it, and tells whether it has. Verifiers read such a proof only once two members have sent it.
     pub(super) fn second_opinion(
-        &self,
-        context: &Context,
+        &mut self,
+        context: &mut Context,
+        prover: &Prover,
         height: Height,
         followers: &[Seat],
-    ) -> Option<Seat> {
-        let failed = self.unproved[&height].failed;
-        let is_needed =
-            failed[context.seat.index()] && self.provers(context, followers).eq([context.seat]);
+    ) -> bool {
+        let Turn { failed, cost, whole, .. } = self.unproved[&height];
+        let is_needed = prover.has_long_proof(height)
+            && self.provers(context, followers).all(|seat| failed[seat.index()]);
         let can = |seat: &Seat| !failed[seat.index()] && self.executed[seat.index()] >= height;
         let declines = |seat: &Seat| self.declines[seat.index()] && self.is_free(*seat);
-        followers.iter().copied().filter(can).find(declines).filter(|_| is_needed)
+        let seat = followers.iter().copied().filter(can).find(declines);
+        let Some(seat) = seat.filter(|_| is_needed) else { return false };
+        // Each has one try in a round. Shunning would not keep one that is silent from the next.
+        self.unproved.entry(height).and_modify(|turn| turn.failed[seat.index()] = true);
+        let task = Task::new(context.now, whole, cost, seat, cost);
+        self.assign(context, height, seat, vec![task], followers);
+        true
     }
 
     /// Whether `busy` is worth waiting for: it would prove a block in under half the time that `free`

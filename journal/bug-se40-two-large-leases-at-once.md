@@ -1,0 +1,25 @@
+# SE40. Two large charges at once could take a token past its share
+
+## How it showed
+
+In an independent review of [SE39](bug-se39-one-lease-takes-all-buffers.md), two threads each took half of a room for one token, again and again. Within a million tries they held all of it. That was on the limit alone.
+
+## Cause
+
+A lease was judged and then taken, in two steps. Each of two could be judged before the other was counted.
+
+## Fix
+
+A token's leases of pages or buffers are judged and counted under one lock.
+
+## Cost
+
+One short lock for each charge, which only that token's calls share.
+
+## Tests
+
+`two_large_leases_at_once_cannot_take_what_their_token_must_leave` failed without the fix. It is a race, so it need not do so in every run.
+
+## Review
+
+The reviewer of SE39 wrote this fix.
