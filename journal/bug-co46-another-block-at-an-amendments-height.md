@@ -19,7 +19,7 @@ That was not enough. One answer counts for a whole shard, and it could come from
 in its log, with evidence of the last amendment alone. A member answers after a linearizable read, so it has applied that entry, and shows it in place of an answer.
 A checkpoint need not keep the entry: its block was sealed later, so its anchor is of a later main block, which old disks lack too.
 
-The main shard answers an amendment only once a shard has logged it. Old disks do not ask a shard whose admission they have lost, so an added shard counts only once it has made a block.
+The main shard answers an amendment only once a shard has logged it. Old disks do not ask a shard whose admission they have lost, so an added shard counts only once it has received money ([CO58](bug-co58-an-added-shard-with-an-empty-block.md)).
 `kedge admit` and `kedge relocate` send an amendment again if they find it in the roster, as `kedge revoke` does.
 
 [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) is what is left: a main block that somebody has seen in a roster, and that no shard has logged yet.

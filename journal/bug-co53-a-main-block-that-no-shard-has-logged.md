@@ -34,6 +34,7 @@ amendment's own block would end that, and the main checkpoint would have to carr
 
 A cut that is newer than the last that its member gave waits for one round trip to a shard, and 20 ms more if the anchor is not logged yet. It waits about 300 ms if no shard that the block anchors works.
 These follow from the intervals, and were not measured. A main member that reaches no shard that works refuses such a cut after a second. After a restart it refuses all but the first, until a shard answers.
+`kedge audit`, `backup` and `export` always needed a majority of every shard, so they fail anew only if the main shard and all the shards cannot reach each other.
 
 A main member that lies can have idle shards log every main block. As with other entries that change nothing, such a shard then makes an empty block now and then, so that its log can be cut.
 One member's word that its shard has logged a block is believed, as for [an edition](bug-co46-another-block-at-an-amendments-height.md). The runbook forbids putting back the nodes' disks.
@@ -46,3 +47,9 @@ One member's word that its shard has logged a block is believed, as for [an edit
 - `a_cut_that_no_shard_can_log_is_refused_and_earlier_ones_are_given`
 - `an_idle_shard_that_a_liar_has_log_many_main_blocks_makes_a_block_to_cut_its_log_at`
 - `old_main_disks_sign_no_block_at_the_height_of_a_roster_that_only_a_client_has_read`, which is expected to fail
+
+## Review
+
+An independent review read the fix, and found no false halt: a shard logs, and a main member heeds, only a block that three main members have signed for this ledger. Execution never reads the entry, and at most 4,096 clients wait.
+It turned off in turn the wait, the entry, and the block in the shard's answer. Each of the first four tests failed with at least one of them off. The fifth defends the idle block, and was not seen to fail.
+It found and fixed four bugs: [CO55](bug-co55-a-cut-built-at-every-event.md), [CO56](bug-co56-main-blocks-fill-a-short-disk.md), [CO57](bug-co57-a-new-cut-holds-up-an-old-one.md) and [CO58](bug-co58-an-added-shard-with-an-empty-block.md). Its attacks ran in the simulator only.

@@ -31,3 +31,7 @@ None. The Rust client gains `shown_generations`.
 
 - `an_old_copy_that_renews_shuts_out_no_running_replacement_that_the_roster_lacks`
 - `an_old_copy_that_renews_shuts_out_no_stopped_replacement_that_the_roster_lacks` is expected to fail.
+
+## Review
+
+An independent review read the fix, without running it, and found no fault.

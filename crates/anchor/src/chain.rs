@@ -47,10 +47,11 @@ pub struct Chain {
 }
 
 /// What is known of an anchored height.
-pub(crate) enum CutLookup {
+pub(crate) enum CutLookup<'a> {
     NotYet,
     Uncertified,
-    Found(Vec<Anchor>),
+    /// The cut is left to be built, since a client that waits has it looked up at every event.
+    Found(&'a Round, &'a Quorum),
     Archived,
 }
 
@@ -140,10 +141,11 @@ impl Chain {
         &self.rounds.back().expect("the newest round is always kept").0
     }
 
-    /// Disks from before a shard was admitted do not ask it. It counts once it has made a block, since
-    /// that takes a bucket from an older shard, whose log then has an anchor from after the admission.
+    /// Disks from before a shard was admitted do not ask it. It counts once it has received money,
+    /// since the sender's log then has an anchor from after the admission. A block alone may be an empty one.
     pub(crate) fn is_known_to_old_disks(&self, genesis: &Genesis, shard: ShardId) -> bool {
-        shard.index() < genesis.origins.len() || self.newest().tips.height(shard) > Some(Height(0))
+        let tip = self.newest().tips.0.get(shard.index());
+        shard.index() < genesis.origins.len() || tip.is_some_and(|it| it.header.state.received > 0)
     }
 
     pub(crate) fn uncertified(&self) -> impl Iterator<Item = &Round> {
@@ -210,14 +212,14 @@ impl Chain {
         kept.filter(|anchor| anchor.header.height() > height).map(|it| Anchor::clone(it)).collect()
     }
 
-    pub(crate) fn cut(&self, height: MainHeight) -> CutLookup {
+    pub(crate) fn cut(&self, height: MainHeight) -> CutLookup<'_> {
         let Some(offset) = height.0.checked_sub(self.rounds[0].0.height().0) else {
             return CutLookup::Archived;
         };
         match usize::try_from(offset).ok().and_then(|offset| self.rounds.get(offset)) {
             None => CutLookup::NotYet,
             Some((_, None)) => CutLookup::Uncertified,
-            Some((round, Some(signatures))) => CutLookup::Found(round.cut(signatures)),
+            Some((round, Some(signatures))) => CutLookup::Found(round, signatures),
         }
     }
 

@@ -57,14 +57,16 @@ impl Cuts {
         self.waiting.retain(|&(id, height, since)| {
             actions.push_back(match chain.cut(height) {
                 CutLookup::NotYet => Action::Answer(id, Err(Refusal::NotYet.into())),
-                CutLookup::Found(anchors) if height <= self.logged => {
-                    Action::Answer(id, Ok(Reply::Cut(anchors)))
+                CutLookup::Found(round, signatures) if height <= self.logged => {
+                    Action::Answer(id, Ok(Reply::Cut(round.cut(signatures))))
                 }
                 CutLookup::Archived if height <= self.logged => Action::Recall(id, height),
                 _ if now >= since + PATIENCE => Action::Answer(id, Err(Refusal::NoMajority.into())),
                 CutLookup::Uncertified => return true,
-                CutLookup::Found(_) | CutLookup::Archived => {
-                    unlogged = unlogged.or(Some((height, since)));
+                CutLookup::Found(..) | CutLookup::Archived => {
+                    // The lowest is asked for, since one that no shard can log must not hold up the rest.
+                    let (lowest, _) = unlogged.get_or_insert((height, since));
+                    *lowest = height.min(*lowest);
                     return true;
                 }
             });

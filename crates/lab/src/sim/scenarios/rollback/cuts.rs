@@ -1,13 +1,15 @@
 //! A main block that a client has seen in a cut is in some shard's log, so old disks cannot replace it.
 
 use kedge_host::Event;
-use kedge_ledger::{Anchor, MainBlock, MainHeight, NodeId};
-use kedge_service::{Refusal, Reply, Request};
+use kedge_ledger::{Anchor, Clause, MainBlock, MainHeight, NodeId, testing::location};
+use kedge_service::{Failure, Refusal, Reply, Request};
 use kedge_wire::ToShard;
 
 use crate::sim::{
     agenda::{Time, millis, seconds},
-    scenarios::{Check, Committee, Plan, Run, committee, refusal},
+    plan::RESERVE_BYTES,
+    scenarios::{Check, Committee, Plan, Run, committee, disks::leave_room, refusal},
+    world::Notice,
 };
 
 impl Run {
@@ -23,6 +25,12 @@ impl Run {
         self.world.network.separate(&committee(0).members(), &Committee::Main.members(), Time::MAX);
         self.world.meddling.lift_bans();
         Ok(leader)
+    }
+
+    fn signed(&mut self, clause: Clause) -> Request {
+        let signed = self.world.fixture.amendment(&self.world.roster, clause);
+        self.world.oracle.signed(signed.body.clone());
+        Request::Amend(signed.into())
     }
 
     fn cut(&mut self, node: NodeId, height: Option<MainHeight>) -> Check<Vec<Anchor>> {
@@ -88,5 +96,93 @@ fn an_idle_shard_that_a_liar_has_log_many_main_blocks_makes_a_block_to_cut_its_l
         run.run_for(millis(30))?;
     }
     assert!(run.world.status(victim).expect("it is up").anchored.0 > 0);
+    Ok(())
+}
+
+#[test]
+fn readers_of_cuts_do_not_fill_the_disks_of_a_shard_that_is_short_of_them() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (asker, members) = (run.leader(Committee::Main)?, committee(0).members());
+    let first = run.cut(asker, None)?[0].main.block;
+    leave_room(&mut run, &members, RESERVE_BYTES - 1);
+    run.run_for(seconds(3))?;
+    for height in (1..=RESERVE_BYTES / 200).map(MainHeight) {
+        let main = Box::new(run.world.fixture.certify(MainBlock { height, ..first }));
+        for &member in &members {
+            let message = ToShard::WantMainBlock(height, Some(main.clone())).into();
+            run.world.tell(member, Event::Message { from: asker, message });
+        }
+        run.run_for(millis(100))?;
+    }
+    for member in members {
+        let free = kedge_store::Disk::free_bytes(&run.world.machine(member).disk).unwrap();
+        assert!(free > RESERVE_BYTES / 4, "{member} has only {free} bytes left");
+    }
+    Ok(())
+}
+
+/// A backup needs it, and the amendment may be the first step towards a larger disk.
+#[test]
+fn the_cut_of_an_amendment_is_given_though_the_only_shard_has_less_than_half_of_its_reserve()
+-> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, members) = (run.leader(Committee::Main)?, committee(0).members());
+    leave_room(&mut run, &members, RESERVE_BYTES / 3);
+    run.run_for(seconds(3))?;
+    let amendment = run.signed(Clause::Relocation(members[0], location(members[0], 1000)));
+    run.insist(leader, amendment)?;
+    assert_eq!(run.cut(leader, None)?[0].main_height(), MainHeight(1));
+    Ok(())
+}
+
+#[test]
+fn readers_of_a_cut_that_no_shard_can_log_hold_up_no_earlier_one() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.pay(0, 0)?;
+    run.calm()?;
+    let (leader, members) = (run.leader(Committee::Main)?, committee(0).members());
+    let earlier = run.world.oracle.main_height();
+    run.cut_power(&members[1..])?;
+    let amendment = run.signed(Clause::Relocation(members[1], location(members[1], 1000)));
+    run.call(leader, amendment)?;
+
+    let (mut asked, mut is_given) = (None, false);
+    for nth in 0..1000 {
+        run.world.ask(leader, Request::Cut(None));
+        if nth == 333 {
+            asked = Some(run.world.ask(leader, Request::Cut(Some(earlier))));
+        }
+        run.run_until(run.world.now + millis(2), |notice| {
+            is_given |= matches!(notice, Notice::Response(id, Some(Ok(_))) if Some(*id) == asked);
+            false
+        })?;
+    }
+    assert!(is_given);
+    Ok(())
+}
+
+/// Old main disks would ask only the first shard, which has heard of nothing.
+#[test]
+fn an_added_shard_that_has_made_only_an_empty_block_vouches_for_no_cut_or_amendment() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, added) = (run.leader(Committee::Main)?, committee(1).members());
+    run.cut_power(&committee(0).members())?;
+    added.iter().for_each(|&node| run.world.add_machine(node, seconds(0)));
+    let admission = run.signed(run.world.fixture.keys.next_committee(&run.world.roster));
+    run.call(leader, admission.clone())?;
+    for &node in &added {
+        run.call(node, Request::Bootstrap)?;
+    }
+    // Each election adds an entry, and so many are worth a block.
+    for _ in 0..70 {
+        let leader = run.leader(committee(1))?;
+        run.call(leader, Request::HandOver)?;
+        run.run_for(millis(200))?;
+    }
+    run.run_for(seconds(10))?;
+    assert!(run.world.status(added[0]).expect("it is up").anchored.0 > 0);
+
+    assert_eq!(refusal(&run.call(leader, Request::Cut(None))?), Some(Refusal::NoMajority));
+    assert!(matches!(run.call(leader, admission)?, Some(Err(Failure::Unknown))));
     Ok(())
 }

@@ -1,0 +1,21 @@
+# CO57. Readers of a cut that no shard could log held up earlier cuts
+
+## How it showed
+
+An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) left one member of the only shard running, amended the roster, and kept asking for the newest cut. An earlier cut, which that member had logged, was refused too.
+
+## Cause
+
+The main member asked the shards only about the height of the client that had waited longest, and a shard that lacks that height says nothing.
+
+## Fix
+
+It asks about the lowest height that anybody waits for.
+
+## Cost
+
+None.
+
+## Tests
+
+`readers_of_a_cut_that_no_shard_can_log_hold_up_no_earlier_one`

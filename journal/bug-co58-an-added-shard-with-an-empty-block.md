@@ -1,0 +1,22 @@
+# CO58. An added shard vouched for cuts and amendments on the strength of an empty block
+
+## How it showed
+
+An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) admitted a shard while the only other was down, and had it change leader 70 times. It made an empty block, and a cut was then given on its word.
+Main disks from before the admission would have asked only the older shard, which had heard of nothing.
+
+## Cause
+
+Since [CO46](bug-co46-another-block-at-an-amendments-height.md) an added shard counted once it had made a block, which was taken to need a bucket from an older shard. An idle shard makes one to cut its log at.
+
+## Fix
+
+It counts once its newest anchored header shows that it has received money. The sender logged an anchor from after the admission before it sent that.
+
+## Cost
+
+An added shard that has received no money confirms no amendment and no cut, so an older one must work.
+
+## Tests
+
+`an_added_shard_that_has_made_only_an_empty_block_vouches_for_no_cut_or_amendment`
