@@ -10,7 +10,7 @@ use kedge_committee::{BootId, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSummary, Edition, Epoch, Finding,
     Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, Move, MoveOrder, NodeId, Parcel,
-    PublicKey, Seat, Sequence, Signature, Verdict, VerifierId, Wanted,
+    PublicKey, Quorum, Seat, Sequence, Signature, Verdict, VerifierId, Wanted,
     testing::{account, shard},
 };
 use kedge_proof::Span;
@@ -100,6 +100,10 @@ impl<'a> Traitor<'a> {
                 ToShard::Endorsement { height, header: Hash::EMPTY, signature }.into()
             }
             Kind::WantEndorsement => ToShard::WantEndorsement(height).into(),
+            Kind::Endorsed => {
+                ToShard::Endorsed(height, Quorum::gather(&Seat::ALL.map(|_| Some(signature)))?)
+                    .into()
+            }
             Kind::Prove => ToShard::Prove(self.task()).into(),
             Kind::Pulse => ToShard::Pulse(self.pulse()).into(),
             Kind::Verdict => {

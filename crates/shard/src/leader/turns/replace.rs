@@ -75,12 +75,14 @@ impl Turns {
         }
     }
 
-    /// Only the oldest block is looked at, and only if a colleague is free to do better. When all
-    /// are slow, proving anything twice makes them slower still.
+    /// Only one block is looked at, and only if a colleague is free to do better. When all are slow,
+    /// proving anything twice makes them slower still. It is the oldest that has a prover, since
+    /// an older one may be waiting for that very member.
     pub(super) fn replace_slow(&mut self, context: &mut Context, followers: &[Seat]) {
         let now = context.now;
         let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
-        let Some(turn) = self.unproved.values_mut().next().filter(|_| has_spare) else { return };
+        let oldest = self.unproved.values_mut().find(|turn| turn.gatherer().is_some());
+        let Some(turn) = oldest.filter(|_| has_spare) else { return };
         let Some(gatherer) = turn.gatherer() else { return };
         let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
         let slow = if let [straggler] = unproved[..]
