@@ -35,3 +35,5 @@ None while every block has a prover. No format changes.
 Without the fix, nothing is anchored twenty seconds later. With it, credits take 1.5 s again.
 
 ## Review
+
+An independent review read the fix, without running an attack, and found no fault.

@@ -28,3 +28,5 @@ In the test, the slowest credit took 5.1 s with segments, and 1.9 s with whole p
 The simulator's traitor sends the message with false signatures.
 
 ## Review
+
+An independent review read the fix, without running an attack, and found no fault. A relayed signature replaces what was heard from its seat only once all three have been checked.

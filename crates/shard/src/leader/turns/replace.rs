@@ -85,6 +85,8 @@ impl Turns {
         let Some(turn) = oldest.filter(|_| has_spare) else { return };
         let Some(gatherer) = turn.gatherer() else { return };
         let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
+        // One slow proof is not multiplied: while this block is stuck, no other may come to correct it.
+        let patience = turn.cost.max(self.last_took) + 2 * turn.cost + DAWDLING;
         let slow = if let [straggler] = unproved[..]
             && let Some(seat) = straggler.prover
             && turn.is_cut()
@@ -94,7 +96,7 @@ impl Turns {
             self.form.note_straggler(seat, straggler.cost, now.since(began));
             seat
         } else if turn.stranded_at.is_some_and(|at| now >= at)
-            || now.since(turn.assigned_at) >= 3 * turn.cost.max(self.last_took) + DAWDLING
+            || now.since(turn.assigned_at) >= patience
         {
             // Its word that it has finished shows nothing, so only verdicts can clear this mark.
             if turn.submitted_at.is_some() || unproved.is_empty() {
@@ -137,6 +139,11 @@ impl Turns {
         let task = Task::new(context.now, whole, cost, seat, cost);
         self.assign(context, height, seat, vec![task], followers);
         true
+    }
+
+    /// Whether `seat` is so far overdue with a task that no other block should wait for it.
+    pub(super) fn is_stuck(&self, now: Moment, seat: Seat) -> bool {
+        self.tasks().any(|task| task.busy_prover() == Some(seat) && now >= task.due_at + DAWDLING)
     }
 
     /// Whether `busy` is worth waiting for: it would prove a block in under half the time that `free`
