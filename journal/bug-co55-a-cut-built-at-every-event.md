@@ -18,4 +18,8 @@ None.
 
 ## Tests
 
-None shows it, since the answers are the same and no test may ask for speed.
+`no_cut_is_built_for_readers_that_still_wait` counts the simulator's allocations in half a second: about 4,500, whether one reader waits or 4,000.
+
+## Review
+
+An independent review read the fix, found no fault, and added the test. It did not run that against the old code. The test allows less than one more allocation for each reader, and building a cut once takes more.

@@ -21,3 +21,7 @@ A shard that is short of disk can still grow by these, down to half of its reser
 
 - `readers_of_cuts_do_not_fill_the_disks_of_a_shard_that_is_short_of_them`
 - `the_cut_of_an_amendment_is_given_though_the_only_shard_has_less_than_half_of_its_reserve`
+
+## Review
+
+An independent review read the fix and ran its tests, with no new attack, and found no fault. A main block that is dropped for lack of room is offered again while its reader waits.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `readers_of_a_cut_that_no_shard_can_log_hold_up_no_earlier_one`
+
+## Review
+
+An independent review read the fix and ran its test, with no new attack, and found no fault. Readers of low heights cannot hold up higher ones in turn, since a shard answers with the newest height that it has, and no lower one is asked about again.

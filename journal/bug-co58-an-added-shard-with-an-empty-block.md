@@ -20,3 +20,11 @@ An added shard that has received no money confirms no amendment and no cut, so a
 ## Tests
 
 `an_added_shard_that_has_made_only_an_empty_block_vouches_for_no_cut_or_amendment`
+
+## Review
+
+An independent review ran the test, and checked by reading that no money reaches a shard before its admission. It found no fault.
+
+- A shard's `received` grows only by bundles, and a bundle goes only to a shard that a move has made some bucket's home.
+- A move to an added shard needs its enrolment in a certified main block (`a_move_to_a_later_shard_needs_that_shards_own_enrolment`). So the block that hands over is anchored after the admission.
+- A bundle reaches the sender's outbox only when that anchor is applied from its log.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent review saw a block lie for 18 s without a prover. In a scripted story, three followers each begin a whole proof that takes a minute.
+**This bug is open.** An independent review saw a block lie for 18 s without a prover. In a scripted story, three followers each begin a whole proof that takes a minute.
 The oldest block is taken from its prover and given to the fourth follower, which is as slow and loses it too. It then had no prover for 48 s, though two followers and the leader counted as free.
 
 ## Cause
@@ -10,23 +10,27 @@ The oldest block is taken from its prover and given to the fourth follower, whic
 `Turns::assign_whole` gives a block to those who have failed it only when all have. The two that had not were stuck on later blocks, and only the oldest block was ever taken from a slow prover.
 So the block waited until one of the four slow proofs ended. Nothing else set a limit.
 
-## Fix
+## What was tried
 
-A follower that is 3 s overdue with any task counts as if it had failed the block (`Turns::is_stuck`). So the block goes to the best member that is free, which in that story is the leader.
+A follower that is 3 s overdue with any task counts as if it had failed the block (`Turns::is_stuck`). So the block goes to the best member that is free. That change is in the code.
+The story passed with it before VA47 was fixed.
 
 Since [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md), the leader takes a later block from its stuck prover while the oldest has none.
-The test below still fails, with a credit that waits over 39 s. What holds it now was not traced.
+With both changes the test below still fails, with a credit that waits 39.5 s, and it waited over 39 s with that of VA47 alone. What holds it now was not traced.
 
 ## Cost
 
+Credits and finality wait. Nothing is lost. `is_stuck` also opens a way to [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
 While all its colleagues are that late, a member whose proof was rejected can be given the block again.
 If fewer than two followers rank above the leader, the block goes back to a slow follower and not to the leader ([LI33](bug-li33-four-stuck-provers.md)).
 
 ## Tests
 
-`a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck`, which was an expected failure.
+`a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck` is expected to fail.
 
 ## Review
 
 An independent review read this fix with that of LI31, and played eight stories in which all four followers were 3 to 25 times slower, and unequally so, for 50 s.
 None stalled, and credits took 1.5 s again afterwards. It did not try a liar or real processes.
+
+A second review ran the test with both changes in place, saw it fail, and reopened the bug. The test is as it was.

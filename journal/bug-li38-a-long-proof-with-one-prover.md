@@ -25,15 +25,20 @@ A long proof still needs two provers that reach the verifiers, which is [LI39](b
 - `a_long_proof_goes_to_drained_members_if_the_leaders_only_fellow_prover_lies`
 - `drained_members_are_asked_for_no_proof_that_verifiers_read_from_one_member`
 - `drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached`
+- `a_drained_member_that_is_asked_for_a_proof_takes_it_to_the_verifiers`
 
 The first three drive a leader's turns with a feigned proof. No block was built that really has so long a one.
 
 ## Review
 
-An independent review found three faults in the first fix, and mended them. Each of the tests above fails with that fix.
+An independent review found three faults in the first fix, and mended them. Each of the first four tests above fails with that fix.
 
 - It gave drained members proofs of any length whenever the verifiers were out of reach, which broke D61 with no need.
 - It did nothing if the leader had one fellow prover, and that one lied.
 - A drained member that ignored its task was given it again for ever, and no other was asked.
 
 The two random runs passed with the first fix. They were not repeated, since their verifiers were altered to pass over short proofs too.
+
+A second review found that a stuck follower keeps the drained ones from being asked, which is [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
+It also checked the fourth test, which replaced one that asked the opposite of a short proof. That one stood for a long proof, and showed that a drained member is asked, and that it then proves.
+The first two tests show the asking. Nothing showed the proving any more, so the review added the fifth. No test has both in one running committee.

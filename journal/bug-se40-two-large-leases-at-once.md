@@ -23,3 +23,6 @@ One short lock for each charge, which only that token's calls share.
 ## Review
 
 The reviewer of SE39 wrote this fix.
+
+A second review read it and ran its test, and found no fault. Pages and buffers are taken in no other way, and nothing waits under the lock.
+The lock is one token's, so the leases of two tokens can still each be judged before the other is counted.

@@ -186,3 +186,29 @@ fn an_added_shard_that_has_made_only_an_empty_block_vouches_for_no_cut_or_amendm
     assert!(matches!(run.call(leader, admission)?, Some(Err(Failure::Unknown))));
     Ok(())
 }
+
+/// Building a cut allocates, so the allocator's count shows it without a clock.
+#[test]
+fn no_cut_is_built_for_readers_that_still_wait() -> Check {
+    const READERS: u64 = 4000;
+    let allocations_with = |readers: u64| {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let leader = run.anchor_unheard()?;
+        let asked = Vec::from_iter((0..readers).map(|_| run.world.ask(leader, Request::Cut(None))));
+        let answer_within = |run: &mut Run, length| {
+            let is_answer =
+                |it: &Notice| matches!(it, Notice::Response(id, _) if asked.contains(id));
+            run.run_until(run.world.now + length, is_answer)
+        };
+        assert!(answer_within(&mut run, millis(300))?.is_none(), "all of them wait");
+        let mut outcome = Ok(None);
+        let counted =
+            allocation_counter::measure(|| outcome = answer_within(&mut run, millis(500)));
+        assert!(outcome?.is_none(), "all of them wait");
+        Check::Ok(counted.count_total)
+    };
+    let (one, many) = (allocations_with(1)?, allocations_with(READERS)?);
+    println!("{one} allocations with one reader, and {many} with {READERS}");
+    assert!(many < one + READERS);
+    Ok(())
+}

@@ -31,8 +31,9 @@ fn a_stuck_prover_is_replaced_soon_after_its_slow_colleagues_have_finished() {
     }
 }
 
-/// Three followers stick on a block each. The oldest passes to the fourth, which sticks too.
+/// LI32. Three followers stick on a block each. The oldest passes to the fourth, which sticks too.
 #[test]
+#[should_panic(expected = "a block had no prover")]
 fn a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck() {
     let longest = |nth| {
         let mut steady = Steady::idle(Mode::Whole)?;
