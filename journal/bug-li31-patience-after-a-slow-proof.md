@@ -25,5 +25,5 @@ A stuck prover still keeps its block for as long as the latest proof took, and t
 
 ## Review
 
-An independent review read this fix with that of LI32, and played eight stories in which all four followers were 3 to 25 times slower, and unequally so, for 50 s.
+An independent review read this fix with a change for LI32 that has since been taken out, and played eight stories in which all four followers were 3 to 25 times slower, and unequally so, for 50 s.
 None stalled, and credits took 1.5 s again afterwards. It did not try a liar or real processes.

@@ -12,17 +12,16 @@ So the block waited until one of the four slow proofs ended. Nothing else set a 
 
 ## What was tried
 
-A follower that is 3 s overdue with any task counts as if it had failed the block (`Turns::is_stuck`). So the block goes to the best member that is free. That change is in the code.
+A follower that was 3 s overdue with any task was counted as if it had failed the block, so that the block went to the best member that was free.
 The story passed with it before VA47 was fixed.
 
 Since [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md), the leader takes a later block from its stuck prover while the oldest has none.
-With both changes the test below still fails, with a credit that waits 39.5 s, and it waited over 39 s with that of VA47 alone. What holds it now was not traced.
+With both changes the test below still failed, with a credit that waited 39.5 s, and it waits over 39 s with that of VA47 alone. What holds it now was not traced.
+The first change also caused [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md), so it was taken out.
 
 ## Cost
 
-Credits and finality wait. Nothing is lost. `is_stuck` also opens a way to [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
-While all its colleagues are that late, a member whose proof was rejected can be given the block again.
-If fewer than two followers rank above the leader, the block goes back to a slow follower and not to the leader ([LI33](bug-li33-four-stuck-provers.md)).
+Credits and finality wait. Nothing is lost.
 
 ## Tests
 
@@ -30,7 +29,4 @@ If fewer than two followers rank above the leader, the block goes back to a slow
 
 ## Review
 
-An independent review read this fix with that of LI31, and played eight stories in which all four followers were 3 to 25 times slower, and unequally so, for 50 s.
-None stalled, and credits took 1.5 s again afterwards. It did not try a liar or real processes.
-
-A second review ran the test with both changes in place, saw it fail, and reopened the bug. The test is as it was.
+An independent review ran the test with both changes in place, saw it fail, and reopened the bug. The test is as it was.

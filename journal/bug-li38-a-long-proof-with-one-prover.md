@@ -39,6 +39,6 @@ An independent review found three faults in the first fix, and mended them. Each
 
 The two random runs passed with the first fix. They were not repeated, since their verifiers were altered to pass over short proofs too.
 
-A second review found that a stuck follower keeps the drained ones from being asked, which is [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
+A second review found that a change for LI32 let a stuck follower keep the drained ones from being asked, which was [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
 It also checked the fourth test, which replaced one that asked the opposite of a short proof. That one stood for a long proof, and showed that a drained member is asked, and that it then proves.
 The first two tests show the asking. Nothing showed the proving any more, so the review added the fifth. No test has both in one running committee.

@@ -1,6 +1,4 @@
-# LI40. A long proof gets no second prover while the leader's fellow provers are stuck
-
-**This bug is open.**
+# LI40. A long proof got no second prover while the leader's fellow provers were stuck
 
 ## How it showed
 
@@ -9,24 +7,24 @@ Three followers are drained. The leader proves a block whose proof has 96 MiB, a
 
 ## Cause
 
-Verifiers read such a proof only from a second member ([SE25](bug-se25-one-frame-passes-the-budget.md)), and both ways to one are shut:
+Verifiers read such a proof only from a second member ([SE25](bug-se25-one-frame-passes-the-budget.md)), and both ways to one were shut:
 
 - `Turns::second_opinion` asks a drained member only once every prover has failed with the block. The stuck follower has never had it.
-- `Turns::assign_whole` counts that follower as having failed, so it gives the block back to the leader in the step that took it away. The oldest block thus always has a prover,
-  and `Turns::replace_slow` never reaches the later one, as [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md) meant it to.
+- With the change for LI32, `Turns::assign_whole` counted that follower as having failed, so it gave the block back to the leader in the step that took it away. The oldest block thus always had a prover,
+  and `Turns::replace_slow` never reached the later one, as [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md) meant it to.
 
-## What was tried
+## Fix
 
-No fix was built. By reading, either of these would do: counting a stuck prover as having failed in `second_opinion` too, or taking `is_stuck` out of `assign_whole`.
+The change for LI32 was taken out. It did not mend that bug either.
 
 ## Cost
 
-That shard's credits and finality wait until the stuck proof ends. Nothing is lost. Restart the stuck member, or undrain another.
+None is known.
 
 ## Tests
 
-`a_long_proof_gets_a_second_prover_though_the_leaders_only_fellow_is_stuck` is expected to fail. Its proof is feigned.
+`a_long_proof_gets_a_second_prover_though_the_leaders_only_fellow_is_stuck` fails with that change in place. Its proof is feigned.
 
 ## Review
 
-The second reviewer of LI38 wrote this.
+An independent review found the bug, wrote its test and proposed the fix. Nobody has attacked the result.

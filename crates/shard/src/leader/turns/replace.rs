@@ -141,11 +141,6 @@ impl Turns {
         true
     }
 
-    /// Whether `seat` is so far overdue with a task that no other block should wait for it.
-    pub(super) fn is_stuck(&self, now: Moment, seat: Seat) -> bool {
-        self.tasks().any(|task| task.busy_prover() == Some(seat) && now >= task.due_at + DAWDLING)
-    }
-
     /// Whether `busy` is worth waiting for: it would prove a block in under half the time that `free`
     /// would take. A task that is overdue counts for ever more time, so the wait has an end.
     pub(super) fn outruns(&self, now: Moment, cost: Duration, busy: Seat, free: Seat) -> bool {
