@@ -53,7 +53,7 @@ Both are in the simulator's `scenarios/moves/chase.rs`.
   returns: each waited for shard 0 once to leave it, and once more because its payer's bucket had left meanwhile, in one move. The fix does not remove that second wait, since nobody may act on a hand-over before it is anchored.
 - The second passed, with 9.9, 27.4 and 23.0 s. That does not undo the first.
 
-So the story fails whenever a shortage of CPU takes one wait past 12.5 s and such a return ends in its last third. It has not been told with the fix on a quiet machine.
+So the story fails whenever a shortage of CPU takes one wait past 12.5 s and such a return ends in its last third. That is now [PR12](bug-pr12-credits-behind-starved-provers.md).
 
 ## Review
 

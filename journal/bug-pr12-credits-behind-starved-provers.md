@@ -1,0 +1,56 @@
+# PR12. No limit bounds a credit's delay while all provers are short of CPU
+
+**This bug is open.** No answer was wrong, and every payment ended.
+
+## How it showed
+
+[The check of 2860f222](../docs/results/promises-2860f222.txt) found B22 broken in `dear_proofs`, with the fix of [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) in place.
+The longest credits took 9.2, 20.7 and 25.1 s, by thirds of the story, and the last may not reach 25 s. The check's two halves shared eight cores with other work, and the load average was 124 to 130 on 32.
+An earlier run with that fix had failed too, with 13.8, 20.6 and 29.3 s, at a load average of about 190. [Its record](bug-pr6-a-receipt-that-chases-its-bucket.md#review) tells the same story.
+
+## Cause
+
+An independent review read the record of 2860f222.
+
+- **The six payments of 20 s or more were returns that waited for shard 0 twice.** The slowest waited 12.6 s to leave it, came back, found its payer's bucket gone, and waited 12.2 s to be forwarded. None waited three times.
+- **Nothing piled up.** At every fifth second, shard 0 had 5 or 6 blocks that were not final, with 699 to 1,047 records, and no trend. While proofs were dear, no block had over 133 orders, which is what `limits.transfer_proof_ms` allows there.
+- **Single waits levelled off.** By thirds, the longest were 9.2, 13.2 and 12.5 s, and the last blocks' were under 7 s. A payment counts in the third in which it ends, so two such waits cannot show in the first.
+- **Proofs were slow.** A block's proof costs 2 to 3 s of CPU there. From its last record to its first credit took 4 to 10.4 s, and it could stay open for up to 5 s before that, until a prover was free.
+  Reads took a median of 16 to 32 ms, where 4 to 5 is usual.
+
+That record has no counters, so **it does not show what CPU the provers got, or whether a block was proved twice.** Two blocks took 9.4 and 10.4 s, and the leader of that build replaced a whole proof's prover only after three costs and 3 s, which is 12 s for those.
+
+The story was then told [four times beside busy loops](../docs/results/starved-provers.txt), with the counters saved. All four broke B22.
+
+| build | share of a core that each follower's proofs got | longest credits by thirds, s | blocks not final, at most | provers replaced |
+|---|---|---|---|---|
+| 2860f222 | 19 to 24% | 12.7, 16.2, 30.1 | 6 | 0 |
+| 16a3422f | 19 to 27% | 14.6, 25.5, 34.5 | 5 | 0 |
+| 2860f222 | 7 to 8% | 7.5, 24.4, 43.8 | 7 | 0 |
+| 16a3422f | about 5% | none ended, none ended, 44.2 | 6 | 3 |
+
+So a shortage of CPU is enough, with no proof made twice, and the fixes of LI31 and VA47 do not change that. In the first two runs, the followers were proving for about three quarters of the time or more.
+Their longest single waits still rose through the thirds, to 19 and 22 s, while the oldest block's lateness peaked again and again at up to 14 s. The story is too short to show where such waits level off.
+
+The last run also failed the measure of B21 and D37. Its unanchored blocks went from 21 to 168 KB, of the 96 MiB allowed, when two more were sealed. No credit arrived in its first 30 s, so there was no level to compare with.
+Its three replacements may be the cost that [LI31](bug-li31-patience-after-a-slow-proof.md#cost) foresaw. They were not traced.
+
+No run shows a backlog that grows with time. But Kedge has a part in the delay:
+
+- `limits.transfer_proof_ms` sizes a block by what its proof costs in CPU, and not by how long proofs have lately taken. So starved provers get blocks as large as ever.
+- `limits.unanchored_ms` refuses new orders, and does nothing for those already taken. It is reached only when a block is 10 s late, which none was in the check of 2860f222.
+- A prover's thread gives way to others (nice 5), so it gets about a third of what a busy neighbour does.
+- A payment that passes through the slow shard twice waits twice.
+
+## What was tried
+
+No fix has been tried. Blocks could shrink as proofs slow down, but their fixed cost would stay, and fewer payments would get through. The check's limit has not been changed.
+
+## Tests
+
+There is no expected failure. Slow enough provers pass any fixed number of seconds, in any system, and no story has been found in which the delay keeps growing while the provers' speed stays the same.
+To see the failure, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
+
+## Review
+
+Nobody else has checked this analysis.
