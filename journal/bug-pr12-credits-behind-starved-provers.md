@@ -8,6 +8,10 @@
 The longest credits took 9.2, 20.7 and 25.1 s, by thirds of the story, and the last may not reach 25 s. The check's two halves shared eight cores with other work, and the load average was 124 to 130 on 32.
 An earlier run with that fix had failed too, with 13.8, 20.6 and 29.3 s, at a load average of about 190. [Its record](bug-pr6-a-receipt-that-chases-its-bucket.md#review) tells the same story.
 
+**It also fails on a machine that is not overloaded.** [The check of 864ca2b9](../docs/results/promises-864ca2b9.txt), at a load average of about 25, gave 6.2, 6.6 and 10.30 s, where the last may not pass 10.27.
+In that record a single wait for shard 0 was at most 6.5 s, and no longer at the end than at the start. So the 10.3 s fits a payment that waited twice, but that payment was not traced.
+The check sets the longest credit of each third beside the others, so it can fail whenever only the last third has such a payment. Whether it should count single waits has not been decided.
+
 ## Cause
 
 An independent review read the record of 2860f222.
