@@ -21,6 +21,11 @@ None.
 
 None but the check itself. A run after the fix forged that frame, and passed.
 
+## A second case
+
+The fix of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) added `WantMainBlock`, which the tap did not know either. That message is sent only when a cut waits, so one run passed and the next failed.
+The tap now names all 17 kinds of `ToShard`, and still fails on one that it does not know. That one added name has had no second reader.
+
 ## Review
 
 An independent review compared both of the tap's lists with `Message` and `ToShard`, entry by entry, and its length of a hello with the node's. They agree.

@@ -32,7 +32,7 @@ REPLICATION = KINDS[:2]
 SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
     "receipts", "nudge", "moving", "segment", "pass over", "want logged", "detour",
-    "endorsed",
+    "endorsed", "want main block",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
 SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4
