@@ -19,12 +19,13 @@ None.
 
 ## Tests
 
-None but the check itself. A run after the fix forged that frame, and passed.
+`the_reviews_tap_knows_every_message_in_order`, in `crates/wire/tests/tap.rs`, compares both of the tap's lists with the source of `Message` and `ToShard`.
+It fails at once with `want main block` taken out of the list.
 
 ## A second case
 
 The fix of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) added `WantMainBlock`, which the tap did not know either. That message is sent only when a cut waits, so one run passed and the next failed.
-The tap now names all 17 kinds of `ToShard`, and still fails on one that it does not know. That one added name has had no second reader.
+The tap now names all 17 kinds of `ToShard`, and still fails on one that it does not know. A second independent review read that added name, and wrote the test above.
 
 ## Review
 
