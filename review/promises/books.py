@@ -84,6 +84,7 @@ class Books:
         #: Each account's (fact, balance, nonce, cursor), and each change of the money in flight.
         self.steps, self.flights = {0: [(genesis, self.supply, 0, (0, 0, 0))]}, []
         self.orders, self.tickets, self.epochs, genesis.known = {}, {}, Counter(), -inf
+        self.sent_back = set()
         for fact in sorted(facts, key=lambda it: it.height):
             self.apply(fact, fact.record, fact.order)
         for left, _ in self.tickets.values():
@@ -137,16 +138,17 @@ class Books:
             )
             return
         self.need("B8", order == origin.order, "a receipt changed on its way", record)
+        is_unopened = order["payee"] not in self.steps
+        if record["delivery"] == "returned":
+            self.need("D6", is_unopened, "it was sent back, though the payee exists", record)
+            self.sent_back.add(origin)
         if record.get("onward"):
             self.tickets[ticket(record["onward"])] = fact, origin
             return
         is_back = record["is_return"] or record["delivery"] == "refunded"
-        self.need(
-            "D6",
-            is_back == (order["payee"] not in self.steps),
-            "it went to the wrong party",
-            record,
-        )
+        # A payee may be opened while money is on its way back.
+        is_due_back = origin in self.sent_back or (is_unopened and not record["is_return"])
+        self.need("D6", is_back == is_due_back, "it went to the wrong party", record)
         self.change(fact, order["payer" if is_back else "payee"], amount)
         self.flights.append((fact.height, -amount))
         origin.end = fact, "returned" if is_back else "credited"

@@ -161,6 +161,33 @@ class Callers(Faults):
             saved.unlink()
         self.tried(crashes, "crashes")
 
+    @second("D90 D8")
+    def lookalikes(self):
+        """One nonce goes to a bare transfer and one to a salted one. Then the payer moves, and back."""
+        payer, key = HASTY[8], key_of(HASTY[8])
+        nonce = self.next_nonce(payer)
+        bare, salted = (transfer(payer, it, PROBED[0], 1) for it in (nonce, nonce + 1))
+
+        def salt(order):
+            return [order, transfer(payer, order["nonce"], payer, 1)]
+
+        def first_state(batch):
+            def attempt():
+                entry = random.choice([self.api, self.rpc]).pay(key, batch, "credited", call=None)
+                found = states(entry)[:1]
+                return is_decided(found) and found != ["in_flight"] and found[0]
+
+            return self.within(25, attempt)
+
+        cases = [([bare], "credited"), (own := salt(salted), "credited"), (salt(bare), "lookalike"),
+                 (salt(salted), "conflict"), ([salted], "credited"), (own, "credited")]  # fmt: skip
+        for home in payer % 3, (payer + 1) % 3, payer % 3:
+            self.command("D21", "move", payer, "--to", home, seconds=25)
+            with self.stopped(*(self.line_up(it)[0] for it in (payer % 3, (payer + 1) % 3))):
+                for batch, due in cases * 3:
+                    got = first_state(batch)
+                    self.expect("", got == due, f"it was not called {due}", [got, home, batch])
+
     def pay_until_revoked(self, api, payer, token, revoking, over):
         """What is only refused is given up, so the books show if it had an effect all the same."""
         key, nonce = key_of(payer), self.next_nonce(payer)

@@ -81,6 +81,19 @@ def a_stale_read():
     entry["reply"] = found("account", lambda it: it["account"] == entry["account"])[0]["reply"]
 
 
+@lie("D6")
+def money_kept_from_its_payee():
+    records = [it for page in found("feed") for it in page["records"]]
+    middle([it for it in records if it.get("delivery") == "credited" and not it["is_return"]])[
+        "delivery"
+    ] = "refunded"
+
+
+@lie("D56")
+def another_owner():
+    middle(found("account"))["reply"]["owner"] = "00" * 32
+
+
 @lie("B7 B12")
 def money_from_nowhere():
     standing = middle(found("balances"))["reply"]["standings"][2]
@@ -147,6 +160,12 @@ def a_false_height_beside_pruning():
     began = found("story", lambda it: it["name"] == "main_shard_prunes")[0]
     entry = found("balances", lambda it: it["ended"] < began["ended"])[-1]
     entry["reply"]["standings"][2]["nonce"] += 1
+
+
+@lie("D18 D56", "commands_read_in_a_storm")
+def commands_that_mislead():
+    middle(found("balance_evidence"))["reply"]["claim"]["nonce"] += 1
+    middle(found("opening"))["is_open"] ^= True
 
 
 def broken_by(name):

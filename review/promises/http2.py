@@ -64,6 +64,13 @@ def unfinished_bodies(token):
         yield frame(DATA, 0, it, b"{") + frame(DATA, 0, it) * 10
 
 
+def all_places(token):
+    """Two such connections have more unfinished payments than a node has room for."""
+    yield opening()
+    for it in streams(1000):
+        yield request(it, "POST", "/v1/payments", token) + frame(DATA, 0, it, b"{")
+
+
 def message(body):
     return struct.pack(">BI", 0, len(body)) + body
 

@@ -15,7 +15,7 @@ from ..impostor import HELLO_BYTES, peer_address, receive
 from ..ledger import committee_of
 from .cast import PROBED
 from .faults import Faults
-from .http2 import ABUSERS, ABUSES
+from .http2 import ABUSERS, ABUSES, all_places
 from .stage import second
 from .timing import at_once, nap
 
@@ -119,6 +119,30 @@ class Intruders(Faults):
         print(f"   it grew by {peak - before >> 20} MiB", flush=True)
         self.expect("D37", peak - before < INTRUDERS_BYTES, "one token piled up too much",
                     [node, before, peak])  # fmt: skip
+
+    @second("D40")
+    def one_token_takes_all_that_it_can(self):
+        """It is turned away in the end, and meanwhile a payer must never be, not even once."""
+        node, token, payer = self.line_up(0)[0], self.new_token("pay"), PROBED[0]
+
+        def is_full(entry):
+            return (entry["reply"] or {}).get("reason") == "queue_full"
+
+        def read(token):
+            return self.api.call(None, f"/accounts/{payer}", node=node, token=token)
+
+        with ExitStack() as stack:
+            turns, end = 0, time.monotonic() + self.limit(15)
+            while turns < 20 and time.monotonic() < end:
+                if not is_full(read(token)):
+                    stack.enter_context(self.dial(node, "h2")).sendall(b"".join(all_places(token)))
+                    time.sleep(0.5)
+                    continue
+                orders, turns = [transfer(payer, self.next_nonce(payer), PROBED[1], 1)], turns + 1
+                for it in read(None), self.api.pay(key_of(payer), orders, node=node):
+                    self.expect("", not is_full(it), "one token took a payer's room", it)
+                self.api.settle(key_of(payer), orders)
+        self.tried(turns, "payments were made while it was at its limit")
 
     def is_hung_up(self, stream):
         stream.settimeout(self.limit(5))

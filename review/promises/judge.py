@@ -17,7 +17,8 @@ PASSING = {
 CLIENTS = {"pay": "D9", "identical pays": "D9", "stdin": "D10", "file": "D11", "python": "D13",
            "rust": "D14"}  # fmt: skip
 #: Those that pay only in one story.
-GUESTS = {"early pay": "D89 D9", "through a follower": "D60 D9", "saved transfer": "D57"}
+GUESTS = {"early pay": "D89 D9", "through a follower": "D60 D9", "saved transfer": "D57",
+          "bill": "D13 B2"}  # fmt: skip
 #: Refusals at a limit.
 AT_A_LIMIT = {"queue_full", "block_full", "proving_behind", "disk_full"}
 UNSETTLED = (*UNDECIDED, "conflict", "not_kept")
@@ -42,7 +43,7 @@ class Judge(Books):
             self.replay()
             self.learn()
             for check in (self.orders_were_sent, self.outages, self.refusals, self.beliefs,
-                          self.salts, self.lags, self.the_end):  # fmt: skip
+                          self.salts, self.openings, self.lags, self.the_end):  # fmt: skip
                 check()
             self.firsts = set()
             for it in self.answers:
@@ -156,6 +157,12 @@ class Judge(Books):
                 [nonce, batches],
             )
 
+    def openings(self):
+        for it in self.calls["opening"]:
+            steps = self.steps.get(it["account"])
+            is_right = steps and (steps[0][0].record["owner"] == it["owner"]) == it["is_open"]
+            self.right("D56 D65", is_right, "`kedge open` misreported who got an account", it)
+
     def lags(self):
         """By the records' own times, and only for payments that arrived while proofs were dear."""
         for lag in self.calls["lag"]:
@@ -268,6 +275,8 @@ class Judge(Books):
 
     def on_account(self, entry, _):
         steps, indexes = self.steps[entry["account"]], self.moments_of(entry)
+        if "command" not in entry and (owner := steps[0][0].record.get("owner")):
+            self.right("D56", entry["reply"].get("owner") == owner, "another owner", entry)
         if self.right("B11 D7", indexes, "an account never stood so", entry):
             known = bisect_left(steps, entry["began"], key=lambda it: it[0].known)
             self.right("B11 D7", indexes[-1] >= known - 1, "a stale account", entry)
@@ -311,3 +320,17 @@ class Judge(Books):
                 said.get("height") == fact.height and said["claim"]["nonce"] == entry["nonce"]
             )
             self.right("D18 B4", is_right, "`kedge verify` disagrees", entry)
+
+    def on_balance_evidence(self, entry, reply):
+        claim = reply["claim"]
+        got = claim["account"], int(claim["balance"]), claim["nonce"]
+        due = entry["account"], *self.at(entry["account"], reply["height"])
+        self.right("D18 B12", got == due and reply["newest"], "evidence of a false balance", entry)
+        is_new = reply["height"] >= self.final_height(entry["began"])
+        self.right("B6", is_new, "evidence of an old height for the newest", entry)
+
+    def on_arrival(self, entry, reply):
+        fact = self.orders.get((entry["payer"], entry["nonce"]))
+        shown = self.facts.get((reply["shard"], f"{reply['block']}.{reply['index']}"))
+        is_right = fact and shown is (fact.end[0] if fact.end else fact)
+        self.right("D18", is_right, "evidence of another arrival", entry)

@@ -13,12 +13,15 @@ from ..api import Api, Record
 from ..ledger import DevLedger, SeparateLedger, statuses
 from .callers import Callers
 from .cast import SHARDS
+from .commands import Commands
+from .forgeries import Forgeries
+from .holdouts import Holdouts
 from .intruders import Intruders
 from .judge import CLIENTS
+from .liars import Liars
 from .operations import Operations
-from .rollbacks import Rollbacks
+from .restores import Restores
 from .stage import APART, HEALS_S, Stuck
-from .stories import Stories
 from .trials import Trials
 
 #: Small, so that a light load makes checkpoints and archive files, fills channels, and copies ahead.
@@ -33,11 +36,11 @@ SETTINGS = {
 BUILDING = threading.Lock()
 
 
-class Loaded(Stories, Callers, Intruders, Operations):
+class Loaded(Commands, Callers, Forgeries, Holdouts, Intruders, Operations):
     pass
 
 
-class Unloaded(Rollbacks, Trials):
+class Unloaded(Liars, Restores, Trials):
     pass
 
 

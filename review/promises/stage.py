@@ -291,10 +291,11 @@ class Stage:
         if not count:
             self.record.write("flaw", text=f"{self.name}: no {what}")
 
-    def fetch(self, node, path, token=""):
+    def fetch(self, node, path, token="", api=None):
         """The status and the body of a page outside the API, or None and nothing."""
-        with suppress(*BROKEN), closing(self.api.connect(node, self.limit(2))) as connection:
-            connection.request("GET", path, headers=self.api.headers(token))
+        api = api or self.api
+        with suppress(*BROKEN), closing(api.connect(node, self.limit(2))) as connection:
+            connection.request("GET", path, headers=api.headers(token))
             response = connection.getresponse()
             return response.status, response.read().decode()
         return None, ""

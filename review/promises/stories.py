@@ -57,7 +57,7 @@ class Stories(Faults):
                     time.sleep(6)
                 time.sleep(1.5)
 
-    @story("D35")
+    @story("D35 D85")
     def cuts_between_committees(self):
         """Each member loses its link to one member of each other committee, and leaders to leaders."""
         with self.flood(0):
