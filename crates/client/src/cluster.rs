@@ -186,7 +186,7 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     })
 }
 
-/// Writes a seed to a file that only its owner can read.
+/// Writes a seed, durably, to a file that only its owner can read.
 pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
     with_file(path, |path| write_private(path, &(hex::encode(seed) + "\n")))
 }
@@ -195,7 +195,9 @@ fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let mut options = fs::File::options();
     let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
+    file.sync_all()?;
+    // A new file is found again only once its folder is synced too.
+    fs::canonicalize(path)?.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
 }
 
 fn with_file<T>(path: &Path, work: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, FileError> {
