@@ -117,20 +117,20 @@ class Commands(Stories):
         bill = kedge.Transfer(payer=BILLED, nonce=0, payee=random.choice(PROBED), amount=1,
                               reference=bytes.fromhex(reference))  # fmt: skip
 
-        def pay():
-            with kedge.Client(self.users.cluster, timeout=random.choice([0.3, 2])) as client:
-                while True:
-                    with suppress(kedge.KedgeError):
-                        return client.submit(client.sign(key, client.transfer_for(bill)))
-                    time.sleep(0.1)
+        def pay(client):
+            while True:
+                with suppress(kedge.KedgeError):
+                    return client.submit(client.sign(key, client.transfer_for(bill)))
+                time.sleep(0.1)
 
-        run_all([pay, pay], self.record)
+        run_all([partial(pay, it) for it in self.clients], self.record)
         self.users.believe("bill", BILLED, reference, True, [])
 
     @second("")
     def commands_read_in_a_storm(self):
         self.nonces, self.cursors = defaultdict(int), defaultdict(lambda: ["0.0"])
         self.heights, self.is_over = [self.main_height()], threading.Event()
+        self.clients = [kedge.Client(self.users.cluster, timeout=it) for it in (0.5, 2)]
         reads = [self.read_balance, self.read_balance, self.read_balances, self.read_payment,
                  self.read_payment, self.read_statement, self.read_feed, self.read_evidence]  # fmt: skip
 

@@ -14,6 +14,7 @@ from ..ledger import DevLedger, SeparateLedger, statuses
 from .callers import Callers
 from .cast import SHARDS
 from .commands import Commands
+from .doubts import Doubts
 from .forgeries import Forgeries
 from .holdouts import Holdouts
 from .intruders import Intruders
@@ -36,7 +37,7 @@ SETTINGS = {
 BUILDING = threading.Lock()
 
 
-class Loaded(Commands, Callers, Forgeries, Holdouts, Intruders, Operations):
+class Loaded(Commands, Callers, Doubts, Forgeries, Holdouts, Intruders, Operations):
     pass
 
 
