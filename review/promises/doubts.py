@@ -52,7 +52,7 @@ class Doubts(Faults):
         for fault in self.kill_two, self.pause_in_turn:
             self.everywhere(fault, SHARDS)
 
-    def pay_with_anothers(self, payer):
+    def pay_beside_a_stranger(self, payer):
         own = transfer(payer, self.next_nonce(payer), PROBED[0], 1)
         other = random.choice([PROBED[(payer + 1) % 3], 3_000_001 + random.randrange(3)])
         batch = random.sample([own, transfer(other, 0, payer, 1)], 2)
@@ -67,7 +67,7 @@ class Doubts(Faults):
     @second("D15")
     def half_of_a_batch_is_bad(self):
         """Its other payer is on another shard, and has another owner or does not exist."""
-        with self.each_payer(self.pay_with_anothers) as told:
+        with self.each_payer(self.pay_beside_a_stranger) as told:
             self.shake()
         self.tried(min(told["refused"], told["credited"] + told["in_flight"]), f"of each, in {dict(told)}")
 
