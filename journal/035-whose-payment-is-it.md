@@ -46,4 +46,4 @@ Four `kedge pay --stdin` of 1,000 identical lines each, at once, made 4,000 paym
 - The salt lives only as long as the process. After a command has ended with "unknown", `kedge pay --nonce N` takes any identical
   transfer with that nonce for its own. Unique references avoid that. [The command now prints its salt](bug-cl3-lost-salt.md).
 - Racing for nonces is correct and slow, and a payment that loses until its timeout ends as a conflict. An idempotency key in place of
-  the nonce would remove the race, and the salt with it.
+  the nonce would remove the race, and the salt with it. [The command now takes turns, and never a second nonce](bug-cl42-a-resend-beside-its-first-run.md).

@@ -1,5 +1,7 @@
 # CL37. A command took another nonce when it could no longer say so
 
+Since [CL42](bug-cl42-a-resend-beside-its-first-run.md) a payment never takes another nonce, so this fix is gone. Its test remains.
+
 ## How it showed
 
 The first line of `kedge pay 1 3 250` was kept, as `2>&1 | head -1` keeps it. The command lost nonce 0 to another caller, and paid with nonce 1 and a new salt.

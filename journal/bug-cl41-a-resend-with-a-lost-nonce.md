@@ -1,5 +1,7 @@
 # CL41. A resend with a nonce that the first run had lost called a paid payment unpaid
 
+Since [CL42](bug-cl42-a-resend-beside-its-first-run.md) a payment never takes another nonce, so this fix is gone. Its first test is now `a_run_that_has_lost_its_nonce_takes_no_other_and_its_resend_says_the_same`.
+
 ## How it showed
 
 `kedge pay 1 3 250` lost nonce 0 to another caller, said so, and paid with nonce 2. A resend with the first line that it had printed exited 4, which says that paying anew is safe.

@@ -1,5 +1,7 @@
 # CL48. A program that died while its Rust wallet was paying could not find the payment
 
+Since [CL52](bug-cl52-a-saved-batch-beside-its-wallet.md) a payment that is saved has only one batch.
+
 ## How it showed
 
 A program saved `payment.transfer()` as soon as `pay` had returned. The wallet lost that nonce, and paid with the next. What was saved then named another caller's order, so after a crash the payment would look unpaid.

@@ -1,5 +1,7 @@
 # CL49. A copy of the command's folder of links passed for the original
 
+The folder, this fix and its tests are gone, since the last fix of [CL42](bug-cl42-a-resend-beside-its-first-run.md) needs none of them.
+
 ## How it showed
 
 The temporary folder of a paused `kedge pay` was copied, as into a machine's image. A resend that used the copy exited 4, and the first run then paid with a later nonce.
@@ -24,4 +26,4 @@ A resend after a reboot exits 9 where it exited 4.
 ## Review
 
 An independent review read the fix and ran its test, and found no new wrong answer. Whatever changes the mark by accident, such as a change of the link's owner, gives exit 9 or stops a run, whose exit 4 is then true.
-Where there is no boot id, as on macOS, a crash that loses links goes unseen. The clone of a running machine is among the known issues, under CL42.
+Where there is no boot id, as on macOS, a crash that loses links goes unseen. The clone of a running machine was left open, under CL42.

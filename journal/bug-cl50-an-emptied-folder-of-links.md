@@ -1,5 +1,7 @@
 # CL50. Emptying the temporary folder freed a stopped run, and stopped a free one
 
+The folder, this fix and its tests are gone, since the last fix of [CL42](bug-cl42-a-resend-beside-its-first-run.md) needs none of them.
+
 ## How it showed
 
 A resend stopped its paused first run, and exited 4. The folder was removed, and another command made it again. The first run woke, and paid with a later nonce.
@@ -25,4 +27,4 @@ A few system calls for each payment. One that is under way when the folder is em
 ## Review
 
 An independent review read the fix and ran its tests, and found no new wrong answer. A run checks the mark after it makes its links and before it signs, so one that stops has nothing on its way, and its exit 4 is true.
-A cleaner that spares the mark still frees a stopped run. That is an expected failure of CL42.
+A cleaner that spares the mark still freed a stopped run. That was left open, under CL42.

@@ -5,6 +5,7 @@ One who wrongly believes that it was not made pays twice. One who wrongly believ
 """
 
 import json
+import os
 import random
 import re
 import subprocess
@@ -71,10 +72,15 @@ class Users:
         words = [self.program, *words, "--cluster", self.cluster]
         return [*map(str, words), *(["--key", self.key(payer)] if payer else [])]
 
+    def machine(self):
+        """The environment of one of two. Commands on the same take turns, and the others race."""
+        (temp := self.folder / f"temp-{random.randrange(2)}").mkdir(exist_ok=True)
+        return os.environ | {"TMPDIR": str(temp)}
+
     def kedge(self, log, payer, *words):
         timeout = random.choice([0.3, 1, 3])
         done = subprocess.run(self.command(payer, *words, "--timeout", timeout), text=True,
-                              capture_output=True)  # fmt: skip
+                              capture_output=True, env=self.machine())  # fmt: skip
         log.append(f"$ kedge {' '.join(map(str, words))}\n{done.stdout}{done.stderr}")
         return done
 
@@ -167,7 +173,7 @@ class Users:
         ]
         words = ["pay", "--stdin", "--json", "--timeout", random.choice([1, 3])]
         run = subprocess.Popen(self.command(STDIN[0], *words), text=True, bufsize=1, stdin=PIPE,
-                               stdout=PIPE, stderr=PIPE)  # fmt: skip
+                               stdout=PIPE, stderr=PIPE, env=self.machine())  # fmt: skip
         with suppress(BrokenPipeError):
             for it in lines:
                 print(*it, file=run.stdin)
@@ -178,7 +184,7 @@ class Users:
         run.wait()
         reports = json.loads(out)["payments"] if out else []
         reports = {it.get("line", number): it for number, it in enumerate(reports, 1)}
-        codes = {"credited": 0, "in flight": 5, "unknown": 6, "not kept": 7}
+        codes = {"credited": 0, "in flight": 5, "unknown": 6, "not kept": 7, "cannot tell": 9}
         for number, (payer, payee, _, reference) in enumerate(lines, 1):
             report = reports.get(number, {"outcome": "not sent", "nonce": None})
             outcome, log = report["outcome"].split(":")[0], [f"{error}{report}\n"]

@@ -149,14 +149,15 @@ fn a_resend_does_not_call_a_payment_unpaid_if_later_orders_are_pruned() {
     succeed(kedge(["dev-grow", "--shards", "2", "--dir"]).arg(dev.path()));
     dev.ask("move 1 --to 1");
     dev.ask("pay 1 4 1");
-    // As if a first run had lost nonce 0, and gone on in a home that prunes sooner.
-    let resend = |nonce| format!("pay 1 2 250 --nonce {nonce} --salt {}", "5f".repeat(16));
+    // As if an earlier version had lost nonce 0, and gone on in a home that prunes sooner.
+    let mark = hex::encode(&dev.cluster().genesis.id().0.0[..4]);
+    let resend = |nonce| format!("pay 1 2 250 --nonce {nonce} --salt {mark}{}", "5f".repeat(12));
     dev.ask("move 1 --to 0");
     dev.ask(&resend(1));
     forget_shard_0_so_far(&dev);
     dev.ask("pay 1 4 1");
     dev.ask("pay 1 4 1");
 
-    let (hidden, whole) = (say(&dev, &resend(0)), say(&dev, &resend(2)));
-    assert_eq!((hidden.code, whole.code), (7, 4), "{hidden}{whole}");
+    let (hidden, whole) = (say(&dev, &resend(0)), say(&dev, &resend(2).replace(&mark, "5f5f5f5f")));
+    assert_eq!((hidden.code, whole.code), (9, 4), "{hidden}{whole}");
 }

@@ -5,9 +5,20 @@ use std::time::Instant;
 use kedge_client::{Error, EventKind, Outcome, Stage};
 use kedge_ledger::{AccountId, Nonce, Order, OrderId, Ticket};
 use kedge_service::{Recorded, Refusal};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
+use super::loss::Doubt;
 use crate::{output::Unpaid, record::RecordView};
+
+const OTHER_TERMS: &str = "the payment that has the nonce was sent with this salt, so it is your own, \
+    with another payee, amount or reference; do not pay anew. Its own terms tell how it ended";
+const EARLIER_VERSION: &str = "cannot tell: an earlier version of this command printed that salt, and \
+    it went on to another nonce when it lost one. Pay anew only if that run has ended, this is the last \
+    nonce that it printed, and you never sent the payment without --salt";
+const NO_SALT: &str = "refused: the order has had no effect, and never will. But if its first run printed \
+    a salt, give --salt too before you pay anew, which tells whether the other order is your own";
+const NAMED_NONCE: &str = "unknown: the payment may yet be made; run the same command again, or \
+    `kedge cancel PAYER NONCE`";
 
 /// One order. Its times are milliseconds since it was submitted.
 #[derive(Serialize)]
@@ -17,8 +28,8 @@ pub(super) struct Followed {
     pub(super) line: Option<u64>,
     payer: AccountId,
     nonce: Nonce,
-    /// In hexadecimal, as `--salt` takes it.
-    salt: Option<String>,
+    #[serde(serialize_with = "in_hexadecimal")]
+    pub(super) salt: Option<[u8; 16]>,
     pub(super) outcome: String,
     /// Whether the ledger had the same order already. A payment for which this command picked the
     /// nonce is always its own.
@@ -30,7 +41,7 @@ pub(super) struct Followed {
     pub(super) order: Order,
     #[serde(skip)]
     pub(super) since: Instant,
-    /// Whether this command picked the nonce, and so knows of every attempt.
+    /// Whether this command picked the nonce.
     #[serde(skip)]
     is_new: bool,
     /// Whether nothing that is still to come can change the exit code.
@@ -42,19 +53,27 @@ pub(super) struct Followed {
     /// Whether it has reached its stage, and waits only for word that its payee exists.
     #[serde(skip)]
     pub(super) awaits_payee: bool,
+    /// What to say in the end, if the usual words for its exit code would mislead.
+    #[serde(skip)]
+    pub(super) advice: Option<&'static str>,
 }
 
 /// The name of an event, what more there is to say, and whether it is a failure.
-type Told = (&'static str, String, Option<Unpaid>);
+pub(super) type Told = (&'static str, String, Option<Unpaid>);
 
 impl Followed {
-    pub(super) fn new(order: Order, line: Option<u64>, is_new: bool) -> Self {
+    pub(super) fn new(
+        order: Order,
+        salt: Option<[u8; 16]>,
+        line: Option<u64>,
+        is_new: bool,
+    ) -> Self {
         let OrderId { payer, nonce } = order.id();
         Self {
             line,
             payer,
             nonce,
-            salt: None,
+            salt,
             outcome: "unknown".into(),
             replayed: false,
             acknowledged_ms: None,
@@ -66,26 +85,18 @@ impl Followed {
             is_decided: false,
             ticket: None,
             awaits_payee: false,
+            advice: None,
         }
     }
 
-    /// Notes what is about to be signed, and tells how to send the same again if this command has
-    /// made it up.
-    pub(super) fn sending(&mut self, order: Order, salt: Option<[u8; 16]>) -> Option<String> {
-        (self.order, self.nonce, self.salt) = (order, order.id().nonce, salt.map(hex::encode));
-        let (id, salt) = (order.id(), self.salt.as_ref().filter(|_| self.is_new)?);
-        let (line, nonce) = (self.prefix(), id.nonce);
-        Some(format!("{line}sending {id}; to send it again, add --nonce {nonce} --salt {salt}"))
-    }
-
-    /// Takes back what [`sending`](Self::sending) said, since the payment is to get another nonce.
-    pub(super) fn retraction(&self) -> String {
-        let id = self.order.id();
-        format!("{}another order took {id}, so its nonce and salt no longer count", self.prefix())
-    }
-
-    fn prefix(&self) -> String {
-        self.line.map(|line| format!("line {line}: ")).unwrap_or_default()
+    /// How to send the same again, if this command has made it up.
+    pub(super) fn way_to_resend(&self) -> Option<String> {
+        let (id, salt) = (self.order.id(), hex::encode(self.salt.filter(|_| self.is_new)?));
+        let line = self.line.map(|line| format!("line {line}: ")).unwrap_or_default();
+        Some(format!(
+            "{line}sending {id}; to send it again, add --nonce {} --salt {salt}",
+            id.nonce
+        ))
     }
 
     pub(super) fn advance(&mut self, event: &EventKind, waited_ms: f64, until: Stage) -> Told {
@@ -110,15 +121,21 @@ impl Followed {
                 ("credited", "the payee can spend it".into(), None)
             }
             EventKind::Returned(_) => ("returned", "no such payee".into(), Some(Unpaid::Declined)),
-            EventKind::Lookalike(winner) if !self.is_new => {
+            // Even a first run cannot tell a rival from its own resend, sent meanwhile with no salt.
+            EventKind::Lookalike(winner) => {
                 let winner = RecordView::from(&winner.record);
                 let detail = format!("an identical payment with no salt has the nonce: {winner}");
                 ("cannot tell", detail, Some(Unpaid::Lookalike))
             }
-            EventKind::Conflict(winner) | EventKind::Lookalike(winner) => self.lost_to(winner),
+            EventKind::Conflict(winner) => self.lost_to(winner),
             EventKind::Refused(error) => self.refused(error),
             EventKind::NotKept => ("not kept", String::new(), Some(Unpaid::NotKept)),
             EventKind::Unknown => ("unknown", String::new(), Some(Unpaid::Unknown)),
+        };
+        self.advice = match (unpaid, self.order) {
+            (Some(Unpaid::Refused), Order::Pay(_)) if self.salt.is_none() => Some(NO_SALT),
+            (Some(Unpaid::Unknown), Order::Pay(_)) if !self.is_new => Some(NAMED_NONCE),
+            _ => None,
         };
         self.outcome = if unpaid.is_some() && !detail.is_empty() {
             format!("{stage}: {detail}")
@@ -126,6 +143,25 @@ impl Followed {
             stage.into()
         };
         (stage, detail, unpaid)
+    }
+
+    /// Ends a payment that has lost its nonce to `winner`, and still cannot be called unpaid.
+    pub(super) fn doubt(&mut self, winner: &Recorded, doubt: Doubt) -> Told {
+        let (stage, why, unpaid, advice) = match doubt {
+            Doubt::OtherTerms => {
+                ("cannot tell", "has this salt", Unpaid::Lookalike, Some(OTHER_TERMS))
+            }
+            Doubt::EarlierVersion => {
+                let why = "is another's, but the first run may have gone on";
+                ("cannot tell", why, Unpaid::Lookalike, Some(EARLIER_VERSION))
+            }
+            Doubt::NotKept => ("not kept", "may have this salt", Unpaid::NotKept, None),
+            Doubt::Unanswered => ("unknown", "may have this salt", Unpaid::Unknown, None),
+        };
+        let winner = RecordView::from(&winner.record);
+        let detail = format!("the order that has the nonce {why}: {winner}");
+        (self.outcome, self.advice) = (format!("{stage}: {detail}"), advice);
+        (stage, detail, Some(unpaid))
     }
 
     fn acknowledged(&mut self, recorded: &Recorded, waited_ms: f64, until: Stage) -> Told {
@@ -166,7 +202,7 @@ impl Followed {
         ("conflict", format!("another order has the nonce: {winner}{caution}"), Some(unpaid))
     }
 
-    /// A refusal speaks only for this run's attempts, and a nonce that the user names may have had others.
+    /// A refusal speaks only for this run's attempts, and any nonce that is known may have had others.
     fn refused(&self, error: &Error) -> Told {
         let reason = match error {
             Error::Refused(Refusal::NotOwner(_)) => format!("{error}; give its key with --key"),
@@ -175,10 +211,13 @@ impl Followed {
             }
             _ => error.to_string(),
         };
-        if self.is_new {
-            return ("refused", reason, Some(Unpaid::Refused));
-        }
-        let detail = format!("this attempt was refused, but an earlier one may count: {reason}");
+        let others = if self.is_new { "a resend" } else { "an earlier one" };
+        let detail = format!("this attempt was refused, but {others} may count: {reason}");
         ("unknown", detail, Some(Unpaid::Unknown))
     }
+}
+
+/// As `--salt` takes it.
+fn in_hexadecimal<S: Serializer>(salt: &Option<[u8; 16]>, to: S) -> Result<S::Ok, S::Error> {
+    salt.map(hex::encode).serialize(to)
 }

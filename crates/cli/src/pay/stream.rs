@@ -6,7 +6,10 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use super::{CUT_SHORT, MAX_UNDER_WAY, Request, parse_account, parse_amount, session::Session};
+use super::{
+    CUT_SHORT, MAX_UNDER_WAY, Request, parse_account, parse_amount,
+    session::{STALLED, Session},
+};
 use crate::{
     output::{self, Explained, Unpaid},
     record::parse_reference,
@@ -26,7 +29,7 @@ pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
     let unsent = send_lines(&mut session).await.err();
     let from_line = unsent.as_ref().map(|it| it.from_line);
     let to_json = |payments| json!({ "payments": payments, "unsent_from_line": from_line });
-    let mut worst = session.finish(to_json).await;
+    let mut worst = session.finish(to_json).await.map(|(unpaid, _)| unpaid);
 
     if let Some(Unsent { from_line, cause }) = unsent {
         let stop = format!("nothing was sent from line {from_line} on: {cause:#}");
@@ -40,16 +43,16 @@ pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
     worst.map_or(Ok(()), |unpaid| Err(Explained(unpaid, SOME_LINES).into()))
 }
 
-/// Sends the payments on stdin in order, though one that loses its nonce to another process goes
-/// behind later lines. It stops reading at a bad line, at the first payment that is refused, late or
-/// unknown, since the nonces after that one may wait for it, and once nobody hears the outcomes.
+/// Sends the payments on stdin in order. It stops reading at a bad line, at the first payment that is
+/// refused, late or unknown, since the nonces after that one may wait for it, and once nobody hears
+/// the outcomes.
 async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
     thread::spawn(move || iter::from_fn(read_line).try_for_each(|it| sender.blocking_send(it)));
     let mut number = 1;
     let cause = loop {
         if session.has_stalled() {
-            break anyhow!("an earlier line did not go through");
+            break anyhow!(STALLED);
         }
         if session.is_stdout_lost() {
             break anyhow!("stdout cannot be written");

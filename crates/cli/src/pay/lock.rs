@@ -1,0 +1,100 @@
+//! Commands on one machine take turns at a payer's next nonce, so that they do not fail each other.
+//!
+//! No answer depends on this. A command that cannot have the lock goes on without it, and if it then
+//! loses its nonce, it says so.
+
+use std::{
+    env,
+    fs::{self, File, TryLockError},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use kedge_ledger::AccountId;
+use rustix::{fs::OFlags, process::geteuid};
+use tokio::time::sleep;
+
+use crate::target::Connection;
+
+/// The share of the timeout after which the holder is taken to be stuck.
+const PATIENCE: f64 = 0.5;
+/// How often a lock that is held is tried.
+const POLL: Duration = Duration::from_millis(5);
+
+/// It is held from before a payer's nonce is read until the orders that were signed are answered.
+///
+/// It is a file in the temporary folder, which its holder removes. Whoever waits gives it a length.
+pub(super) struct PayerLock {
+    path: PathBuf,
+    /// None if the lock could not be had.
+    file: Option<File>,
+}
+
+impl PayerLock {
+    pub(super) async fn take(connection: &Connection, payer: AccountId) -> Self {
+        let ledger = hex::encode(&connection.cluster.genesis.id().0.0[..8]);
+        let name = format!("kedge-pay-{}-{ledger}-{payer}.lock", geteuid().as_raw());
+        let path = env::temp_dir().join(name);
+        let give_up = Instant::now() + connection.timeout.mul_f64(PATIENCE);
+        let mut file = lock(&path, give_up).await;
+        // A holder that is paused is to hold up one command, and not each that follows.
+        if file.is_none() && fs::remove_file(&path).is_ok() {
+            file = lock(&path, give_up).await;
+        }
+        Self { path, file }
+    }
+
+    /// Whether another command waits for it, or has given up and removed it.
+    pub(super) fn is_wanted(&self) -> bool {
+        let found = self.file.as_ref().and_then(|file| file.metadata().ok());
+        found.is_some_and(|it| it.len() > 0 || it.nlink() == 0)
+    }
+
+    /// Drops it, for a holder that is about to take it again.
+    pub(super) async fn hand_over(self) {
+        if self.is_wanted() {
+            drop(self);
+            Self::give_way().await;
+        }
+    }
+
+    /// Gives those who wait the time to take a lock that has just been dropped.
+    pub(super) async fn give_way() {
+        sleep(2 * POLL).await;
+    }
+}
+
+impl Drop for PayerLock {
+    fn drop(&mut self) {
+        if self.file.as_ref().is_some_and(has_name) {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+async fn lock(path: &Path, give_up: Instant) -> Option<File> {
+    // Anybody may have put a link or a pipe there.
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    let mut options = File::options();
+    options.write(true).create(true).mode(0o600).custom_flags(flags);
+    loop {
+        let file = options.open(path).ok()?;
+        // Nor is a second name of some other file to be written.
+        file.metadata().ok().filter(|it| it.nlink() <= 1 && it.len() <= 1)?;
+        match file.try_lock() {
+            Ok(()) if has_name(&file) => return Some(file),
+            // Its holder has just removed it.
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
+                let _ = file.set_len(1);
+                sleep(POLL).await;
+            }
+            Err(_) => return None,
+        }
+    }
+}
+
+fn has_name(file: &File) -> bool {
+    file.metadata().is_ok_and(|it| it.nlink() > 0)
+}
