@@ -28,3 +28,5 @@ None that we know of. Every message of a stream gives the final height again.
 
 An independent review read each way in which a stream ends, and ran the test again. Orders that wait for finality are kept, and a new stream is asked for their height afresh, so no true answer is lost.
 Forgetting the height can only delay the word "final". It found nothing.
+
+Another paused the main shard of a real ledger, and then each member of the shard in turn, under `kedge pay --wait final`. The payment was called final only once the main shard was back. No member lied in that run.

@@ -32,3 +32,6 @@ A download of over 8 MiB waits for a second member while any says that it is bus
 
 An independent review read the fix, and found no wrong answer: the limit decides only whether a download is dropped, and each that is kept is still checked against its anchor.
 The limit's own test asserts what it did before. The review added the lone liar to the known issues.
+
+Another audited a real shard of 250,000 accounts: twelve audits at once, against four places for downloads at each member, and then one with two members killed. All passed.
+With four killed, `audit` and `backup` failed for want of a majority, so that run did not reach the lone member's download. No member lied in it.

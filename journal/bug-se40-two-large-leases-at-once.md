@@ -26,3 +26,5 @@ The reviewer of SE39 wrote this fix.
 
 A second review read it and ran its test, and found no fault. Pages and buffers are taken in no other way, and nothing waits under the lock.
 The lock is one token's, so the leases of two tokens can still each be judged before the other is counted.
+
+A third had one token send 128 unfinished requests of 1 MB to a real member, from sixteen threads. The gauge reached 37,588,992 bytes, of a share of 37,748,736, and another token's payment was made meanwhile.

@@ -37,3 +37,6 @@ A member refuses such a certificate with an alarm. A verifier or a stand-in take
 ## Review
 
 An independent review renewed from an old copy while the main shard was down, and found [SE45](bug-se45-a-renewal-without-the-main-shard.md). The test of a front door's clock still puts it three years ahead.
+
+Another ran about 240 steps on three real ledgers: `replace`, `renew` and `revoke` of a member and a verifier, at random from two copies of the folder, with the main shard stopped and started. The clocks were right.
+Every replacement outranked all earlier certificates, and no renewal gave a revoked one. It found [SE47](bug-se47-a-revocation-from-an-old-copy.md).

@@ -35,3 +35,5 @@ and `curl` and Prometheus refused the old machine's certificate. `backup`, `rest
 
 The file is in no TLS message: the limit is that of rustls's reader of certificates. So a file without a limit would serve OpenSSL and Go, but no client that uses rustls could connect with it,
 and Kedge's own would need a second file. That was not built.
+
+Another replaced two nodes again and again from two copies of the folder, on real ledgers. Each copy's `authority.pem` went on reaching the nodes. It did not fill the file.

@@ -35,3 +35,6 @@ None. The Rust client gains `shown_generations`.
 ## Review
 
 An independent review read the fix, without running it, and found no fault.
+
+Another ran it on real ledgers, from two copies of the folder, with the main shard stopped and started at random. No renewal of a running node gave a revoked certificate.
+But `kedge revoke NODE` had the same blind spot, which is [SE47](bug-se47-a-revocation-from-an-old-copy.md).

@@ -211,6 +211,40 @@ fn an_old_copy_that_renews_shuts_out_no_running_replacement_that_the_roster_lack
     assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
 }
 
+#[test]
+fn an_old_copy_that_revokes_a_node_revokes_the_machine_that_was_replaced_last() {
+    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
+    dev.node(node).kill();
+    replace_dead(&dev, node);
+    let copy = dev.copy_of_operators_files();
+    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
+    succeed(kedge(words).arg(dev.path()));
+    let least = dev.cluster().retired[&node.parse().unwrap()];
+    let _replacement = dev.node(node).restart();
+    eventually("it answers", || status(&dev, node).ok());
+
+    let mut revoke = kedge(["revoke", node, "--timeout", "100", "--cluster"]);
+    succeed(revoke.arg(copy.path().join("cluster.toml")));
+    let evidence = as_holder(&dev, &dev.cluster().token, async |it| it.roster().await.unwrap());
+    let revoked = evidence.roster.retirements()[&node.parse().unwrap()];
+    assert_eq!(revoked, least, "the second machine's certificate is still good");
+}
+
+#[test]
+fn an_old_copy_that_revokes_a_node_fails_if_a_later_replacement_is_ahead_of_its_clock() {
+    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
+    dev.node(node).kill();
+    replace_dead(&dev, node);
+    let copy = dev.copy_of_operators_files();
+    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
+    succeed(kedge(words).arg(dev.path()).env("LD_PRELOAD", clock_ahead(&dev, 30)));
+    let _replacement = dev.node(node).restart();
+    eventually("it answers", || status(&dev, node).ok());
+
+    let mut revoke = kedge(["revoke", node, "--timeout", "100", "--cluster"]);
+    refuse(revoke.arg(copy.path().join("cluster.toml")), "shows a later certificate");
+}
+
 /// A known issue. Nothing that this copy can reach has heard of the replacement.
 #[test]
 #[should_panic(expected = "it is revoked already")]
