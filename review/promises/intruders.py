@@ -19,8 +19,9 @@ from .http2 import ABUSERS, ABUSES, all_places
 from .stage import second
 from .timing import at_once, nap
 
-#: By docs/limits.md: one token's pages, the calls that have no token, and room for the allocator.
-INTRUDERS_BYTES = (192 + 51 + 60) << 20
+#: By docs/limits.md: one token's buffers, a page for each of about 1,500 open calls, and room for the
+#: allocator. With all that token's pages allowed for, a node that kept every frame passed.
+INTRUDERS_BYTES = (36 + 24 + 60) << 20
 
 
 def resident_bytes(pid):
