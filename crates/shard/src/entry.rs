@@ -40,7 +40,7 @@ impl Entry<Checked> {
     /// Whether `payload` is a piece, a settlement or parcels, going by its tag. Those only change
     /// the state, and give a follower nothing to do.
     pub(crate) fn can_wait(payload: &[u8]) -> bool {
-        matches!(payload, [_version, 0 | 3 | 4 | 7, ..])
+        matches!(payload, [_version, 0 | 3 | 4 | 8, ..])
     }
 
     /// The encoding of the same entry unchecked, which is how the other members will read it.
@@ -96,5 +96,37 @@ impl Entry<Checked> {
             entries[place] = Some(Self::Piece(piece));
         }
         entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        AccountId, Timestamp,
+        testing::{Setup, shard, transfer},
+    };
+
+    use super::*;
+
+    /// The tags are written out as numbers, and a new kind of entry shifts those after it.
+    #[test]
+    fn only_the_entries_that_nobody_waits_for_are_left_to_pile_up() {
+        let mut ledger = Setup::new(2, [100; 4]).build();
+        let block = ledger.block(&mut ledger.origin(shard(0)), [ledger.pay(transfer(0, 0, 2, 5))]);
+        let main = Box::new(ledger.anchor_one(block.block.header).main);
+        let order = ledger.move_to(shard(1), &ledger.genesis.map(), [AccountId::TREASURY.bucket()]);
+        let Input::Move(order) = order else { unreachable!("it is a move") };
+        let piece = Piece { time: Timestamp(0), busy: Vec::new(), inputs: Vec::new() };
+        for (entry, can_wait) in [
+            (Entry::Piece(piece), true),
+            (Entry::Seal, false),
+            (Entry::Anchors(Vec::new()), false),
+            (Entry::Parcels(Vec::new()), true),
+            (Entry::Unstage, false),
+            (Entry::Main(main), false),
+            (Entry::Warranted(Warrant::Order(order), Vec::new()), true),
+        ] {
+            assert_eq!(Entry::can_wait(&entry.payload()), can_wait, "{entry:?}");
+        }
     }
 }
