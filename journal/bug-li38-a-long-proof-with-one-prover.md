@@ -42,3 +42,5 @@ The two random runs passed with the first fix. They were not repeated, since the
 A second review found that a change for LI32 let a stuck follower keep the drained ones from being asked, which was [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md).
 It also checked the fourth test, which replaced one that asked the opposite of a short proof. That one stood for a long proof, and showed that a drained member is asked, and that it then proves.
 The first two tests show the asking. Nothing showed the proving any more, so the review added the fifth. No test has both in one running committee.
+
+A third review read `second_opinion` again, beside a change of leader and drained members that stay silent, and found no fault. It ran no attack, and built no long proof.

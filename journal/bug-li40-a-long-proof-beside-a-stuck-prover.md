@@ -27,4 +27,4 @@ None is known.
 
 ## Review
 
-An independent review found the bug, wrote its test and proposed the fix. Nobody has attacked the result.
+An independent review found the bug, wrote its test and proposed the fix. A second review compared the code with that from before the change: only the fix of LI31 is left of it. It ran no further attack.

@@ -64,3 +64,6 @@ From a block's first record to its first credit took 11 to 20 s for those begun 
 and the check counts a payment in the third in which it ends, so one that long cannot count in the first. The record does not show what each proof was given of the CPU.
 
 With real processes under load, it moved one bucket nine times in a row, killed four rebalances and ran one to its end, and added a shard, while leaders were drained 60 times. Every move went through, and all 14,016 payments were credited.
+
+A second review ran real processes under load, with six movers at once and 275 faults of leaders: kills, pauses, cuts, transfers and empty disks. The ledger grew from three shards to seven, and then got a retention.
+All 3,327 hand-overs were adopted, and every promise that was checked held.

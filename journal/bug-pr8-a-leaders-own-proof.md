@@ -35,3 +35,5 @@ Over the lost link, a block that the leader proves is anchored that much later, 
 ## Review
 
 An independent review saw the test fail without the repeat. By reading, a follower passes on only a candidate that it has checked, and only when its leader asks, so nothing loops.
+
+A second review ran the same fault with real processes, and killed leaders under it (see [PR9](bug-pr9-moves-over-a-lost-link.md)). No shard stopped. It did not check whether a leader proved a block.

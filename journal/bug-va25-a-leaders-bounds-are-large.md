@@ -58,3 +58,5 @@ With the limit cut to 1,500 bytes and a warrant demanded for every parcel, 500 f
 It added `a_bucket_that_needs_a_warrant_arrives_though_both_leaders_die_on_the_way`. No bucket of the full size was moved.
 
 `a_leader_cannot_stage_any_number_of_accounts` now gives its liar a true order. That is as strict, since a liar without one is held to a quarter of that by another test.
+
+A second review read the warrants again, and found [VA49](bug-va49-a-shifted-tag.md) and, beside them, [VA50](bug-va50-a-parcel-logged-twice.md). It saw no way to make members differ, or to use a warrant for another bucket, epoch or shard.

@@ -39,3 +39,5 @@ Without the fix, nothing is anchored twenty seconds later. With it, credits take
 An independent review read the fix, without running an attack, and found no fault.
 
 A second review ran its test, which passes. It found that a later change for LI32, since taken out, could keep the oldest block from ever lacking a prover, so that this fix did not act ([LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md)).
+
+A third review ran harsh seed 71 at 82bf00dd, where it fails as described. With this fix alone, it passes there.

@@ -32,3 +32,5 @@ The simulator's traitor sends the message with false signatures.
 An independent review read the fix, without running an attack, and found no fault. A relayed signature replaces what was heard from its seat only once all three have been checked.
 
 A second review read it and ran its test, and found no fault. The leader passes on only what was signed already, and a member keeps it only for a block that it holds.
+
+A third review cut every link between the followers of three shards, with real processes under load, for twelve seconds. Payments between all pairs of shards then went through, with the links still cut.
