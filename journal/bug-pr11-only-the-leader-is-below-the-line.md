@@ -1,7 +1,5 @@
 # PR11. A bucket is frozen at a short shard though only its leader has less than half of its reserve
 
-**This bug is open.**
-
 ## How it showed
 
 A review of [VA30](bug-va30-a-disk-that-has-just-filled.md) found it by reading, and the simulator bears it out. While a bucket was on its way, four members of its destination became short of disk, and their leader fell below half of its reserve.
@@ -9,20 +7,21 @@ Half a minute later the bucket had not arrived, though the four could have taken
 
 ## Cause
 
-A leader takes a bucket only while it has half of its own reserve. It passes the lead only to a follower that is not short at all (`FullDiskTimer`).
+A leader takes a bucket only while it has half of its own reserve. It passed the lead only to a follower that is not short at all (`FullDiskTimer`).
 
-## What was tried
+## Fix
 
-Nothing was built. The lead could also go from a member below the line to one above it. Disks tend to fill together, so that needs a delay of its own, or it would add an election just as all five near their end.
+While three members have half of their reserve and none has ample room, only they may be given the lead (`Committee::successors`), and a leader that has less passes it to them.
+The lead thus goes only to a member with more room, and cannot come back for the same reason. The delay before a transfer starts again when a member falls below the line, so five that fall together hold no election.
 
 ## Cost
 
-None.
+One transfer of the lead. While that rule holds, a leader that is short cannot pass the lead to a member below the line for any other reason, such as better links or the operator's wish. No format changes.
 
 ## Tests
 
-`a_bucket_is_not_frozen_at_a_short_shard_whose_leader_alone_has_lost_most_of_its_reserve` is expected to fail.
+`a_bucket_is_not_frozen_at_a_short_shard_whose_leader_alone_has_lost_most_of_its_reserve`, which was an expected failure, and `the_lead_passes_between_short_members_only_once_and_only_if_that_lets_a_bucket_in`.
 
 ## Review
 
-An independent review wrote the test.
+An independent review wrote the first test. Nobody has attacked the fix.

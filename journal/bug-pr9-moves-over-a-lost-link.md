@@ -44,7 +44,7 @@ The follower could have made it up. So a leader takes a detour only in the name 
 
 A new message, within version 6. Nothing more is sent while leaders answer.
 
-A detour works only once both leaders have noticed the loss. That takes a second, or up to 10 s on a quiet channel. A move that is ordered in those seconds can still leave for full disks, and waits there for room ([PR10](bug-pr10-a-move-just-after-a-link-is-lost.md)).
+A detour works only once both leaders have noticed the loss. That takes a second, or up to 10 s on a quiet channel. A warning of full disks no longer waits for that ([PR10](bug-pr10-a-move-just-after-a-link-is-lost.md)).
 While the link is lost, a follower that lies can hold up moves between the two shards, or have payments to a moved bucket declined.
 It can also deny that the destination is short of disk, or say that a copy has arrived, and so let a bucket leave too soon. That outlasts the liar, until there is room or the accounts are fetched. A member of the destination could always do the same.
 
@@ -68,3 +68,6 @@ handlers that any member of the named shard can reach anyway. So it can move no 
 - `a_move_ends_once_a_follower_stops_speaking_for_the_source`.
 
 Fresh random schedules (200 each of plain, harsh and hostile) found nothing. No detour was tried with real processes.
+
+A second review lost those links between real processes, under load. A bucket of 9,000 accounts, which must be copied ahead, was then ordered to a shard seven times. Each order took under 3 s, and no lead moved.
+It then killed each shard's leader with the links still lost. Every promise held.

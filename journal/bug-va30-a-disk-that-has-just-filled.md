@@ -50,4 +50,4 @@ That review came before a bucket was taken out of the reserve.
 
 A second independent review saw two of the tests fail with the reserve denied. Under a minute of false offers, every member stopped just below half of its reserve, and none exited
 (`false_offers_take_no_member_of_a_short_shard_down`). Buckets of many sizes showed [VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md). No real disk was filled.
-By reading, the bucket is also frozen if only the leader is below the line and its colleagues are all short, since it passes the lead only to one with ample room. That is [PR11](bug-pr11-only-the-leader-is-below-the-line.md).
+By reading, the bucket is also frozen if only the leader is below the line and its colleagues are all short, since it passes the lead only to one with ample room. That was [PR11](bug-pr11-only-the-leader-is-below-the-line.md).

@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub(crate) heirs: Option<Vec<Seat>>,
     /// The shards whose leaders do not answer this one. It is empty in a follower.
     pub(crate) bypasses: BTreeMap<ShardId, Bypass>,
+    /// When each shard last sent word by way of this member that it is short of disk.
+    pub(crate) warned_at: BTreeMap<ShardId, Moment>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
 }

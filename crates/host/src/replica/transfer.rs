@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kedge_committee::{Committee, Moment};
+use kedge_committee::{Committee, Headroom, Moment};
 use kedge_ledger::Seat;
 use kedge_service::Counter;
 
@@ -24,7 +24,7 @@ const REPORT_TIME: Duration = Duration::from_millis(300);
 pub(super) enum Reason {
     /// An operator has asked for the transfer.
     Operator,
-    /// The leader is short of disk, and a follower is not.
+    /// The leader is short of disk, and a follower has more room.
     FullDisk,
     /// A follower reaches more of the ledger, or of the committee, than the leader does.
     LostLinks,
@@ -75,35 +75,37 @@ pub(super) fn begin(
     committee.hand_over_among(outlet.now.moment, heirs);
 }
 
-/// Decides when a leader that is short of disk transfers. The lead goes only from a member that is
-/// short to one that is not, so it stays where it is when all are short.
+/// Decides when a leader that is short of disk transfers. The lead goes only to a member with
+/// more [`Headroom`], so it stays where it is when all are equally short.
 pub(super) struct FullDiskTimer {
     /// Members write the same data, so their disks tend to fill together. A member waits this long
-    /// after it becomes short, so that each colleague has looked at its own disk and reported.
+    /// after it has become shorter, so that each colleague has looked at its own disk and reported.
     delay: Duration,
-    /// The earliest time for a transfer. There is none while this member has room.
-    due_at: Option<Moment>,
+    /// What it had at the last look.
+    headroom: Headroom,
+    /// The earliest time for a transfer.
+    due_at: Moment,
 }
 
 impl FullDiskTimer {
     pub(super) fn new(settings: &DiskSettings) -> Self {
-        Self { delay: Duration::from_millis(settings.upkeep_ms.into()) + REPORT_TIME, due_at: None }
+        let delay = Duration::from_millis(settings.upkeep_ms.into()) + REPORT_TIME;
+        Self { delay, headroom: Headroom::Ample, due_at: Moment::default() }
     }
 
     /// Whether to transfer now. Such a leader admits nothing new, so it can wait for its last
     /// entries to commit, and no client is left with an unknown outcome.
     pub(super) fn is_due(&mut self, now: Moment, committee: &Committee) -> bool {
-        if !committee.is_short_of_disk() {
-            self.due_at = None;
-            return false;
+        if std::mem::replace(&mut self.headroom, committee.headroom()) < self.headroom {
+            self.due_at = now + self.delay;
         }
-        let due_at = self.due_at.get_or_insert(now + self.delay);
-        let is_due = now >= *due_at
+        let is_due = committee.is_short_of_disk()
+            && now >= self.due_at
             && committee.committed_as_leader() == Some(committee.last())
             && !committee.is_handing_over()
-            && committee.followers_with_room(now).next().is_some();
+            && committee.has_roomier_successors(now);
         if is_due {
-            *due_at = now + RETRY;
+            self.due_at = now + RETRY;
         }
         is_due
     }

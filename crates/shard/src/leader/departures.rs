@@ -61,7 +61,7 @@ impl Departures {
     pub(crate) fn begin_block(
         &mut self,
         context: &mut Context,
-        chain: &Chain,
+        (chain, channels): (&Chain, &Channels),
         room: &mut Room,
         log: &mut Log,
     ) {
@@ -69,11 +69,13 @@ impl Departures {
             && let Some((id, order, input)) = self.waiting.pop_front()
         {
             let size = input.as_ref().size();
+            // The accounts that leave are written to the archive, so a move needs disk at both ends.
+            let lacks_disk =
+                room.lacks_disk() || channels.lacks_disk(context, order.signed.body.destination);
             match due(chain, &order.signed.body) {
                 Err(refusal) => context.fail(id, refusal),
                 Ok(buckets) if buckets.is_empty() => context.reply(id, Reply::Done),
-                // The accounts that leave are written to the archive, so a move frees no disk.
-                Ok(_) if room.lacks_disk() => context.fail(id, overloaded(context, Overload::Disk)),
+                Ok(_) if lacks_disk => context.fail(id, overloaded(context, Overload::Disk)),
                 Ok(_) => match log.propose_piece(Vec::new(), vec![input]) {
                     Ok(index) => {
                         room.add_credits(size);

@@ -125,9 +125,8 @@ fn an_amendment_is_logged_and_answered_though_the_leaders_cannot_meet() -> Check
     run.heal_and_finish()
 }
 
-/// A known issue. The channel is quiet, so the source has yet to notice that the link is lost.
+/// The channel is quiet, so the source has yet to notice that the link is lost.
 #[test]
-#[should_panic(expected = "the bucket has left")]
 fn no_bucket_leaves_for_full_disks_just_after_the_leaders_have_lost_their_link() {
     let mut run = Run::started(Plan::quiet(2)).unwrap();
     run.run_for(seconds(15)).unwrap();
