@@ -34,7 +34,7 @@ Such a log lacks a committed entry, so within the limit it could not have won, a
 - Each member writes its ballot once more in an election, as a rule with the winner's first entry.
 - The old disks' term is no longer nearly always the later. A true disk that returns with a later term costs one election. If its log is also the longer, it can be elected. The old disks then keep what they
   have committed since, and raise the alarm, and the committee stops until an operator has chosen a history.
-- A member that refuses a vote in this way raises no alarm. If the others cannot elect a leader without it, only the lack of a leader shows.
+- A member that refuses a vote in this way can keep the others from electing a leader. It [raises an alarm](bug-co43-a-false-commit-outlasts-the-liar.md) meanwhile.
 - Messages are version 6.
 
 ## Tests
@@ -58,3 +58,12 @@ entry, so such a log can exist within the limit, though it cannot win. Statuses,
 
 Each test fails with its part of the fix taken out, and the committee's tests still catch the five planted bugs that touch it. The harness's boot ids only count up, so the review ran 6,000 fresh seeds
 of each random schedule with ids that pick the first and last terms of an election, 6,000 with scattered ids, and 3,000 past the limit. No promise was broken.
+
+A third review attacked it with real processes, and found no fault. It read every use of a term outside the committee's crate too.
+
+- **Within the limit,** 127 faults struck one shard under load: leaders killed or paused, heirs killed at their hand-over, all five killed, and two old disks. That drove about 300 elections. All 59,968 payments were credited,
+  every balance and nonce checked, and no alarm was left.
+- **Past it,** three old disks and two empty ones went on, and a true disk with four more payments returned, 12 times. In seven runs both histories had reached the same election. The true disk kept its payments each time,
+  and so did the others. Eleven times the true member raised the alarm. Once its longer log was elected, and the other four raised it and served nobody, as the costs above say.
+
+It added the alarm for a refused vote. These runs were made once, and are not tests.

@@ -21,6 +21,9 @@ A member that is sent for a checkpoint asks its other colleagues for their linea
 However long one liar speaks, each position in an honest member's lineage was then handed out by some honest member, since one of two seats is honest. It is true, unless that member was told of a false commit.
 A liar can still show a false lineage itself, but that is refused only while it leads.
 
+A member that was told of a false commit also refuses its vote to a log that beats its own and ends before that commit. If the others needed that vote, no leader came to contradict it, and it raised no alarm.
+It now raises one while it refuses and knows no leader. `kedge last-resort compare` lists the orders that emptying its disk leaves undone.
+
 ## What was tried
 
 It was first argued that neither lie could be mended, because the member cannot tell. A second reading found that **wrong for the lineage.** The member that refuses cannot tell, but the one that passed the lie on could have asked.
@@ -32,8 +35,11 @@ same in both runs, and so is every later message. To give way in the second is t
 
 - **Hearing all other seats** shows only that none of them has the entry, which is so in both runs. A's word counts for nothing in the second.
 - **The shard's own evidence** is the same in both, since the entry was not final. If it had been, the others would have halted.
-- **Boots do part some runs,** which the first argument missed. Three seats that have run without a restart since before the entry have forgotten nothing, so if none has it, it never committed. One restart spoils that.
-  And M has executed the entry, and may have answered a client from it. To give way in silence would hide a wrong answer.
+- **Boots do not part the runs,** unless one trusts that a running member forgets nothing. In the run of the expected failure no colleague restarts. Here is its twin, in which nobody lies. The entry commits on A, B and C.
+  A sends it to M, with word of the commit, and that message is the liar's byte for byte. A dies, and B and C go back to snapshots of their memory ([CO15](bug-co15-a-snapshot-of-memory.md)). Every seat but A has now seen
+  the same in both runs, and M has the last true copy. Such snapshots are outside the assumed faults, but so is the lie, and M cannot tell which of the two has happened.
+- **Giving way would hide a wrong answer, even if the lie were certain.** M has executed the entry, and may have acknowledged its payments. Its disk does not say whether it did. The expected failure asks M to give way
+  with no alarm, which would take back an honest member's acknowledgement in silence. So it must not pass.
 - **Moving the log aside, and going on empty,** would overwrite nothing. But one false append raises the same alarm, so a liar could then empty three members, and lose payments where it now only stalls.
 
 Only signed acknowledgements with every commit would part all runs. That would make Raft a protocol for liars, as [CO23](bug-va3-co23-a-false-seating.md) would need.
@@ -43,11 +49,15 @@ The lie is outside [the faults that are assumed](../docs/guarantees.md#the-fault
 
 While a member waits for a checkpoint, three colleagues each send it up to 4 KiB at every heartbeat. If none of them has answered when the checkpoint has arrived, its lineage has a gap, which only shows less.
 
+The alarm for a vote can show with no lie and no old disk, while a committee has no leader: a member with a stale entry of a later term may ask for votes. It ends with the election.
+
 ## Tests
 
 - `a_false_lineage_is_not_passed_on_to_a_member_that_never_heard_the_liar`. The test that an empty disk mends such a member is gone, since there is nothing to mend.
 - `a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces` shows that a true lineage is still passed on
 - `an_empty_disk_mends_a_member_that_was_told_of_a_false_commit`
+- `a_member_that_was_told_of_a_false_commit_raises_an_alarm_when_it_refuses_its_vote`
+- `a_false_commit_is_byte_for_byte_a_true_one_that_two_running_members_have_forgotten` checks the twin of the expected failure
 - Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`
 
 ## Review
@@ -55,3 +65,4 @@ While a member waits for a checkpoint, three colleagues each send it up to 4 KiB
 An independent review found no way for one liar to get a position into a lineage, short of a false commit, and saw the test fail without the fix. It agrees that no rule can mend every false commit.
 That does not cover the run of the expected failure, in which the colleagues have not restarted. The refusal to vote of [CO42](bug-co42-one-term-used-twice.md) adds no lasting harm, since a member that
 was lied to would take no entries from the winner either. The runbook now says that an empty disk leaves that member's acknowledgements undone.
+That review came before the twin run and the alarm for a vote.

@@ -7,6 +7,8 @@ roll call counted, even after all five had restarted (VA3).
 
 **One form of this is still open** (CO23). A leader that sends each follower a different seating, which leaves that follower its own seat, has the same effect.
 
+The runbook's first way back from that could lose an acknowledged payment with no word of it. It kept the log that ended latest, and a liar can pad one that lacks the payment. That is fixed.
+
 ## Cause
 
 A member goes by the last seating in its log, and takes the leader's word for the generations in it.
@@ -14,6 +16,22 @@ A member goes by the last seating in its log, and takes the leader's word for th
 ## Fix
 
 A member refuses entries that give its own seat to a later machine. A leader sends entries only to the machine that its log names, so no honest one sends those.
+
+The way back now begins with `kedge last-resort compare`, which reads the honest members' data folders and goes by what their entries hold, not by their positions. A log can be kept with no loss if it has each
+other log's entries at the same places, seatings and empty entries aside, with nothing between them. If none can, the command fails, and lists the orders at risk under each choice. `stand-in` points to it whenever it takes
+a generation that the operator's folder never made. Only `stand-in` and `start`, with `--accept-data-loss`, then give up a log: `replace`, `switched-off` and `bootstrap` do nothing to such a committee.
+
+These are the acknowledgements at stake:
+
+| The payment is | The way back |
+|---|---|
+| final | keeps it, or the committee halts |
+| in an honest member's log | keeps it, or lists it first. It cannot always keep it: the liar can have two honest members acknowledge different payments under one nonce. |
+| in no honest log | loses it, and cannot know. The honest disks are just as they would be had it never been sent. |
+
+The last row is the liar's doing, and no command's. The liar may have acknowledged a payment that it gave to nobody, which is so in any system whose client believes one member. It may have told a member of a
+commit, and that member may have answered and then stopped before its own sync. Or it may have overwritten an entry of an earlier leader in the followers that did not know it to have committed. A padded log that wins an election does the same. A member that does know refuses,
+and raises an alarm (rule 12). To close all but the first would take signed acknowledgements from four members for every commit.
 
 ## What was tried
 
@@ -34,20 +52,26 @@ Others were not built:
 Sending different entries at one position is a lie about replication, which [the guarantees](../docs/guarantees.md#the-faults-that-are-assumed) do not cover. With quorums
 of three, a leader can have one entry commit with two followers and another with the other two, and nothing shows which is the true one.
 
-**The operator has a way back,** with no new command ([the runbook](../docs/runbook.md#a-leader-has-lied)). The best honest log is kept, and stand-ins take the generations that it names. A false seating
+A later look found no plain fix either. Even with every seating checked and signed, a leader can stop its committee with no false entry at all. It ignores two colleagues for a minute, excuses them, and is switched off.
+The other four have then seen just what they see in [CO7](bug-co7-the-price-of-excuses.md), where nobody lies and they must wait. So while seats can be excused, a committee cannot always go on by itself after a liar.
+
+**The operator has a way back** ([the runbook](../docs/runbook.md#a-leader-has-lied)). One honest log is kept, and stand-ins take the generations that it names. A false seating
 that has machines is as good as a true one. That works also if the liar said that its entry had committed. It does not if the liar left no member active in its own log, or named a generation that none can
-follow. Only a backup helps then. Nor does it keep every acknowledged payment: the liar can pad a log that lacks one, so that it looks the best.
+follow. Only a backup helps then.
 
 ## Cost
 
-None.
+None for the nodes. `compare` errs towards listing too much: it lists entries that never committed, and those of a member that lags so far that the kept log no longer reaches back to them.
+Nothing forces an operator to run it before `--accept-data-loss`.
 
 ## Tests
 
 - `a_seating_with_generations_that_no_machine_has_does_not_end_the_committee`
 - `a_committee_goes_on_when_a_new_machine_that_only_its_leader_has_heard_dies` is the story that the fix broke
 - `false_epochs_hold_up_commits_only_while_the_liar_speaks` shows that false epochs, unlike a false seating, do not outlast the liar
-- `stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_payment` follows the runbook with real processes
+- `stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_payment` makes the stand-ins, with real processes
+- `the_recovery_keeps_an_acknowledged_payment_that_a_padded_log_lacks` follows the runbook, and `the_recovery_stops_and_names_the_payments_if_no_log_holds_all` also tries the ordinary commands
+- `crates/cli/src/last_resort/compare/tests.rs` has the rules of the comparison
 - Expected to fail: `a_false_seating_that_differs_for_each_follower_does_not_end_the_committee`
 
 ## Review
@@ -55,4 +79,4 @@ None.
 An independent review read the refusal, and found no honest append that it drops. In 30,000 fresh seeds of each random schedule, no honest message was taken for nonsense.
 
 Another followed the runbook with real processes, after padding the log of a member that had missed an acknowledged payment. That log was kept and the payment was lost, while `kedge status` and `kedge audit`
-found nothing wrong. No choice of log avoids that, since a liar can also acknowledge what it never logs. The runbook and the README had said that no payment is lost, and now say what can be.
+found nothing wrong. No choice of log avoids that, since a liar can also acknowledge what it never logs. The runbook and the README had said that no payment is lost, and now say what can be. That review came before `compare`.

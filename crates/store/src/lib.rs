@@ -39,6 +39,6 @@ pub use error::{Result, StoreError};
 #[cfg(any(test, feature = "simulation"))]
 pub use index::MemoryIndex;
 pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
-pub use log::{Damage, Log, Recovery, Spares};
+pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
 pub use note::{read_note, write_note};
 pub use settings::Settings;

@@ -357,7 +357,7 @@ fn name_of(position: Position) -> String {
     format!("{PREFIX}{:012}-{}", position.index.0, position.term.0)
 }
 
-fn parse_name(name: &str) -> Option<Position> {
+pub(crate) fn parse_name(name: &str) -> Option<Position> {
     let (index, term) = name.strip_prefix(PREFIX)?.split_once('-')?;
     let position =
         Position { term: Term(term.parse().ok()?), index: LogIndex(index.parse().ok()?) };

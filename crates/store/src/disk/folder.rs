@@ -49,6 +49,23 @@ impl FolderDisk {
         Ok(disk)
     }
 
+    /// Opens a folder that exists, whoever owns it, and gives that owner. It changes nothing.
+    pub(crate) fn open_as_found(path: &Path) -> Result<(Self, String)> {
+        let shown = path.display().to_string();
+        fs::metadata(path.join(IDENTITY)).about(&format!("{shown}/{IDENTITY}"))?;
+        let disk = Self { path: path.to_owned(), folder: lock_folder(path)? };
+        let identity = disk.read_identity().about(&shown)?;
+        let (first, second) = identity.split_at(identity.len() / 2);
+        let (version, owner) =
+            parse_identity(first).or(parse_identity(second)).ok_or_else(|| {
+                StoreError::io(&shown, io::Error::other("its identity file is not legible"))
+            })?;
+        if version != FORMAT_VERSION {
+            return Err(StoreError::UnknownVersion { folder: disk.path, found: version });
+        }
+        Ok((disk, owner.to_owned()))
+    }
+
     /// Where the folder is.
     pub fn path(&self) -> &Path {
         &self.path

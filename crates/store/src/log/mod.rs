@@ -20,6 +20,7 @@ mod format;
 mod model_tests;
 mod recovery;
 mod spares;
+mod stopped;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ use self::format::{Header, Tip};
 use self::recovery::Replay;
 pub use self::recovery::{Damage, Recovery};
 pub use self::spares::Spares;
+pub use self::stopped::StoppedLog;
 use crate::error::About;
 use crate::{Disk, DiskFile, Result, Settings, StoreError, frame};
 

@@ -67,6 +67,27 @@ fn entries_and_the_ballot_outlive_overwrites_discards_and_a_restart() {
 }
 
 #[test]
+fn a_stopped_log_is_read_from_its_older_checkpoint_and_is_not_reset() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FolderDisk::open(&folder, "test").unwrap());
+    let mut log = Log::open(disk.clone(), &settings(), GENESIS).unwrap().0;
+    append_singly(&mut log, entries(1, 1..=12));
+    log.discard_through(LogIndex(6)).unwrap();
+    drop((log, disk));
+    let read_beside = |checkpoint: &str| {
+        std::fs::write(folder.path().join(checkpoint), "").unwrap();
+        StoppedLog::read(folder.path()).unwrap()
+    };
+    assert_eq!(read_beside("checkpoint-000000000006-1").entries, entries(1, 7..=12));
+    let stopped = read_beside("checkpoint-000000000009-1");
+    assert_eq!((stopped.checkpoint, stopped.entries), (at(1, 9), entries(1, 7..=12)));
+
+    // A start would drop a log that does not lead on from the newest checkpoint.
+    assert_eq!(read_beside("checkpoint-000000000011-2").entries, []);
+    assert_eq!(read_beside("checkpoint-000000000012-1").entries, entries(1, 7..=12));
+}
+
+#[test]
 fn a_start_finds_what_the_last_write_gave_as_committed() {
     let disk = MemoryDisk::new();
     let mut log = open(&disk, GENESIS).0;
