@@ -23,3 +23,5 @@ None.
 ## Review
 
 An independent review read the fix, found no fault, and added the test. It did not run that against the old code. The test allows less than one more allocation for each reader, and building a cut once takes more.
+
+A second independent review had each lookup build the cut again. The test then fails, with 7,004,732 allocations for 4,000 readers and 6,524 for one.

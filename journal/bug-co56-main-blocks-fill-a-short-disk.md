@@ -25,3 +25,5 @@ A shard that is short of disk can still grow by these, down to half of its reser
 ## Review
 
 An independent review read the fix and ran its tests, with no new attack, and found no fault. A main block that is dropped for lack of room is offered again while its reader waits.
+
+A second independent review read the fix, and ran its tests again now that an edition comes with the block that made it. It found no fault, and made no new attack on a short disk.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 An independent review read the fix and ran its test, with no new attack, and found no fault. Readers of low heights cannot hold up higher ones in turn, since a shard answers with the newest height that it has, and no lower one is asked about again.
+
+A second independent review read cuts while shards were down or cut off, in [the stories of CO53](bug-co53-a-main-block-that-no-shard-has-logged.md#review), and found no fault. None of those had several readers at once.

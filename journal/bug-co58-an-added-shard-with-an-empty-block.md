@@ -28,3 +28,6 @@ An independent review ran the test, and checked by reading that no money reaches
 - A shard's `received` grows only by bundles, and a bundle goes only to a shard that a move has made some bucket's home.
 - A move to an added shard needs its enrolment in a certified main block (`a_move_to_a_later_shard_needs_that_shards_own_enrolment`). So the block that hands over is anchored after the admission.
 - A bundle reaches the sender's outbox only when that anchor is applied from its log.
+
+A second independent review found no fault. With real processes, an added shard that had received buckets was the only one up, and restarted main members gave cuts on its word.
+By reading, the argument also holds for money from another added shard: disks from between the two admissions ask the sender, and older ones ask whoever paid the sender.

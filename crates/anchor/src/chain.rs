@@ -44,6 +44,8 @@ pub struct Chain {
     /// Consecutive, and never empty. The certified ones come first.
     rounds: VecDeque<(Arc<Round>, Option<Quorum>)>,
     kept: Kept,
+    /// The main block that made the newest certified roster. It is `None` only until block 0 is certified.
+    enacted: Option<Certified>,
 }
 
 /// What is known of an anchored height.
@@ -67,6 +69,7 @@ impl Chain {
             seating: Seating::default(),
             rounds,
             kept: Kept::new(),
+            enacted: None,
         }
     }
 
@@ -91,11 +94,12 @@ impl Chain {
     }
 
     /// The newest roster whose signatures are in the log, if it is of `edition` or later.
+    ///
+    /// Its evidence is the main block that made it. A later one would do, but no shard may have logged that.
     pub fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
-        let (round, signatures) = self.newest_certified()?;
-        let evidence =
-            || RosterEvidence { roster: round.roster.clone(), main: round.certified(signatures) };
-        (round.roster.edition() >= edition).then(evidence)
+        let (roster, main) = (&self.newest_certified()?.0.roster, self.enacted.as_ref()?);
+        let evidence = || RosterEvidence { roster: roster.clone(), main: main.clone() };
+        (roster.edition() >= edition).then(evidence)
     }
 
     /// The newest edition of the roster that a main block has made.
@@ -122,9 +126,10 @@ impl Chain {
             && held.all(|it| it.height != block.height || it == block)
     }
 
-    pub(crate) fn resume(Checkpoint { round, signatures, kept }: Checkpoint) -> Self {
+    pub(crate) fn resume(Checkpoint { round, signatures, kept, enacted }: Checkpoint) -> Self {
         let (applied, seating) = (round.position, round.seating);
-        Self { applied, seating, rounds: VecDeque::from([(round, Some(signatures))]), kept }
+        let rounds = VecDeque::from([(round, Some(signatures))]);
+        Self { applied, seating, rounds, kept, enacted: Some(enacted) }
     }
 
     /// Of the newest main block that is certified, unless that is the first.
@@ -134,6 +139,7 @@ impl Chain {
             round: round.clone(),
             signatures: signatures.clone(),
             kept: self.kept.clone(),
+            enacted: self.enacted.clone()?,
         })
     }
 
@@ -197,6 +203,9 @@ impl Chain {
             kept.push_back(Arc::new(anchor));
             kept.drain(..kept.len().saturating_sub(ANCHORS_KEPT as usize));
         }
+        if self.enacted.as_ref().is_none_or(|it| it.block.registry != block.registry) {
+            self.enacted = Some(round.certified(&signatures));
+        }
         Ok(Some(round.archived(slot.insert(signatures))))
     }
 
@@ -223,7 +232,7 @@ impl Chain {
         }
     }
 
-    fn newest_certified(&self) -> Option<(&Arc<Round>, &Quorum)> {
+    pub(crate) fn newest_certified(&self) -> Option<(&Arc<Round>, &Quorum)> {
         self.rounds.iter().rev().find_map(|(round, it)| Some((round, it.as_ref()?)))
     }
 

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Edition, MainHeight, NodeId, Seat};
+use kedge_ledger::{MainHeight, NodeId, Seat};
 use kedge_service::{Gauges, Overload, Refusal, Reply, RequestId};
 use kedge_wire::ToShard;
 
@@ -90,7 +90,8 @@ impl Cuts {
 }
 
 fn ask(chain: &Chain, height: MainHeight, is_late: bool, actions: &mut VecDeque<Action>) {
-    let newest = chain.roster_from(Edition(0)).filter(|_| is_late).map(|it| Box::new(it.main));
+    let newest = chain.newest_certified().filter(|_| is_late);
+    let newest = newest.map(|(round, signatures)| Box::new(round.certified(signatures)));
     let question = ToShard::WantMainBlock(height, newest);
     for tip in chain.newest().tips.0.iter().filter(|tip| is_late || tip.anchored_at >= height) {
         let members = Seat::ALL.map(|seat| NodeId::Shard(tip.header.shard(), seat));

@@ -14,7 +14,7 @@ use crate::error::About;
 use crate::{Result, StoreError, archive, checkpoints, frame, log};
 
 /// The version of every format in a data folder.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 const IDENTITY: &str = "identity";
 const MAX_OWNER_BYTES: usize = 1024;

@@ -2,7 +2,7 @@
 
 use kedge_host::Event;
 use kedge_ledger::{Anchor, Clause, MainBlock, MainHeight, NodeId, testing::location};
-use kedge_service::{Failure, Refusal, Reply, Request};
+use kedge_service::{Counter, Failure, Refusal, Reply, Request};
 use kedge_wire::ToShard;
 
 use crate::sim::{
@@ -54,6 +54,46 @@ fn old_main_disks_halt_though_only_a_cut_has_shown_the_block_that_they_lack() ->
     run.start_each(&members)?;
     run.run_for(seconds(15))?;
     run.assert_stopped(Committee::Main, "main block 1 is final")
+}
+
+/// The entry is in no checkpoint, so the anchor of the block that follows it must do in its place.
+#[test]
+fn old_main_disks_halt_though_the_shard_that_logged_a_cuts_block_has_cut_its_log_since() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+    let (leader, witnesses) = (run.anchor_unheard()?, committee(1).members());
+    run.cut(leader, None)?;
+    for _ in 0..6 {
+        run.pay(1, 1)?;
+        run.run_for(seconds(3))?;
+    }
+    for &node in &witnesses[..2] {
+        run.restart_empty(node)?;
+        run.run_for(seconds(5))?;
+    }
+    assert!(run.count(Counter::CheckpointsInstalled) >= 2);
+
+    run.cut_power(&[members, witnesses].concat())?;
+    run.put_back(&members, &old);
+    run.world.network.heal();
+    run.start_each(&[members, witnesses].concat())?;
+    run.run_for(seconds(15))?;
+    run.assert_stopped(Committee::Main, "is final")
+}
+
+/// What a main member has heard from the shards is in no log, so each must ask for itself.
+#[test]
+fn a_new_main_leader_gives_the_cut_of_a_block_that_only_a_shard_which_is_down_needs() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let leader = run.anchor_unheard()?;
+    run.cut_power(&[&committee(0).members()[..], &[leader]].concat())?;
+    run.run_for(seconds(3))?;
+    for node in Committee::Main.members().into_iter().filter(|&it| it != leader) {
+        assert_eq!(run.cut(node, None)?[0].main_height(), MainHeight(1));
+    }
+    Ok(())
 }
 
 #[test]

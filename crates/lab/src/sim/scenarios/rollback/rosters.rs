@@ -1,9 +1,10 @@
 //! A main block that amends the roster is in no shard's anchors, and old disks must not replace it either.
 
 use kedge_committee::MessageKind;
-use kedge_ledger::{Clause, testing::location};
+use kedge_ledger::{Clause, MainHeight, NodeId, testing::location};
 use kedge_service::{Counter, Failure, Reply, Request};
 use kedge_store::Disk;
+use kedge_wire::ToShard;
 
 use crate::sim::{
     agenda::{Time, seconds},
@@ -22,6 +23,19 @@ impl Run {
         let signed = self.world.fixture.amendment(&self.world.roster, clause);
         self.world.oracle.signed(signed.body.clone());
         Request::Amend(signed.into())
+    }
+
+    /// Only a main member has evidence of edition 0.
+    fn assert_rosters_show(&mut self, height: MainHeight) -> Check {
+        for node in Vec::from_iter(self.world.roster.nodes()) {
+            match self.call(node, Request::Roster)? {
+                Some(Ok(Reply::Roster(it))) => assert_eq!(it.main.block.height, height, "{node}"),
+                other => {
+                    assert!(height.0 == 0 && !matches!(node, NodeId::Main(_)), "{node}: {other:?}")
+                }
+            }
+        }
+        Ok(())
     }
 
     fn assert_halts_without_signing(&mut self) -> Check {
@@ -229,6 +243,79 @@ fn old_main_disks_sign_no_block_at_the_height_of_a_roster_that_only_a_client_has
         assert_eq!(it.main.block.height.0, 1);
 
         run.cut_power(&members)?;
+        run.put_back(&members, &old);
+        run.world.network.heal();
+        run.start_each(&members)?;
+        let (leader, rival) = (run.leader(Committee::Main)?, run.amendment_of(1));
+        run.world.ask(leader, rival);
+        run.assert_halts_without_signing()
+    };
+    story().unwrap();
+}
+
+/// The amendment's own block is logged. The anchors after it reach no shard.
+#[test]
+fn a_roster_shows_no_main_block_after_the_one_that_made_it() -> Check {
+    for edition in [0, 1] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let leader = run.leader(Committee::Main)?;
+        if edition == 1 {
+            let amendment = run.amendment();
+            run.insist(leader, amendment)?;
+        }
+        run.world.meddling.lose_all_like(&ToShard::Anchors(Vec::new()).into());
+        run.pay(0, 0)?;
+        run.run_for(seconds(5))?;
+        assert!(run.world.status(leader).expect("it is up").main_height.0 > edition);
+        run.assert_rosters_show(MainHeight(edition))?;
+    }
+    Ok(())
+}
+
+/// Nothing but the checkpoint has that block then: no log, no archive, and no node's own roster.
+#[test]
+fn a_roster_shows_the_block_that_made_it_after_a_restart_and_from_a_colleagues_checkpoint() -> Check
+{
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.disk.retention_blocks = 8;
+    let mut run = Run::started(plan)?;
+    let (leader, [laggard, ..]) = run.leader_and_followers(Committee::Main)?;
+    run.cut_power(&[laggard])?;
+    let amendment = run.amendment();
+    run.insist(leader, amendment)?;
+    run.run_loaded(seconds(20))?;
+    run.start_each(&[laggard])?;
+    run.calm()?;
+    assert!(run.world.status(laggard).unwrap().counters.get(Counter::CheckpointsInstalled) > 0);
+    run.assert_rosters_show(MainHeight(1))?;
+
+    let all = Vec::from_iter(run.world.roster.nodes());
+    run.cut_power(&all)?;
+    all.iter().for_each(|&node| drop(run.world.machine(node).disk.remove("roster")));
+    run.start_each(&all)?;
+    run.calm()?;
+    run.run_for(seconds(5))?;
+    run.assert_rosters_show(MainHeight(1))
+}
+
+/// A known issue, and why it is not enough to keep a roster from clients. The one member of the shard
+/// that is reached goes by the amendment, as it must if that is to mend the shard. It is down when the old disks ask.
+#[test]
+#[should_panic(expected = "a second block is signed at that height")]
+fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_only_one_node_goes_by() {
+    let story = || -> Check {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (members, old) = (Committee::Main.members(), run.copy_disks(Committee::Main));
+        let (_, [witness, ..]) = run.leader_and_followers(committee(0))?;
+        let informed = [&members[..], &[witness]].concat();
+        let others = Vec::from_iter(run.world.roster.nodes().filter(|it| !informed.contains(it)));
+        run.world.network.separate(&informed, &others, Time::MAX);
+        let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
+        run.call(leader, amendment)?;
+        assert_eq!(run.world.status(witness).expect("it is up").edition.0, 1);
+
+        run.cut_power(&informed)?;
         run.put_back(&members, &old);
         run.world.network.heal();
         run.start_each(&members)?;
