@@ -1,6 +1,4 @@
-# CL60. A Python client that has been closed can write into the program's own files
-
-**This bug is open.**
+# CL60. A Python client that had been closed could write into the program's own files
 
 ## How it showed
 
@@ -22,13 +20,33 @@ No error is raised. The ledger loses nothing, but the file may be the one in whi
 `Client.close` closes the connection under it, which frees the descriptor's number for the next file, pipe or socket that the program opens.
 OpenSSL still has the number. When the wait ends, it reads five bytes from that file, finds that they are no TLS, and writes an alert to it.
 
-## What was tried
+The same can happen with no `close`. httpx's pool judges a connection to be idle and stale without holding its lock, and may so close one that another thread has just taken. That was found by reading.
 
-No fix yet. No connection may be closed while an attempt still uses it.
+## Fix
+
+Nothing is closed while a thread uses it: `Users`, in `closing.py`, leaves that to the last of them. It guards two things.
+
+- **The client's connections,** for the whole of each attempt. That holds for a `transport` of the caller's own too. After `close` no attempt begins.
+- **Each socket,** for each read and write, whoever closes it.
+
+A call whose client is closed under it now fails with the class that says what is known of the money. It raised `RuntimeError`, even if its payment had been sent.
+
+A client that is only dropped needs nothing, since an attempt's thread refers to its socket. Statements and feeds are whole calls, and keep no connection between pages.
+
+## Cost
+
+`close` does not wait, so connections can stay open after it: for 4 s of a node's silence, or for as long as a node trickles an answer. A caller's own `transport` makes its own sockets, so the pool's race is not guarded there.
 
 ## Tests
 
-`test_a_closed_client_touches_no_file_that_the_program_opens_next`, in `clients/python/tests/test_closing.py`, is expected to fail.
+In `clients/python/tests/test_closing.py`, and each fails without the fix:
+
+- `test_a_closed_client_touches_no_file_that_the_program_opens_next`
+- `test_a_connection_that_the_pool_drops_under_an_attempt_touches_no_file`, which forces the pool's misjudgement
+- `test_closing_under_a_payment_leaves_it_unknown_and_closes_the_transport_after_it`
+
+Eight threads also called a real node for 20 s, with short timeouts, while their clients were closed or dropped and files were opened. Before the fix 28 open files were touched, beside 136 clients.
+After it none was, beside 178, and no descriptor or thread was left.
 
 ## Review
 

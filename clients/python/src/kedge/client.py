@@ -121,7 +121,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._nodes.http.close()
+        """Sends nothing more, and does not wait. Connections close once no attempt is under way."""
+        self._nodes.close()
 
     @property
     def node(self) -> str:

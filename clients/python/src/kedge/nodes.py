@@ -14,6 +14,7 @@ from typing import Any, Self, TypeVar
 import httpx
 from pydantic import ValidationError
 
+from .closing import Closed, Users
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
 from .trust import context
@@ -69,13 +70,18 @@ class Nodes:
         self._addresses = cluster.nodes
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
-        self.http = httpx.Client(
+        self._attempts = Users()
+        self._http = httpx.Client(
             verify=context(cluster.authority, cluster.retired),
             headers={"Authorization": f"Bearer {cluster.token}"},
             limits=httpx.Limits(max_connections=None),
             transport=transport,
             trust_env=False,
         )
+
+    def close(self) -> None:
+        # An attempt outlives its call, and a caller's own transport has no `SharedSocket`s.
+        self._attempts.close(self._http.close)
 
     def answers(self, call: Call, model: type[M], deadline: float) -> Iterator[M]:
         """Sends the call again for each answer wanted. It ends only by raising `KedgeError`."""
@@ -106,10 +112,12 @@ class Nodes:
         request = self._request(node, call, time_left)
         call.doubts.add(attempt)
         try:
-            response = _within(min(PATIENCE, time_left), lambda: self.http.send(request))
+            response = _within(min(PATIENCE, time_left), lambda: self._send(request))
             if response.is_success:
                 return model.model_validate_json(response.content)
             problem = Problem.model_validate_json(response.content)
+        except Closed:
+            problem = Problem(outcome="refused", reason="closed", detail="the client is closed")
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
             problem = _unsent(f"cannot connect to {node}: {error}")
         except (httpx.HTTPError, OSError, ValidationError) as error:
@@ -121,11 +129,15 @@ class Nodes:
             self.current = self._names[self._names.index(node) - 1]
         return problem
 
+    def _send(self, request: httpx.Request) -> httpx.Response:
+        with self._attempts.use():
+            return self._http.send(request)
+
     def _request(self, node: str, call: Call, time_left: float) -> httpx.Request:
         body = call.body
         if body and "wait_for" in body:
             body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD, time_left / 2)))}
-        return self.http.build_request(
+        return self._http.build_request(
             "GET" if body is None else "POST",
             f"https://{self._addresses[node]}/v1/{call.path}",
             params=call.query,

@@ -4,11 +4,13 @@ import ssl
 from pathlib import Path
 from typing import Any
 
+from .closing import SharedSocket
+
 
 def context(authority: Path, retired: dict[str, int]) -> ssl.SSLContext:
     """TLS whose handshake fails for a replaced machine, so that it is never shown the token."""
 
-    class Socket(ssl.SSLSocket):
+    class Socket(SharedSocket):
         def do_handshake(self, block: bool = False) -> None:
             super().do_handshake(block)
             certificate: Any = self.getpeercert()
