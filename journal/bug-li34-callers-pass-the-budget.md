@@ -1,6 +1,6 @@
 # LI34. Callers with tokens take a member past its memory budget
 
-Long requests, long replies and streams that are held back now fit in the budget. Very many short calls take what they took, and the budget now counts them. It was the second half of [LI10](bug-li10-strict-targets-and-storms.md).
+**This bug is open,** for very many short calls. It is mended for long requests, long replies, and streams that are held back. It was the second half of [LI10](bug-li10-strict-targets-and-storms.md).
 
 ## How it showed
 
@@ -27,30 +27,29 @@ Each set of limits had 256 MiB of pages, so that one token could have 12,288 sho
 
 Bytes have a limit of their own, `gateway.buffer_bytes`, of 48 MiB for each set. It counts all that pages were charged for beyond a call's own, but for a relay's fixed 16.
 It also counts each request's headers and body beyond 2 KiB. What finds no room ends as it does for want of a page: it is refused if it has had no effect, and unknown otherwise.
-`gateway.pages` is now a setting.
-
-The budget has a term for open calls: 16 KiB for each, and 64 KiB for each connection that has one, at the most that there have been, less 16 MiB. `gateway.pages` and `gateway.connections` bound it.
-**That saves no memory.** It makes the reported figure true, as the terms for accounts and operations do, which callers raise too. And it gives the operator a ceiling to size a machine by, or to lower.
-
-| tokens held | resident | the budget was | and is |
-|---|--:|--:|--:|
-| 30,000 unfinished requests of 1,000 bytes | 436 MB | 164 MB | 633 MB |
-| 3,900 connections, each with an unfinished request of 24,000 bytes | 408 MB | 164 MB | 466 MB |
-
-9,000 calls of `Pay` that waited for finality, with the main shard down, were all let in, and their member held 145 MB.
+The budget is unchanged. `gateway.pages` is now a setting.
 
 ## What was tried
 
 An open call takes about 13 KB however short it is, in the libraries of HTTP/2 and gRPC and in its task. [The limits](../docs/limits.md#calls-that-wait-for-one-shard) promise one token 12,288 of them,
-which is an empty member's whole budget. The target's load, sent through one door as single calls that wait for their credits, needs thousands. So no default fits them in a budget without a term for them,
-and the number of calls was left as it is. A limit on unfinished requests alone would pass the tests, and leave calls that wait.
+which is an empty member's whole budget. The target's load, sent through one door as single calls that wait for their credits, needs thousands. So no default keeps both promises,
+and the number of calls was left as it is.
 
-Connections without an open call, waiting orders and waits for receipts have [limits](../docs/limits.md#the-gateway) that are outside the budget, and were not measured.
+Two things were built later, run, and taken out:
+
+- **A term for open calls in the budget,** of 16 KiB for each and 64 KiB for each connection, at the most that there had been. It saved no memory: the member that held 436 MB only reported a budget of 633 MB
+  in place of 164, and callers could raise the very figure that is meant to show them by 790 MB. A wider budget is no fix.
+- **A real bound,** which charged each call's 13 KiB to `gateway.buffer_bytes`, and refused the excess as busy. The expected failure then passed, with 143 MB resident of 164. But one token could have only 3,072 calls open,
+  and `calls_that_were_let_in_are_told_the_truth_when_their_token_has_no_page_left` failed. The target's 3,125 payments a second, each waiting 1.5 s for its credit, need about 4,700, so it would turn honest callers away.
+  The 20 MB that were left would not hold the difference for both sets of limits, let alone the promised number.
+
+A bound on unfinished requests alone was not built. It would pass the test and leave the bug, since calls that wait cost as much: 9,000 calls of `Pay` that waited for finality took a member to 145 MB.
+Only a far cheaper call would keep both promises.
+
+Lower `gateway.pages` and `gateway.connections` at a member that has only its budget: 3,900 connections, each with an unfinished request of 24,000 bytes, took one to 408 MB. Waiting orders and waits for receipts have [limits](../docs/limits.md#the-gateway) that are outside the budget too, and were not measured.
 Nor was a member at the target, which has less of its budget to spare than an empty one.
 
 ## Cost
-
-Callers can raise the reported budget by up to 790 MB with the defaults, and it stays raised until the member restarts. Watch the gauge `gateway.pages` to see them. No call is refused that was not before.
 
 One token can hold 36 MiB where it could hold 192. That is 24 streams that are held back with their windows full, or about 100 that each keep to 2,048 single orders, as a refused client should.
 A further one is broken off, and its client sends again what is unknown. Each token that holds all that it can leaves a quarter to the next, so three leave 750 KB, and it took four to leave so little. Revoke them.
@@ -62,13 +61,7 @@ A stream whose replies are not being taken is charged 256 bytes for each order a
 - `streams_that_are_held_back_leave_a_member_within_its_budget`
 - `requests_that_each_fit_their_own_page_are_charged_for_their_bytes`
 
-Each fails without the limit. `with_fewer_pages_short_calls_leave_a_member_within_its_budget` shows the setting. That test and the one of streams still hold the member to the budget that it had when idle.
-
-These show the term:
-
-- `as_many_short_calls_as_are_let_in_leave_a_member_within_its_budget`
-- `calls_on_connections_of_their_own_leave_a_member_within_its_budget`
-- `only_calls_that_were_open_at_once_raise_a_members_budget`
+Each fails without the limit. `with_fewer_pages_short_calls_leave_a_member_within_its_budget` shows the setting, and `as_many_short_calls_as_are_let_in_leave_a_member_within_its_budget` is expected to fail.
 
 ## Review
 
@@ -76,4 +69,4 @@ An independent review read each charge. None waits, so none can deadlock; each i
 which is [SE39](bug-se39-one-lease-takes-all-buffers.md). It ran `floods --quick` twice each with this limit and without, on four busy cores. All four runs admitted every payment and had no election,
 and each missed two to four targets of time. It could not offer the 60,000 payments a second that the limits are sized for, and found no plain way to bound what is left.
 
-The term for open calls came later, and has had no review.
+Another took the term for open calls out again, put the tests back as they were, and tried the real bound.

@@ -38,6 +38,7 @@ Keys count by seat, so two old machines of one seat are one key. The first row i
 | somebody who has the keys of | and controls | can |
 |---|---|---|
 | three main seats | no running node | forge evidence of any payment or balance, and a roster, for whoever he can hand them to |
+| three main seats | any running node | give the nodes that it has links to a false roster. A roster is believed on the main shard's signatures, without the operator's |
 | three main seats | a shard's leader | have that shard credit receipts that nobody sent |
 | two main seats | a third main member | sign the same forgeries, and send them to the shards |
 | two seats of a shard | a third member | anchor a valid block that the shard never committed, and so lose acknowledged payments. A leader that lies in Raft can lose those anyway |
@@ -49,7 +50,7 @@ Keys count by seat, so two old machines of one seat are one key. The first row i
 Proofs carried the committee's enrolment, and the main shard and the provers dropped the candidates that an old key had signed. Evidence did not change, since it has only the main shard's signatures.
 On real processes the old key left the roster. Payments became final after each of three members had been given a new key, and so did a block that was being proved during such a change. These stopped it:
 
-- It leaves the first three rows above, which are the worst and need the fewest keys. It closes the fourth, which adds little to what one liar can do, and the fifth, which needs four retired keys and a liar.
+- It leaves the first four rows above, which are the worst and need the fewest keys. It closes the fifth, which adds little to what one liar can do, and the sixth, which needs four retired keys and a liar.
 - A machine that was replaced while the main shard was down kept the old key, and `kedge revoke NODE` then succeeded without changing it. A running node cannot take a new key, so that needs a second replacement.
 - By reading, a leader forgets a block once it has a candidate, so one that a change of keys voids is not proved again until the next election. Runs that aimed at this did not show it.
 - By reading, a main member trusts the candidates that it has checked before. Each way in which its roster can change must empty that store, or members make different main blocks. The attempt missed a fetched checkpoint.
@@ -91,3 +92,5 @@ that one cuts ends as unknown.
 Another read the name constraints against an interrupted or repeated command, a stand-in and `restore`, and found [SE44](bug-se44-an-authority-too-long-to-read.md).
 A thief gains nothing by another of his names, because one excluded name condemns the certificate. A client that keeps the old `authority.pem` beside the new can still believe him.
 The argument about evidence holds. That about the running ledger shows only that a change of keys is large, so that half is open. The attempt above came later.
+
+A third ran the forgery, read how nodes take rosters and anchors, and added the second row of the table. It did not run the attempt again.

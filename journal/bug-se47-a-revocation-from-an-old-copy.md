@@ -11,19 +11,24 @@ A node was replaced twice, the second time while the main shard was down. `repla
 
 ## Fix
 
-It revokes everything before the certificate that the node itself shows, if that is later. The command succeeds only if the node answers, so it has always seen that certificate by the end.
+It revokes everything before the certificate that the node itself shows, if that is later. The command succeeds only if the node answers, so it has seen a certificate by the end.
 A generation that is ahead of its own clock may be a thief's, and revoking up to it would shut the true machine out. So it revokes only what it knows of then, and fails.
+
+**Some of this is open.** If the machine that answers is the one that was replaced last, the old copy still succeeds, and leaves that machine's certificate good.
+No fix is possible: its files, the roster and every answer are just what they would be if there had been no second replacement. Run the command from the copy that ran `replace`.
 
 ## Cost
 
 After a renewal that [went by the clock](bug-se42-a-renewal-that-replace-cannot-see.md), `kedge revoke NODE` makes one more amendment, which revokes that machine's own older certificates.
 If that clock was ahead, the command fails until that time has come, though every node has heard.
+By reading, if a replaced machine has such a certificate, and shows it once that time has come, the command shuts out the true machine too, which then needs `kedge renew`.
 
 ## Tests
 
 - `an_old_copy_that_revokes_a_node_revokes_the_machine_that_was_replaced_last`
 - `an_old_copy_that_revokes_a_node_fails_if_a_later_replacement_is_ahead_of_its_clock`
+- `an_old_copy_that_revokes_a_node_fails_while_the_machine_that_was_replaced_last_answers` is expected to fail.
 
 ## Review
 
-The reviewer of SE46 wrote this fix, and nobody else has read it.
+The reviewer of SE46 wrote this fix. An independent review saw both of its tests fail without it, and found what is open.

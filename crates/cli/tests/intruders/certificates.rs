@@ -245,6 +245,28 @@ fn an_old_copy_that_revokes_a_node_fails_if_a_later_replacement_is_ahead_of_its_
     refuse(revoke.arg(copy.path().join("cluster.toml")), "shows a later certificate");
 }
 
+/// A known issue. This copy sees just what it would if there had been no second replacement.
+#[test]
+#[should_panic(expected = "it says that a good certificate is revoked")]
+fn an_old_copy_that_revokes_a_node_fails_while_the_machine_that_was_replaced_last_answers() {
+    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
+    dev.node(node).kill();
+    replace_dead(&dev, node);
+    let copy = dev.copy_of_operators_files();
+    let folder = dev.path().join("nodes").join(node);
+    let files = ["certificate.pem", "tls.key", "generation"].map(|it| folder.join(it));
+    let second = files.map(|path| (fs::read(&path).unwrap(), path));
+    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
+    succeed(kedge(words).arg(dev.path()));
+    for (bytes, path) in second {
+        fs::write(path, bytes).unwrap();
+    }
+    let _woken = dev.node(node).restart();
+    let mut revoke = kedge(["revoke", node, "--timeout", "100", "--cluster"]);
+    let status = revoke.arg(copy.path().join("cluster.toml")).output().unwrap().status;
+    assert!(!status.success(), "it says that a good certificate is revoked");
+}
+
 /// A known issue. Nothing that this copy can reach has heard of the replacement.
 #[test]
 #[should_panic(expected = "it is revoked already")]
