@@ -1,6 +1,6 @@
 # ST26. A liar can spoil a main member's oldest cuts
 
-**This bug is open** for two liars, or for one beside other faults.
+**This bug is open** for liars beside other faults, or beside answers that are cut short.
 
 ## How it showed
 
@@ -16,12 +16,19 @@ So a liar can spoil the cuts of about 128 main blocks at the start of what a mem
 
 ## Fix
 
-A record that cannot be checked is kept only once two colleagues have sent the same bytes. If the same colleague sends them again, all the others have been asked in between,
-and its word is taken, since it may have the last copy.
+A record that cannot be checked is kept only once every colleague has been asked. What two have sent alike comes first. If no two agree, one sender's word is taken, since it may have the last copy.
+
+Between two pairs, or between lone senders, the cuts decide. The member tries the 128 cuts that could need the records, newest first, and keeps the offer that is first to make one which its rival does not.
+True records make every cut from some height on, so an offer that beats them makes all of those too. Nothing is discarded for this.
 
 ## What was tried
 
-That leaves two liars that agree, and one liar while fewer than two honest colleagues supply the record. Asking three to agree would not help, since two of four make a tie.
+The first fix asked only for two that agree, which two liars do. Now this is left:
+
+- Two liars while only one honest colleague supplies the record, or one liar while none does.
+- Two liars, or one beside a single honest colleague, if an honest answer is cut short by `disk.answer_bytes`, before the hole's end and before 64 records. At the default that takes records of 32 KiB.
+
+Letting the cuts overrule a pair would mend the two liars of the first case. But one liar's long answer could then beat the short answers of three honest colleagues.
 
 To end it, a member would have to ask for each cut that it cannot make, with every shard's header, and replace its record with that. This was not built: honest members lack the first
 cuts after a pruning too, so the asking would have no natural end. Discarding records whenever a client's cut fails would mend most of it. But a read could then delete history at all
@@ -29,16 +36,20 @@ five members, if some bug made one cut fail everywhere, and that is worse than a
 
 ## Cost
 
-A refill that starts at such records takes one more answer, a second later, or a round of all four colleagues if only one has them.
+A refill that starts at such records asks all four colleagues, 200 ms apart, and waits a second for each that is silent. It holds their answers meanwhile, and tries 128 cuts for each rival.
+A main member whose colleague sent nothing usable asks the next after 200 ms, and not a second. None of this was measured.
 If a member's cuts are spoiled all the same, clients ask another. To mend it, stop the liars, and give it an empty disk.
 
 ## Tests
 
 - `one_colleague_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`
 - `the_last_copy_of_a_record_that_cannot_be_checked_is_taken_all_the_same`
-- `two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`, which is expected to fail
+- `two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`
+- `two_liars_beside_two_honest_colleagues_spoil_no_cut_of_a_hole_of_any_length`
+- `one_liar_beside_one_honest_colleague_spoils_no_cut`
+- `two_liars_beside_one_honest_colleague_spoil_no_cut`, which is expected to fail
 
 ## Review
 
 An independent review read the fix for ways to be asked twice running, by late, repeated or partial answers, and found none: a colleague has one answer for each request, and the turn
-passes on from whoever answered. A colleague that is silent for its second counts as one that cannot supply the record. The review ran no attack of its own.
+passes on from whoever answered. A colleague that is silent for its second counts as one that cannot supply the record. The review ran no attack of its own. It read the first fix, and not the choice by cuts.

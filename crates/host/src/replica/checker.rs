@@ -38,6 +38,19 @@ impl<'a> Checker<'a> {
         self.kind.shard.is_none() && self.before.is_none()
     }
 
+    /// The main shard's records from slot `first` on, as far as their signatures hold.
+    pub(super) fn signed_rounds(&self, first: u64, records: &[Vec<Bytes>]) -> Vec<ArchivedRound> {
+        let slots = (first..=u64::MAX).zip(records);
+        slots.map_while(|(slot, parts)| self.signed_round(slot, parts.first()?)).collect()
+    }
+
+    fn signed_round(&self, slot: u64, bytes: &[u8]) -> Option<ArchivedRound> {
+        let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
+        round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;
+        round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
+        Some(round)
+    }
+
     fn block(&self, shard: ShardId, parts: Vec<Bytes>) -> Option<AnchoredBlock> {
         let anchored = AnchoredBlock::from_parts(parts.into_iter())?;
         let AnchoredBlock { anchor, block } = &anchored;
@@ -55,9 +68,7 @@ impl<'a> Checker<'a> {
     /// are pruned or lost, it is passed unchecked until there are enough to make a cut of. No false cut
     /// comes of that, since each is checked against its main block.
     fn round(&mut self, slot: u64, bytes: &[u8]) -> Option<ArchivedRound> {
-        let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
-        round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;
-        round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
+        let round = self.signed_round(slot, bytes)?;
         let last = round.main.block.height.0.checked_sub(1).map(MainHeight);
         if self.before.is_none() {
             self.before = match last {

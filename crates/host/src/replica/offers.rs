@@ -1,37 +1,67 @@
-//! Which of the main shard's records may be kept though they cannot be checked.
+//! Which of the main shard's records are kept though they cannot be checked.
 //!
 //! Those just after pruned or lost records cannot, and a false one would spoil the cuts that need it.
-//! So one is kept once two colleagues have sent the same bytes. If every other colleague has been
-//! asked in vain, one sender's word must do: it may have the last copy.
+//! So every colleague is asked first, and what two have sent alike comes before what one has. Two liars
+//! can agree too, so between equals the cuts decide: no false record can make one.
 
 use bytes::Bytes;
-use kedge_anchor::REPEAT_BLOCKS;
-use kedge_ledger::{Hash, SEATS, Seat, Tag};
+use kedge_anchor::{ArchivedRound, REPEAT_BLOCKS, cut_from_archive};
+use kedge_ledger::{MainHeight, SEATS, Seat};
+
+use crate::history::History;
+
+/// The parts of each record of one answer.
+pub(super) type Offer = Vec<Vec<Bytes>>;
 
 /// What each colleague has sent for the start of one hole.
 #[derive(Default)]
 pub(super) struct Offers {
     first: u64,
-    /// Of the first [`REPEAT_BLOCKS`] records. Any later one can be checked with those.
-    hashes: [Vec<Hash>; SEATS],
+    /// The first [`REPEAT_BLOCKS`] records. Any later one can be checked with those.
+    heard: [Option<Offer>; SEATS],
 }
 
 impl Offers {
-    /// Notes an answer, and tells how many of its first records may be kept unchecked.
-    pub(super) fn note(&mut self, from: Seat, first: u64, records: &[Vec<Bytes>]) -> usize {
+    /// Notes an answer. Gives all the offers once every colleague has had its turn, and none until then.
+    pub(super) fn note(&mut self, from: Seat, first: u64, records: &[Vec<Bytes>]) -> Vec<Offer> {
         if self.first != first {
             *self = Self { first, ..Self::default() };
         }
-        let hash = |parts: &Vec<Bytes>| {
-            const { Tag::new("kedge/offered-record") }.hash(parts.first().map_or(&[], |it| it))
-        };
-        let own = Vec::from_iter(records.iter().take(REPEAT_BLOCKS as usize).map(hash));
-        let agreed = |other: &Vec<Hash>| {
-            own.iter().zip(other).take_while(|(own, other)| own == other).count()
-        };
-        // Its own earlier answer counts too, since it is asked again only after all the others.
-        let longest = self.hashes.iter().map(agreed).max().unwrap_or(0);
-        self.hashes[from.index()] = own;
-        longest
+        let offer = records.iter().take(REPEAT_BLOCKS as usize).cloned().collect();
+        // A colleague is asked again only after all the others.
+        let is_again = self.heard[from.index()].replace(offer).is_some();
+        if is_again || self.heard.iter().flatten().count() == SEATS - 1 {
+            return self.heard.iter_mut().filter_map(Option::take).collect();
+        }
+        Vec::new()
     }
+}
+
+/// The records to keep, of `offers` that all start at one height. One sender's word must do if no two
+/// agree: it may have the last copy.
+pub(super) fn choose(history: &History, offers: &[Vec<ArchivedRound>]) -> Vec<ArchivedRound> {
+    let seconded = offers.iter().enumerate().map(|(nth, own)| {
+        let agreed = |other| own.iter().zip(other).take_while(|(own, other)| own == other).count();
+        let others = offers.iter().enumerate().filter(|&(it, _)| it != nth);
+        &own[..others.map(|(_, other)| agreed(other)).max().unwrap_or(0)]
+    });
+    let mut rivals = Vec::from_iter(seconded.filter(|it| !it.is_empty()));
+    if rivals.is_empty() {
+        rivals = offers.iter().map(Vec::as_slice).collect();
+    }
+    rivals.dedup();
+    let best = rivals.into_iter().max_by_key(|it| (cuts_with(history, it), it.len()));
+    best.unwrap_or_default().to_vec()
+}
+
+/// Whether each cut that could need `offer` can be made with it, newest first. True records make every
+/// cut from some height on, so an offer that compares as greater makes those too.
+fn cuts_with(history: &History, offer: &[ArchivedRound]) -> Vec<bool> {
+    let Some(first) = offer.first().map(|it| it.main.block.height) else { return Vec::new() };
+    let read = |at: MainHeight| {
+        let offered = || offer.iter().find(|it| it.main.block.height == at).cloned();
+        history.round(at).or_else(offered)
+    };
+    let heights = (0..2 * REPEAT_BLOCKS).rev().map(|it| first.plus(it));
+    heights.map(|height| cut_from_archive(height, read).is_some()).collect()
 }

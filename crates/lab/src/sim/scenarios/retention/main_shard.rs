@@ -6,7 +6,7 @@ use kedge_service::{Cursor, Refusal, Reply, Request};
 use kedge_store::{Archive, Disk, Spot};
 
 use super::{Check, Plan, RETENTION_BLOCKS, Run, Stop, committee, refusal, seconds, ticket};
-use crate::sim::world::Committee;
+use crate::sim::{agenda::Time, world::Committee};
 
 const KEPT: u64 = 2 * RETENTION_BLOCKS;
 
@@ -230,9 +230,7 @@ fn the_last_copy_of_a_record_that_cannot_be_checked_is_taken_all_the_same() -> C
     run.assert_has_the_last_cuts(victim)
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it lacks a cut")]
 fn two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely() {
     for honest in 1..4 {
         let (mut run, followers) = Run::with_a_pruned_main_shard().unwrap();
@@ -243,4 +241,63 @@ fn two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_fals
         run.rewrite_archive(followers[0], |place, round| (place > 0).then_some(round)).unwrap();
         run.assert_has_the_last_cuts(followers[0]).unwrap();
     }
+}
+
+impl Run {
+    /// The victim loses its first `lost` records. The liars leave out the first record's headers, or the
+    /// tenth's, which no cut needs but its own. It must then give every cut that it gave before.
+    fn refill_among(lost: u64, liars: &[usize], silent: &[usize]) -> Check {
+        for spoiled in [0, 9] {
+            let (mut run, followers) = Self::with_a_pruned_main_shard()?;
+            let victim = followers[0];
+            let before = run.heights_with_cuts(victim)?;
+            for &liar in liars {
+                run.rewrite_archive(followers[liar], |place, mut round| {
+                    if place == spoiled {
+                        (round.anchored, round.repeated) = Default::default();
+                    }
+                    Some(round)
+                })?;
+            }
+            run.rewrite_stopped(victim, |place, round| (place >= lost).then_some(round))?;
+            let silent = Vec::from_iter(silent.iter().map(|&it| followers[it]));
+            run.world.network.separate(&[victim], &silent, Time::MAX);
+            run.world.start(victim)?;
+            run.run_for(seconds(20))?;
+            assert!(run.heights_with_cuts(victim)? == before, "it lacks a cut");
+        }
+        Ok(())
+    }
+
+    fn heights_with_cuts(&mut self, node: NodeId) -> Check<Vec<u64>> {
+        let mut heights = Vec::new();
+        for height in 0..=self.world.oracle.main_height().0 {
+            if let Some(Ok(_)) = self.call(node, Request::Cut(Some(MainHeight(height))))? {
+                heights.push(height);
+            }
+        }
+        assert!(!heights.is_empty());
+        Ok(heights)
+    }
+}
+
+#[test]
+fn two_liars_beside_two_honest_colleagues_spoil_no_cut_of_a_hole_of_any_length() -> Check {
+    for (lost, liars) in [(10, [1, 2]), (10, [2, 3]), (64, [1, 3]), (80, [1, 2]), (80, [2, 3])] {
+        Run::refill_among(lost, &liars, &[])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_liar_beside_one_honest_colleague_spoils_no_cut() -> Check {
+    Run::refill_among(10, &[1], &[2, 3])?;
+    Run::refill_among(10, &[3], &[1, 2])
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it lacks a cut")]
+fn two_liars_beside_one_honest_colleague_spoil_no_cut() {
+    Run::refill_among(10, &[1, 2], &[3]).unwrap();
 }
