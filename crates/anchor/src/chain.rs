@@ -46,6 +46,8 @@ pub struct Chain {
     kept: Kept,
     /// The main block that made the newest certified roster. It is `None` only until block 0 is certified.
     enacted: Option<Certified>,
+    /// The committee may have certified the main blocks up to here, though this log has not.
+    doubted: Option<MainHeight>,
 }
 
 /// What is known of an anchored height.
@@ -70,6 +72,7 @@ impl Chain {
             rounds,
             kept: Kept::new(),
             enacted: None,
+            doubted: None,
         }
     }
 
@@ -86,6 +89,12 @@ impl Chain {
     /// The newest main block whose signatures are in the log.
     pub fn certified(&self) -> Option<MainHeight> {
         Some(self.newest_certified()?.0.height())
+    }
+
+    /// The main block whose signatures this log lacks, though it has a later block's, or a flawed entry
+    /// in their place. No honest leader's log does, so [`certified`](Self::certified) may be behind.
+    pub fn skipped(&self) -> Option<MainHeight> {
+        self.uncertified().next().map(Round::height).filter(|&it| Some(it) <= self.doubted)
     }
 
     /// A checkpoint at this index or later has a main block that this member has not seen certified.
@@ -129,7 +138,7 @@ impl Chain {
     pub(crate) fn resume(Checkpoint { round, signatures, kept, enacted }: Checkpoint) -> Self {
         let (applied, seating) = (round.position, round.seating);
         let rounds = VecDeque::from([(round, Some(signatures))]);
-        Self { applied, seating, rounds, kept, enacted: Some(enacted) }
+        Self { applied, seating, rounds, kept, enacted: Some(enacted), doubted: None }
     }
 
     /// Of the newest main block that is certified, unless that is the first.
@@ -191,13 +200,20 @@ impl Chain {
         genesis: &Genesis,
         main: Certified,
     ) -> Result<Option<ArchivedRound>, Diverged> {
-        if Some(main.block.height) <= self.certified() || main.check(genesis).is_err() {
+        if main.check(genesis).is_err() {
+            self.doubt();
+            return Ok(None);
+        }
+        if Some(main.block.height) <= self.certified() {
             return Ok(None);
         }
         let Certified { block, signatures } = main;
         let mut uncertified = self.rounds.iter_mut().filter(|(_, slot)| slot.is_none()).enumerate();
         let made = uncertified.find(|(_, (round, _))| round.block == block);
-        let (0, (round, slot)) = made.ok_or(Diverged(block.height))? else { return Ok(None) };
+        let (0, (round, slot)) = made.ok_or(Diverged(block.height))? else {
+            self.doubted = self.doubted.max(Some(block.height));
+            return Ok(None);
+        };
         for anchor in round.anchors(&signatures) {
             let kept = self.kept.entry(anchor.header.shard()).or_default();
             kept.push_back(Arc::new(anchor));
@@ -207,6 +223,12 @@ impl Chain {
             self.enacted = Some(round.certified(&signatures));
         }
         Ok(Some(round.archived(slot.insert(signatures))))
+    }
+
+    /// Notes a flawed entry, in whose place the other logs may have the next signatures.
+    pub(crate) fn doubt(&mut self) {
+        let next = self.uncertified().next().map(Round::height);
+        self.doubted = self.doubted.max(next);
     }
 
     /// Lets go of the rounds that the archive has, but for the newest that is certified.

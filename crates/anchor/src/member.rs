@@ -20,6 +20,9 @@ use crate::{
 
 /// How often signatures are sent again while their main blocks are not certified.
 const RESEND: Duration = Duration::from_millis(100);
+/// How long a member waits for signatures that its log has skipped. If every log has skipped them, no
+/// colleague has anything better, and the next leader needs the members in order to gather them.
+const SKIPPED_PATIENCE: Duration = Duration::from_secs(10);
 /// With nothing in hand, there is nothing to wake for.
 const IDLE: Duration = Duration::from_secs(1);
 
@@ -36,7 +39,8 @@ pub enum Action {
     Recall(RequestId, MainHeight),
     /// Put this in the archive. Rounds come in order, and stay in memory until released.
     Archive(Box<ArchivedRound>),
-    /// This member's main block at that height is not its committee's. It must stop, and rebuild.
+    /// This member's main block at that height is not its committee's, or its log has skipped that
+    /// block's signatures. It must stop, and rebuild.
     Diverged(MainHeight),
 }
 
@@ -51,6 +55,8 @@ pub struct Member {
     leader: Option<Leader>,
     may_lead: bool,
     signing: Signing,
+    /// The main block whose signatures the log has skipped, and since when the member has waited.
+    skipped: Option<(MainHeight, Moment)>,
     cuts: Cuts,
     petitions: Petitions,
     last_alarm: Option<(Moment, String)>,
@@ -79,6 +85,7 @@ impl Member {
             leader: None,
             may_lead: true,
             signing: Signing::default(),
+            skipped: None,
             cuts: Cuts::default(),
             petitions: Petitions::default(),
             last_alarm: None,
@@ -92,10 +99,11 @@ impl Member {
         self.now = now;
     }
 
-    /// Applies the next committed entry. One that does not decode has no effect.
+    /// Applies the next committed entry. One that does not decode changes no main block.
     pub fn handle_committed(&mut self, entry: &committee::Entry) {
         self.chain.applied = entry.position;
-        self.chain.seating = Seating::in_payload(&entry.payload).unwrap_or(self.chain.seating);
+        let seating = Seating::in_payload(&entry.payload);
+        self.chain.seating = seating.unwrap_or(self.chain.seating);
         match Entry::decode(&entry.payload) {
             Ok(Entry::Anchor(candidates)) => {
                 self.chain.anchor(&self.genesis, &self.pool, candidates);
@@ -111,7 +119,8 @@ impl Member {
                 Err(Diverged(height)) => self.actions.push_back(Action::Diverged(height)),
             },
             Ok(Entry::Amend(signed)) => self.chain.amend(&self.genesis, signed),
-            Err(_) => {}
+            Err(_) if entry.payload.is_empty() || seating.is_some() => {}
+            Err(_) => self.chain.doubt(),
         }
     }
 
@@ -215,6 +224,7 @@ impl Member {
         // Until its log has been checked, a block in it may not be the one that is final at that height.
         self.sign(committee.leader().filter(|_| self.may_lead));
         self.lead(committee);
+        self.await_skipped();
         self.cuts.answer(self.now, &self.chain, &mut self.actions);
         self.petitions.answer(self.now, &self.chain, &mut self.actions);
     }
@@ -278,6 +288,17 @@ impl Member {
             self.actions.push_back(Action::Send(NodeId::Main(leader), message.into()));
         }
         self.signing.next = self.chain.newest().height().next();
+    }
+
+    /// Signatures are in the log only once, so a member whose copy was false would stand still for ever.
+    fn await_skipped(&mut self) {
+        let height = self.chain.skipped().filter(|_| self.may_lead);
+        self.skipped.take_if(|it| Some(it.0) != height);
+        let Some(height) = height else { return };
+        let (_, since) = *self.skipped.get_or_insert((height, self.now));
+        if self.now.since(since) >= SKIPPED_PATIENCE {
+            self.actions.push_back(Action::Diverged(height));
+        }
     }
 
     fn lead(&mut self, committee: &mut Committee) {

@@ -188,6 +188,9 @@ impl Role for MainRole {
         {
             match read {
                 Read::Cut(height) => self.member.read_cut(id, height),
+                Read::Roster if self.member.chain().skipped().is_some() => {
+                    outlet.refuse(id, Refusal::CatchingUp);
+                }
                 Read::Roster => {
                     let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));
                     outlet.answer(id, reply.ok_or(Refusal::NotYet));
