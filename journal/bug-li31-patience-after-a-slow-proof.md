@@ -27,3 +27,8 @@ A stuck prover still keeps its block for as long as the latest proof took, and t
 
 An independent review read this fix with a change for LI32 that has since been taken out, and played eight stories in which all four followers were 3 to 25 times slower, and unequally so, for 50 s.
 None stalled, and credits took 1.5 s again afterwards. It did not try a liar or real processes.
+
+A second review tried a liar, and found [LI41](bug-li41-a-prover-that-finishes-again-and-again.md), and with two stuck provers [LI42](bug-li42-two-stuck-segments.md). It also traced the cost above in the simulator, with all five provers twenty times too slow.
+The latest proof was of a small block and had taken 23 s, so each full block, which needed 59 s, lost its prover after 32. A proof that has been taken away is not timed, so the leader never learned better,
+and about two proofs were begun for each block. The second were made by followers that would have been idle, since orders were refused, and the delay stayed level.
+On shared cores they would slow the others. It was left so: scaling the latest time by the blocks' costs would multiply one slow proof again.

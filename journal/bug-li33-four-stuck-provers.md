@@ -1,25 +1,35 @@
-# LI33. The leader does not prove when all four followers are stuck
+# LI33. The leader did not prove when all four followers were stuck
 
 ## How it showed
 
-**This bug is open.** It showed while [LI32](bug-li32-a-block-without-a-prover.md) was traced. All four followers began whole proofs that took a minute, and went on answering.
+It showed while [LI32](bug-li32-a-block-without-a-prover.md) was traced. All four followers began whole proofs that took a minute, and went on answering.
 No block was sealed until the first ended, and credits took 61 s, though the leader could have proved each block in a second.
+
+While all four stayed stuck, nothing was anchored at all. Nor was anything while no follower reached the verifiers, though the leader did.
 
 ## Cause
 
-`Turns::replace_slow` takes a block from a slow prover only if a colleague is free, and the leader does not count while three followers are fit.
-That is meant: four slow followers usually mean too much load, and the leader has payments to acknowledge. But the rule has no limit in time.
+The leader is spared while three followers are fit, unless two of them are quicker than it is. That is meant: four slow followers usually mean too much load,
+and the leader has payments to acknowledge. But the rule had no limit in time.
 
-## What was tried
+## Fix
 
-Nothing yet. A fix must tell four stuck provers from a shortage of CPU, in which proving anything twice makes all slower still.
+Once a block is `limits.unanchored_ms` late, the leader refuses all orders, so the reason to spare it has gone. It then proves the oldest block that has no verdicts, whole and once (`Turns::prove_overdue`).
+It need not know what holds the block up. That proof is beside the tasks: nobody loses one, and whoever has verdicts first calls the others off.
+
+Credits now take 14 s in the first story. They take up to 25 s while all four stay stuck, and 30 s while none reaches the verifiers, with the time for which a payment is refused.
 
 ## Cost
 
-Credits and finality wait until one follower finishes or is restarted. Nothing is lost.
+When all five are short of CPU, the leader's proof comes too late to help. In the simulator, with proofs five times too slow, 194 were begun for 115 blocks, where 133 had been, and credits took as long as before.
+Members that share cores lose up to a fifth of them to it. That was not measured. An outage of the verifiers costs one more proof. No format changes.
+
+While the followers stay broken, every block waits until it is overdue, and orders are often refused. Restart them.
 
 ## Tests
 
-`the_leader_proves_when_all_four_followers_are_stuck` is expected to fail.
+- `the_leader_proves_when_all_four_followers_are_stuck`, which was an expected failure.
+- `credits_go_on_while_all_four_followers_stay_stuck`
+- `credits_go_on_while_no_follower_reaches_the_verifiers`
 
 ## Review

@@ -9,7 +9,7 @@ An independent review found it by reading. In a test, one member sends a verifie
 ## Cause
 
 A verifier reads such a proof only once a second member has announced one of half its length. Until two provers have each reached the same verifiers, the block has no verdicts, and nothing later of its shard is final.
-While three followers seem fit, they alone are the provers, so it does not help that the leader or a drained member has a link.
+While three followers seem fit, it does not help that a drained member has a link. The leader counts since [LI33](bug-li33-four-stuck-provers.md), for it proves any block that is overdue. No test has it do so with a long proof.
 
 ## What was tried
 

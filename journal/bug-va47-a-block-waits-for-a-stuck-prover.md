@@ -23,7 +23,7 @@ Any prover that speaks and never finishes could do the same, once its colleagues
 The leader looks at the oldest block that has a prover (`Turns::replace_slow`). The stuck member loses its task after the usual time, and is then free for the older block.
 If it fails with that too, all have, and the others try again.
 
-[LI32](bug-li32-a-block-without-a-prover.md) begins the same way, with all four followers slow, and this does not mend it.
+[LI32](bug-li32-a-block-without-a-prover.md) begins the same way, with all four followers slow, and needed a fix of its own.
 
 ## Cost
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kedge_committee::Moment;
 use kedge_ledger::{Height, Seat};
 use kedge_service::Counter;
+use kedge_wire::{ProofTask, ToShard};
 
 use super::{
     GRACE, Turns,
@@ -106,7 +107,12 @@ impl Turns {
                 for task in unproved {
                     if let Some(seat) = task.prover {
                         self.form.note_straggler(seat, task.cost, now.since(task.assigned_at));
+                        turn.failed[seat.index()] = true;
                     }
+                }
+                // Another gatherer would only wait for the same segments.
+                if turn.is_cut() {
+                    turn.start_over();
                 }
             }
             gatherer
@@ -116,6 +122,19 @@ impl Turns {
         context.counters.count(Counter::ProversSlow);
         turn.failed[slow.index()] = true;
         turn.dismiss(now, slow);
+    }
+
+    /// The leader is spared for the sake of its clients, but it refuses them all while a block is
+    /// overdue. So it then proves the oldest too, whatever holds that up. Nobody loses a task by this.
+    pub(super) fn prove_overdue(&mut self, context: &mut Context) {
+        let is_free = self.is_free(context.seat);
+        let Some(turn) = self.unproved.values_mut().next() else { return };
+        let due_at = turn.sealed_at + turn.cost + millis(context.settings.limits.unanchored_ms);
+        if is_free && context.now > due_at && !turn.has_leaders_proof {
+            turn.has_leaders_proof = true;
+            let task = ProofTask { height: turn.height, span: turn.whole, gatherer: context.seat };
+            context.tell(context.seat, ToShard::Prove(task));
+        }
     }
 
     /// Gives a block with a long proof to a follower that declines turns, if every prover has failed

@@ -31,6 +31,8 @@ pub(super) struct Turn {
     pub(super) claim_by: Option<Moment>,
     /// Only this leader's first attempt at a block is cut into segments.
     pub(super) may_cut: bool,
+    /// Whether the leader has begun a proof of its own, beside the tasks, because the block is overdue.
+    pub(super) has_leaders_proof: bool,
     /// The segments that the gatherer says have reached it.
     pub(super) received: Vec<Span>,
     /// When its proof went to the verifiers, and when it will count as stranded there.
@@ -70,6 +72,7 @@ impl Turn {
             assigned_at: now,
             claim_by: None,
             may_cut: true,
+            has_leaders_proof: false,
             received: Vec::new(),
             submitted_at: None,
             stranded_at: None,

@@ -33,7 +33,6 @@ fn a_stuck_prover_is_replaced_soon_after_its_slow_colleagues_have_finished() {
 
 /// LI32. Three followers stick on a block each. The oldest passes to the fourth, which sticks too.
 #[test]
-#[should_panic(expected = "a block had no prover")]
 fn a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck() {
     let longest = |nth| {
         let mut steady = Steady::idle(Mode::Whole)?;
@@ -56,7 +55,6 @@ fn a_block_that_two_provers_have_failed_does_not_wait_for_two_that_are_stuck() {
 
 /// LI33. The leader could prove each of their blocks in a second.
 #[test]
-#[should_panic(expected = "the leader stood by")]
 fn the_leader_proves_when_all_four_followers_are_stuck() {
     let longest = || {
         let mut steady = Steady::idle(Mode::Whole)?;
@@ -68,4 +66,17 @@ fn the_leader_proves_when_all_four_followers_are_stuck() {
     };
     let longest = longest().expect("the ledger goes on");
     assert!(longest < seconds(30), "the leader stood by for {longest:?}");
+}
+
+/// Each block is then overdue in turn, and a payment can wait for the one before its own.
+#[test]
+fn credits_go_on_while_all_four_followers_stay_stuck() -> Check {
+    for mode in [Mode::Whole, Mode::Segmented] {
+        let mut steady = Steady::idle(mode)?;
+        steady.load(seconds(4))?;
+        steady.set_speeds(0, 100_000, 100_000);
+        let stretch = steady.load(seconds(70))?;
+        assert!(stretch.longest < seconds(35), "{mode:?}: {stretch:?}");
+    }
+    Ok(())
 }
