@@ -9,7 +9,17 @@ The longest credits took 9.2, 20.7 and 25.1 s, by thirds of the story, and the l
 An earlier run with that fix had failed too, with 13.8, 20.6 and 29.3 s, at a load average of about 190. [Its record](bug-pr6-a-receipt-that-chases-its-bucket.md#review) tells the same story.
 
 **It also fails on a machine that is not overloaded.** [The check of 864ca2b9](../docs/results/promises-864ca2b9.txt), at a load average of about 25, gave 6.2, 6.6 and 10.30 s, where the last may not pass 10.27.
-In that record a single wait for shard 0 was at most 6.5 s, and no longer at the end than at the start. So the 10.3 s fits a payment that waited twice, but that payment was not traced.
+That payment was traced. It went to an account that does not exist, and waited for shard 0 twice:
+
+| s into the story | |
+|--:|---|
+| 33.66 | It leaves shard 0, in block 532. |
+| 34.99 | Shard 0 hands its payer's bucket over, in block 533. |
+| 38.51 | Shard 2 returns it, to shard 0. Block 533 is not anchored yet, so nobody may know of another home. |
+| 38.59 | Shard 0 forwards it, in block 537. |
+| 43.96 | Shard 1 refunds it. |
+
+The two ways took 4.85 and 5.45 s. The story had four such payments, and all ended in its last third. The other 4,301 took at most 6.2, 6.6 and 5.9 s by thirds, so the delay had not grown.
 The check sets the longest credit of each third beside the others, so it can fail whenever only the last third has such a payment. Whether it should count single waits has not been decided.
 
 ## Cause
@@ -37,9 +47,19 @@ So a shortage of CPU is enough, with no proof made twice, and the fixes of LI31 
 Their longest single waits still rose through the thirds, to 19 and 22 s, while the oldest block's lateness peaked again and again at up to 14 s. The story is too short to show where such waits level off.
 
 The last run also failed the measure of B21 and D37. Its unanchored blocks went from 21 to 168 KB, of the 96 MiB allowed, when two more were sealed. No credit arrived in its first 30 s, so there was no level to compare with.
-Its three replacements may be the cost that [LI31](bug-li31-patience-after-a-slow-proof.md#cost) foresaw. They were not traced.
+Its three replacements may be the cost that [LI31](bug-li31-patience-after-a-slow-proof.md#cost) foresaw. The simulator shows such replacements, and [that record](bug-li31-patience-after-a-slow-proof.md#review) says why.
 
-No run shows a backlog that grows with time. But Kedge has a part in the delay:
+No run shows a backlog that grows with time. A block's proof has a greatest cost, and a block is sealed only when a prover is free, so one wait is for about two proofs at most.
+In the simulator, all five provers were offered six times what one can prove, for six minutes. The longest waits of acknowledged payments, by minutes:
+
+| a full block's proof takes | s |
+|---|---|
+| 9 s | 14, 13, 13, 13, 13, 13 |
+| 15 s | 23, 20, 22, 21, 21, 21 |
+| 59 s | 59, 116, 61, 81, 80, 76 |
+| as in the first row, but no `limits.transfer_proof_ms` keeps blocks small | 56, 109, 137, and the run ended there |
+
+But Kedge has a part in the delay:
 
 - `limits.transfer_proof_ms` sizes a block by what its proof costs in CPU, and not by how long proofs have lately taken. So starved provers get blocks as large as ever.
 - `limits.unanchored_ms` refuses new orders, and does nothing for those already taken. It is reached only when a block is 10 s late, which none was in the check of 2860f222.
@@ -52,8 +72,10 @@ No fix has been tried. Blocks could shrink as proofs slow down, but their fixed 
 
 ## Tests
 
-There is no expected failure. Slow enough provers pass any fixed number of seconds, in any system, and no story has been found in which the delay keeps growing while the provers' speed stays the same.
-To see the failure, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
+`a_return_whose_payer_has_moved_takes_about_as_long_as_any_other` is expected to fail. It is the traced payment, by the check's measure: 12.3 s against 6.3.
+`the_delay_of_credits_levels_off_while_all_provers_are_starved` passes, and shows that the delay does grow without that limit.
+
+Slow enough provers pass any fixed number of seconds, in any system. To see that failure, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
 
 ## Review
 

@@ -8,6 +8,7 @@ mod fallback;
 mod form;
 mod slowness;
 mod stalls;
+mod starved;
 mod stuck;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};

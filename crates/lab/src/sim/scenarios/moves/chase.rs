@@ -66,6 +66,41 @@ fn a_credit_waits_no_longer_for_slow_proofs_the_more_often_its_bucket_moves() {
     );
 }
 
+/// How long a payment from shard 0 to nobody takes to come back, if its payer's bucket `moves` meanwhile.
+fn delay_of_return(moves: bool) -> Check<Duration> {
+    let plan = Plan::quiet(3);
+    let percent = 2 * SLOW_PROOF.as_millis() as u32 * 100 / plan.settings.proof.cpu_ms;
+    let mut run = Run::started(plan)?;
+    for node in committee(0).members() {
+        run.world.machine(node).proof_percent = percent;
+    }
+    let start = run.world.now;
+    let mut receipt = ticket(run.pay(0, 1001)?);
+    if moves {
+        run.run_for(seconds(1))?;
+        run.begin_move(1);
+    }
+    loop {
+        match run.delivery(receipt)? {
+            Some(Delivery::Forwarded(onward) | Delivery::Returned(onward)) => receipt = onward,
+            Some(_) => break,
+            None => run.run_for(millis(20))?,
+        }
+        assert!(run.world.now < start + PATIENCE, "the payment never comes back");
+    }
+    let delay = run.world.now - start;
+    run.finish().map(|()| delay)
+}
+
+/// PR12. The check of B22 takes that for growth, if only its last third has such a payment.
+#[test]
+#[should_panic(expected = "it waited for the slow shard twice")]
+fn a_return_whose_payer_has_moved_takes_about_as_long_as_any_other() {
+    let [stays, moves] = [false, true].map(|it| delay_of_return(it).expect("the oracle agrees"));
+    let is_level = moves < stays * 5 / 4 + seconds(2);
+    assert!(is_level, "it waited for the slow shard twice: {moves:?}, against {stays:?}");
+}
+
 /// The destination is cut off from the main shard, so it can adopt but not have that anchored.
 #[test]
 fn a_bucket_stays_in_use_until_its_adoption_is_final_and_then_moves_though_a_shard_is_down() -> Check
