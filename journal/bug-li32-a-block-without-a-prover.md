@@ -37,3 +37,4 @@ See LI33.
 ## Review
 
 An independent review ran the test with both changes in place, saw it fail, and reopened the bug. The test is as it was. That was before the fix above.
+A second review saw the test fail without that fix, and pass with it. Its other attacks are under [LI33](bug-li33-four-stuck-provers.md#review).

@@ -33,3 +33,17 @@ While the followers stay broken, every block waits until it is overdue, and orde
 - `credits_go_on_while_no_follower_reaches_the_verifiers`
 
 ## Review
+
+An independent review saw the three tests fail without the rule. In the simulator it made up to five provers 10 to 30 times too slow for 40 s, in 32 ways, with the rule and without.
+The leader kept the lead in all, and no credit in those 40 s was slower for the rule. Waits were back under 2 s within 24 s either way, in some runs up to 10 s later or sooner.
+
+It then ran real processes under load, on a machine whose load average was 60 to 100. The leader kept the lead throughout, its memory stayed within 10 MB of every follower's, and every promise that was checked held.
+
+| fault | what came of it |
+|---|---|
+| the four followers' proofs share one core with six busy loops, for 50 s | The leader made 28 proofs, and they made none. The oldest block was seen up to 19 s late. |
+| all five share one with four busy loops, for 50 s | Nothing was proved. About 3 s after the loops ended, the oldest block was under a second late. |
+| the followers are cut off from the verifiers, for 40 s | The oldest block was seen up to 10.2 s late, and not at all 3 s after the links were back. |
+
+`dear_proofs` broke B22 on that machine, with this rule and without: see [PR12](bug-pr12-credits-behind-starved-provers.md#review).
+A new leader counts a block's lateness for this rule from when it took the lead, so each change of leader can add 10 s. That was found by reading, and left.

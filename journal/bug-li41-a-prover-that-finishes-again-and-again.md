@@ -25,3 +25,5 @@ A prover that has really lost a finished segment, and proves it again unasked, i
 `a_prover_that_says_again_and_again_that_it_has_finished_loses_its_task`
 
 ## Review
+
+An independent review saw the test fail without the fix. By reading, it found that a liar can still say once, and late, that it has finished, which adds one margin to that block's wait. No liar was run on real processes.

@@ -16,10 +16,14 @@ When that time is up and segments are still unproved, their provers have failed 
 
 ## Cost
 
-The segments that were finished are proved again. Their provers go on, so a late segment can still count. No format changes.
+The segments that were finished are proved again. Their provers go on, so a late segment can still count, unless the gatherer itself is given the whole block. No format changes.
 
 ## Tests
 
 `a_block_does_not_wait_for_two_provers_that_stick_on_its_segments`
 
 ## Review
+
+An independent review saw the test fail without the fix. In the simulator it made provers 10 to 30 times too slow for 40 s, in 32 ways: the fix shortened the longest credit in four, and changed nothing in the rest.
+With one block, three provers 25 times too slow and the fourth 10 times, credits took 9.6 s where they had taken 12.8. From one seat they took 19.1 s where they had taken 18.6, which is about one whole proof more than the segments needed.
+A member that proves a block whole uses no colleague's segments. The gatherer also still counts as having failed with the block, though it may have done nothing wrong. Both were left.

@@ -20,7 +20,7 @@ That payment was traced. It went to an account that does not exist, and waited f
 | 43.96 | Shard 1 refunds it. |
 
 The two ways took 4.85 and 5.45 s. The story had four such payments, and all ended in its last third. The other 4,301 took at most 6.2, 6.6 and 5.9 s by thirds, so the delay had not grown.
-The check sets the longest credit of each third beside the others, so it can fail whenever only the last third has such a payment. Whether it should count single waits has not been decided.
+The check sets the longest credit of each third beside the others, so it can fail whenever only the last third has such a payment. It was [left so](#review).
 
 ## Cause
 
@@ -72,11 +72,37 @@ No fix has been tried. Blocks could shrink as proofs slow down, but their fixed 
 
 ## Tests
 
-`a_return_whose_payer_has_moved_takes_about_as_long_as_any_other` is expected to fail. It is the traced payment, by the check's measure: 12.3 s against 6.3.
+`a_return_whose_payer_has_moved_takes_about_as_long_as_any_other` is expected to fail. It is the traced payment, by the check's measure: 12.3 s against 6.3. A delay that two waits do not explain fails it in earnest.
+It shows the second wait alone, and not the failures under a shortage of CPU.
 `the_delay_of_credits_levels_off_while_all_provers_are_starved` passes, and shows that the delay does grow without that limit.
 
 Slow enough provers pass any fixed number of seconds, in any system. To see that failure, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
 
 ## Review
 
-Nobody else has checked this analysis.
+An independent review traced the record of 864ca2b9 again, and agrees: **there the check took a second wait for growth, and the promise itself was kept.** With those four payments left aside, that record passes.
+
+It was asked to accept another measure, which times a return's way out and its way back each by itself, and keeps the 25 s for both together. **It refused, since that is less strict.**
+The measure passes that record, but a returned payment could then take twice what the check allows now. Both measures were tried on doctored copies of the record:
+
+| the record, with those four payments made quick, and | the check, by thirds, s | each way by itself, s |
+|---|---|---|
+| the return that showed [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md), with its three waits scaled to this run's (by 6.6 to 15.1) | 6.2, 6.6, 13.8: broken | 6.2, 6.5, 9.4: **held** |
+| every other return's way back taking 0.1, 2 and 9 s by thirds | 6.2, 8.4, 14.8: broken | 6.2, 6.5, 9.0: **held** |
+
+So it would have caught that chase only because the machine was slow enough to pass 25 s, and it misses a delay that grows on the way back. No build without PR6's fix was run.
+Excusing only a return that is forwarded once would be narrower. But it too doubles the limit for those payments, and the 25 s would still fail on a busy machine.
+The check stays as it is. When it fails, trace its slowest payments before concluding anything.
+
+The review also told the story three times, on a machine that was short of CPU. **All three broke B22,** and B21 held in each.
+
+| build | load average, on 32 | longest credits by thirds, s |
+|---|---|---|
+| 84c5c12a, with the fix of [LI33](bug-li33-four-stuck-provers.md) | up to 102 | 14.8, 20.7, 34.6 |
+| 84c5c12a | up to 149 | 13.6, 20.5, none ended |
+| 46ef6e74, without it, at the same time on the same cores | up to 149 | 13.9, 20.2, 36.4 |
+
+In the first, the four slowest were returns that waited twice, and single waits took at most 14.8, 20.7 and 20.4 s. In each of the other two, one block waited about 30 s for its proof. At 84c5c12a that wait ended only when the cost was set back.
+One pair of runs cannot show whether the leader's extra proof makes that worse where members share cores.
+
+In the expected failure, the payment is returned after 6.0 s, forwarded by the slow shard at 6.3 and refunded at 12.3, so it fails for the reason that it gives. The review made it check that.

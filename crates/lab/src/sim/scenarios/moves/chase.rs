@@ -80,15 +80,23 @@ fn delay_of_return(moves: bool) -> Check<Duration> {
         run.run_for(seconds(1))?;
         run.begin_move(1);
     }
+    let mut waits = 1;
     loop {
         match run.delivery(receipt)? {
-            Some(Delivery::Forwarded(onward) | Delivery::Returned(onward)) => receipt = onward,
+            Some(Delivery::Forwarded(onward) | Delivery::Returned(onward)) => {
+                waits += u32::from(onward.source == shard(0));
+                receipt = onward;
+            }
             Some(_) => break,
             None => run.run_for(millis(20))?,
         }
         assert!(run.world.now < start + PATIENCE, "the payment never comes back");
     }
+    assert_eq!(receipt.destination, shard(moves.into()), "it did not end at its payer's home");
     let delay = run.world.now - start;
+    // A delay with any other cause must not pass for the known one.
+    let explained = 2 * SLOW_PROOF * waits.min(2) + seconds(2);
+    assert!(delay < explained, "it took {delay:?}, and left the slow shard {waits} times");
     run.finish().map(|()| delay)
 }
 
