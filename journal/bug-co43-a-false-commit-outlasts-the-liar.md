@@ -22,7 +22,7 @@ However long one liar speaks, each position in an honest member's lineage was th
 A liar can still show a false lineage itself, but that is refused only while it leads.
 
 A member that was told of a false commit also refuses its vote to a log that beats its own and ends before that commit. If the others needed that vote, no leader came to contradict it, and it raised no alarm.
-It now raises one while it refuses and knows no leader. `kedge last-resort compare` lists the orders that emptying its disk leaves undone.
+It now raises one once it has refused for five election timeouts, 3.5 s by default, and knows no leader. `kedge last-resort compare` lists the orders that emptying its disk leaves undone.
 
 ## What was tried
 
@@ -43,13 +43,13 @@ same in both runs, and so is every later message. To give way in the second is t
 - **Moving the log aside, and going on empty,** would overwrite nothing. But one false append raises the same alarm, so a liar could then empty three members, and lose payments where it now only stalls.
 
 Only signed acknowledgements with every commit would part all runs. That would make Raft a protocol for liars, as [CO23](bug-va3-co23-a-false-seating.md) would need.
-The lie is outside [the faults that are assumed](../docs/guarantees.md#the-faults-that-are-assumed), a member that refuses loses nothing, and [an empty disk mends it](../docs/runbook.md#a-leader-has-lied).
+The lie is outside [the faults that are assumed](../docs/guarantees.md#the-faults-that-are-assumed), a member that refuses keeps its entries, and [an empty disk mends it](../docs/runbook.md#a-leader-has-lied).
 
 ## Cost
 
 While a member waits for a checkpoint, three colleagues each send it up to 4 KiB at every heartbeat. If none of them has answered when the checkpoint has arrived, its lineage has a gap, which only shows less.
 
-The alarm for a vote can show with no lie and no old disk, while a committee has no leader: a member with a stale entry of a later term may ask for votes. It ends with the election.
+The alarm for a vote can show with no lie and no old disk, if a committee has no leader for that long: a member with a stale entry of a later term may ask for votes. It ends with the election.
 
 ## Tests
 
@@ -57,8 +57,9 @@ The alarm for a vote can show with no lie and no old disk, while a committee has
 - `a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces` shows that a true lineage is still passed on
 - `an_empty_disk_mends_a_member_that_was_told_of_a_false_commit`
 - `a_member_that_was_told_of_a_false_commit_raises_an_alarm_when_it_refuses_its_vote`
+- `a_refused_vote_raises_no_alarm_in_the_time_that_an_election_takes`
 - `a_false_commit_is_byte_for_byte_a_true_one_that_two_running_members_have_forgotten` checks the twin of the expected failure
-- Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`
+- Expected to fail: `a_false_commit_does_not_keep_a_restarted_member_from_its_next_leader`, and for the loss `what_a_member_was_told_had_committed_outlasts_its_repair`
 
 ## Review
 
@@ -66,3 +67,7 @@ An independent review found no way for one liar to get a position into a lineage
 That does not cover the run of the expected failure, in which the colleagues have not restarted. The refusal to vote of [CO42](bug-co42-one-term-used-twice.md) adds no lasting harm, since a member that
 was lied to would take no entries from the winner either. The runbook now says that an empty disk leaves that member's acknowledgements undone.
 That review came before the twin run and the alarm for a vote.
+
+A second found that the alarm for a vote came at the first refusal, and `KedgeAlarm` pages at once. No honest schedule among the committee's tests had such a refusal, but one can, so the alarm now waits out an election.
+It agrees that the twin looks the same to M, though the test compares only the one message. **The twin shows a choice, and no impossibility:** no promise holds after a snapshot of memory, so M could trust three colleagues that have not
+restarted, set its log aside, and keep an alarm. That would only spare the operator one step, in some runs. It would bring no payment back, since the others may have used the same nonces, and it would add a way to erase a log. It was not built.

@@ -27,9 +27,10 @@ These are the acknowledgements at stake:
 |---|---|
 | final | keeps it, or the committee halts |
 | in an honest member's log | keeps it, or lists it first. It cannot always keep it: the liar can have two honest members acknowledge different payments under one nonce. |
-| in no honest log | loses it, and cannot know. The honest disks are just as they would be had it never been sent. |
+| overwritten in every honest log | loses it, and [lists it](bug-co71-an-overwritten-payment-was-not-listed.md) until those logs are cut. |
+| on no honest disk | loses it, and cannot know. The honest disks are just as they would be had it never been sent. |
 
-The last row is the liar's doing, and no command's. The liar may have acknowledged a payment that it gave to nobody, which is so in any system whose client believes one member. It may have told a member of a
+The last two rows are the liar's doing, and no command's. The liar may have acknowledged a payment that it gave to nobody, which is so in any system whose client believes one member. It may have told a member of a
 commit, and that member may have answered and then stopped before its own sync. Or it may have overwritten an entry of an earlier leader in the followers that did not know it to have committed. A padded log that wins an election does the same. A member that does know refuses,
 and raises an alarm (rule 12). To close all but the first would take signed acknowledgements from four members for every commit.
 
@@ -72,7 +73,7 @@ Nothing forces an operator to run it before `--accept-data-loss`.
 - `stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_payment` makes the stand-ins, with real processes
 - `the_recovery_keeps_an_acknowledged_payment_that_a_padded_log_lacks` follows the runbook, and `the_recovery_stops_and_names_the_payments_if_no_log_holds_all` also tries the ordinary commands
 - `crates/cli/src/last_resort/compare/tests.rs` has the rules of the comparison
-- Expected to fail: `a_false_seating_that_differs_for_each_follower_does_not_end_the_committee`
+- Expected to fail: `a_false_seating_that_differs_for_each_follower_does_not_end_the_committee`, and for the loss `a_payment_that_a_liar_acknowledged_and_gave_to_nobody_is_kept_or_listed`
 
 ## Review
 
@@ -80,3 +81,7 @@ An independent review read the refusal, and found no honest append that it drops
 
 Another followed the runbook with real processes, after padding the log of a member that had missed an acknowledged payment. That log was kept and the payment was lost, while `kedge status` and `kedge audit`
 found nothing wrong. No choice of log avoids that, since a liar can also acknowledge what it never logs. The runbook and the README had said that no payment is lost, and now say what can be. That review came before `compare`.
+
+A third followed all six steps with real processes and checkpoints, and the payment was kept. It ran `compare` on main members' folders, running members and damaged files, and found
+[CO70](bug-co70-compare-overlooked-damage.md). The argument about a payment in no honest log was **wrong for one that is overwritten** ([CO71](bug-co71-an-overwritten-payment-was-not-listed.md)).
+It holds for one that the liar gave to nobody, while a client believes one member's acknowledgement. [The guarantees](../docs/guarantees.md#the-limits) and the threat model admit that loss.

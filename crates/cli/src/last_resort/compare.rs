@@ -40,10 +40,14 @@ struct Choice {
     holds_all: bool,
     /// Whether it is seen to lack what leads up to another's checkpoint, which only a final block has.
     lacks_final_blocks: bool,
+    /// The members with damage, or with a checkpoint whose entries are gone. They may hold more than is listed.
+    not_fully_compared_with: Vec<String>,
     /// How many entries of the others would be lost, or might take another effect.
     entries_at_risk: usize,
     /// The orders in those entries.
     orders_at_risk: Vec<String>,
+    /// Orders that a leader overwrote in this log. A liar can do that to one that was acknowledged.
+    orders_overwritten: Vec<String>,
 }
 
 pub(super) fn run(Args { folders, json }: &Args) -> Result<()> {
@@ -61,8 +65,9 @@ pub(super) fn run(Args { folders, json }: &Args) -> Result<()> {
     output::print(*json, &choices, for_people)?;
     ensure!(
         choices.iter().any(|choice| choice.holds_all),
-        "no log holds all that the others do, so whichever is kept, acknowledged payments can be \
-         lost. Keep this list and the disks, and see \"A leader has lied\" in the runbook"
+        "no log holds all that the others do, as far as can be seen, so whichever is kept, \
+         acknowledged payments can be lost. Keep this list and the disks, and see \
+         \"A leader has lied\" in the runbook"
     );
     Ok(())
 }
@@ -76,6 +81,12 @@ fn read(folder: &Path) -> Result<Member> {
     for damage in &log.damage {
         output::remark!("WARNING: in the log of {node}, {damage}. What followed is not compared.");
     }
+    if log.is_adrift {
+        output::remark!(
+            "WARNING: the log of {node} does not lead on from a sound checkpoint. It is not compared, \
+             and a start would drop it."
+        );
+    }
     Ok(Member { node, ledger, log })
 }
 
@@ -85,29 +96,50 @@ impl Choice {
         let mut at_risk = Vec::from_iter(members.iter().flat_map(|it| at_risk(&it.log, &kept.log)));
         at_risk.sort_by_key(|entry| (entry.position.index, &entry.payload));
         at_risk.dedup_by_key(|entry| (entry.position.index, entry.payload.clone()));
-        let has_orders = !matches!(kept.node, NodeId::Main(_));
-        let orders = at_risk.iter().filter(|_| has_orders).flat_map(|entry| orders_in(entry));
-        let orders = BTreeSet::from_iter(orders.map(|order| (order.id(), describe_order(order))));
+        let unseen = members.iter().filter(|it| may_hold_more(&it.log, &kept.log));
+        let unseen = Vec::from_iter(unseen.map(|it| it.node.to_string()));
         Self {
             keep: kept.node.to_string(),
-            holds_all: at_risk.is_empty() && !lacks_final_blocks,
+            holds_all: at_risk.is_empty() && !lacks_final_blocks && unseen.is_empty(),
             lacks_final_blocks,
+            not_fully_compared_with: unseen,
             entries_at_risk: at_risk.len(),
-            orders_at_risk: orders.into_iter().map(|(_, text)| text).collect(),
+            orders_at_risk: list_orders(kept.node, at_risk),
+            orders_overwritten: list_orders(kept.node, &kept.log.overwritten),
         }
     }
 
     fn describe(&self) -> String {
-        let Self { keep, entries_at_risk, orders_at_risk, .. } = self;
-        if self.holds_all {
-            return format!("{keep} holds all that the others do");
+        let Self { keep, entries_at_risk, .. } = self;
+        let listed =
+            |orders: &[String]| String::from_iter(orders.iter().map(|it| format!("\n  {it}")));
+        let mut text = if self.holds_all {
+            format!("{keep} holds all that the others do")
+        } else if self.lacks_final_blocks {
+            format!("{keep} lacks final blocks, and cannot be kept")
+        } else {
+            format!(
+                "{keep} is not seen to hold all. Entries at risk if it is kept: {entries_at_risk}"
+            )
+        };
+        text += &listed(&self.orders_at_risk);
+        for member in &self.not_fully_compared_with {
+            text += &format!("\n  and whatever of {member} could not be compared");
         }
-        if self.lacks_final_blocks {
-            return format!("{keep} lacks final blocks, and cannot be kept");
+        if !self.orders_overwritten.is_empty() {
+            text +=
+                &format!("\nWhichever is kept, check these, which a leader overwrote at {keep}:");
         }
-        let orders = String::from_iter(orders_at_risk.iter().map(|order| format!("\n  {order}")));
-        format!("{keep} does not. Entries at risk if it is kept: {entries_at_risk}{orders}")
+        text + &listed(&self.orders_overwritten)
     }
+}
+
+/// Whether a part of `other` cannot be read, or its checkpoint stands for entries that `kept` has yet to
+/// execute, and which are no longer there to compare.
+fn may_hold_more(other: &StoppedLog, kept: &StoppedLog) -> bool {
+    let is_cut = other.checkpoint.index > kept.checkpoint.index
+        && entry_at(other, kept.checkpoint.index.next()).is_none();
+    is_cut || other.is_adrift || !other.damage.is_empty()
 }
 
 /// The entries of `other` that are not final, from the first place where `kept` is not seen to hold the
@@ -126,9 +158,9 @@ fn at_risk<'a>(other: &'a StoppedLog, kept: &StoppedLog) -> Vec<&'a Entry> {
 /// Whether `kept` ends before the checkpoint of `other`, or differs from what leads up to it.
 fn lacks_final(other: &StoppedLog, kept: &StoppedLog) -> bool {
     let end = kept.entries.last().map_or(kept.checkpoint, |entry| entry.position);
-    let differs = |entry: &Entry| {
-        entry_at(kept, entry.position.index).is_some_and(|held| content(held) != content(entry))
-    };
+    // A final block vouches for its position and its seating too.
+    let differs =
+        |entry: &Entry| entry_at(kept, entry.position.index).is_some_and(|it| it != entry);
     let is_final = |entry: &&Entry| entry.position.index <= other.checkpoint.index;
     end.index < other.checkpoint.index || other.entries.iter().take_while(is_final).any(differs)
 }
@@ -142,6 +174,13 @@ fn entry_at(log: &StoppedLog, index: LogIndex) -> Option<&Entry> {
 fn content(entry: &Entry) -> Option<&[u8]> {
     let payload = &entry.payload[..];
     (!payload.is_empty() && Seating::in_payload(payload).is_none()).then_some(payload)
+}
+
+fn list_orders<'a>(node: NodeId, entries: impl IntoIterator<Item = &'a Entry>) -> Vec<String> {
+    let has_orders = !matches!(node, NodeId::Main(_));
+    let orders = entries.into_iter().filter(|_| has_orders).flat_map(orders_in);
+    let orders = BTreeSet::from_iter(orders.map(|order| (order.id(), describe_order(order))));
+    orders.into_iter().map(|(_, text)| text).collect()
 }
 
 fn orders_in(entry: &Entry) -> Vec<Order> {

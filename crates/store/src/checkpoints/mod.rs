@@ -348,6 +348,26 @@ impl Read for Stream {
     }
 }
 
+/// The checkpoints on `disk` that pass their checks, as a start needs them to, lowest index first.
+pub(crate) fn find_sound(disk: &dyn Disk) -> Result<Vec<Position>> {
+    let check = |position| {
+        let source = Source::open(disk, position)?;
+        let mut stream = Stream { source, chunk: io::Cursor::default(), next: Ok(Some(0)) };
+        while stream.advance() {}
+        stream.next
+    };
+    let mut sound = Vec::new();
+    for position in disk.list().about("the data folder")?.iter().filter_map(|it| parse_name(it)) {
+        match check(position) {
+            Ok(_) => sound.push(position),
+            Err(StoreError::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    sound.sort_by_key(|position| (position.index, position.term));
+    Ok(sound)
+}
+
 fn seed(position: Position, frame: u64) -> u32 {
     let parts = [position.term.0, position.index.0, frame].map(u64::to_le_bytes);
     frame::checksum(&[parts.as_flattened()])
@@ -357,7 +377,7 @@ fn name_of(position: Position) -> String {
     format!("{PREFIX}{:012}-{}", position.index.0, position.term.0)
 }
 
-pub(crate) fn parse_name(name: &str) -> Option<Position> {
+fn parse_name(name: &str) -> Option<Position> {
     let (index, term) = name.strip_prefix(PREFIX)?.split_once('-')?;
     let position =
         Position { term: Term(term.parse().ok()?), index: LogIndex(index.parse().ok()?) };

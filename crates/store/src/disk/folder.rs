@@ -25,6 +25,7 @@ const MAX_IDENTITY_BYTES: u64 = 4096;
 pub struct FolderDisk {
     path: PathBuf,
     folder: File,
+    is_writable: bool,
 }
 
 impl FolderDisk {
@@ -38,7 +39,7 @@ impl FolderDisk {
         let path = path.as_ref().to_owned();
         let shown = path.display().to_string();
         let folder = lock_folder(&path)?;
-        let disk = Self { path, folder };
+        let disk = Self { path, folder, is_writable: true };
         let found = disk.read_identity().about(&shown)?;
         disk.check_identity(&found, owner)?;
         let line = identity_line(FORMAT_VERSION, owner);
@@ -49,11 +50,11 @@ impl FolderDisk {
         Ok(disk)
     }
 
-    /// Opens a folder that exists, whoever owns it, and gives that owner. It changes nothing.
+    /// Opens a folder that exists, whoever owns it, and gives that owner. Its files open only to be read.
     pub(crate) fn open_as_found(path: &Path) -> Result<(Self, String)> {
         let shown = path.display().to_string();
         fs::metadata(path.join(IDENTITY)).about(&format!("{shown}/{IDENTITY}"))?;
-        let disk = Self { path: path.to_owned(), folder: lock_folder(path)? };
+        let disk = Self { path: path.to_owned(), folder: lock_folder(path)?, is_writable: false };
         let identity = disk.read_identity().about(&shown)?;
         let (first, second) = identity.split_at(identity.len() / 2);
         let (version, owner) =
@@ -158,7 +159,7 @@ impl Disk for FolderDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let file = File::options().read(true).write(true).open(self.path.join(name))?;
+        let file = File::options().read(true).write(self.is_writable).open(self.path.join(name))?;
         Ok(Arc::new(FolderFile(file)))
     }
 

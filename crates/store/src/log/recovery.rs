@@ -60,10 +60,21 @@ pub(super) struct Replay {
     /// Whether the log begins after the base. Only damage does that, to the log or to a checkpoint.
     pub(super) has_lost_its_start: bool,
     pub(super) damage: Vec<Damage>,
+    /// Every entry of every record, in the order of writing, if that was asked for.
+    pub(super) written: Option<Vec<Entry>>,
 }
 
 impl Replay {
     pub(super) fn run(disk: &dyn Disk, names: &[String], base: Position) -> Result<Self> {
+        Self::run_noting(disk, names, base, None)
+    }
+
+    pub(super) fn run_noting(
+        disk: &dyn Disk,
+        names: &[String],
+        base: Position,
+        written: Option<Vec<Entry>>,
+    ) -> Result<Self> {
         let mut replay = Self {
             base,
             segments: Vec::new(),
@@ -73,6 +84,7 @@ impl Replay {
             committed: Position::default(),
             has_lost_its_start: false,
             damage: Vec::new(),
+            written,
         };
         // A segment that the next one follows from is whole, even if its end mark is not.
         let mut bad_end = None;
@@ -151,6 +163,9 @@ impl Replay {
         let write = format::read_record(frame.payload)?;
         self.tip = Tip { chain: frame.checksum, ..self.tip.after(&write)? };
         self.committed = write.committed;
+        if let Some(written) = &mut self.written {
+            written.extend_from_slice(&write.entries);
+        }
 
         if let Some(reset) = write.reset {
             self.entries = (reset == self.base).then(Vec::new);

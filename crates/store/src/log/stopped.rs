@@ -14,10 +14,14 @@ use crate::{Disk, FolderDisk, Result, checkpoints};
 pub struct StoppedLog {
     /// The line that names the folder's node and ledger.
     pub owner: String,
-    /// Where its newest checkpoint is.
+    /// Where its newest sound checkpoint is, from which it would start.
     pub checkpoint: Position,
     /// The entries that a start would keep, after any that it still has from before the checkpoint.
     pub entries: Vec<Entry>,
+    /// Entries that later ones have replaced, as far as its segments still show them.
+    pub overwritten: Vec<Entry>,
+    /// Whether the log does not lead on from that checkpoint, so that a start would drop all of it.
+    pub is_adrift: bool,
     /// The places where the log could not be trusted.
     pub damage: Vec<Damage>,
 }
@@ -27,9 +31,8 @@ impl StoppedLog {
     pub fn read(folder: &Path) -> Result<Self> {
         let (disk, owner) = FolderDisk::open_as_found(folder)?;
         let mut names = disk.list().about("the data folder")?;
-        let mut bases = Vec::from_iter(names.iter().filter_map(|it| checkpoints::parse_name(it)));
-        bases.push(Position::default());
-        bases.sort_by_key(|base| base.index);
+        let mut bases = checkpoints::find_sound(&disk)?;
+        bases.insert(0, Position::default());
         names.retain(|name| spares::number_of(name).is_some());
 
         let checkpoint = bases.pop().unwrap_or_default();
@@ -42,8 +45,20 @@ impl StoppedLog {
                 break;
             }
         }
-        let replay = Replay::run(&disk, &names, checkpoint)?;
+        let replay = Replay::run_noting(&disk, &names, checkpoint, Some(Vec::new()))?;
+        let is_adrift = replay.entries.is_none();
         entries.extend(replay.entries.unwrap_or_default());
-        Ok(Self { owner, checkpoint, entries, damage: replay.damage })
+        let overwritten = overwritten_among(replay.written.unwrap_or_default());
+        Ok(Self { owner, checkpoint, entries, overwritten, is_adrift, damage: replay.damage })
     }
+}
+
+fn overwritten_among(written: Vec<Entry>) -> Vec<Entry> {
+    let (mut standing, mut overwritten) = (Vec::<Entry>::new(), Vec::new());
+    for entry in written {
+        let place = standing.partition_point(|it| it.position.index < entry.position.index);
+        overwritten.extend(standing.drain(place..));
+        standing.push(entry);
+    }
+    overwritten
 }

@@ -66,6 +66,12 @@ fn entries_and_the_ballot_outlive_overwrites_discards_and_a_restart() {
     keeps_what_was_written(MemoryDisk::new().shared());
 }
 
+fn write_checkpoint(folder: &std::path::Path, position: Position) {
+    let disk = Arc::new(FolderDisk::open(folder, "test").unwrap());
+    let checkpoints = crate::Checkpoints::open(disk, &settings()).unwrap();
+    checkpoints.write(position, |out| out.write_all(b"state")).unwrap();
+}
+
 #[test]
 fn a_stopped_log_is_read_from_its_older_checkpoint_and_is_not_reset() {
     let folder = tempfile::tempdir().unwrap();
@@ -74,17 +80,17 @@ fn a_stopped_log_is_read_from_its_older_checkpoint_and_is_not_reset() {
     append_singly(&mut log, entries(1, 1..=12));
     log.discard_through(LogIndex(6)).unwrap();
     drop((log, disk));
-    let read_beside = |checkpoint: &str| {
-        std::fs::write(folder.path().join(checkpoint), "").unwrap();
+    let read_beside = |checkpoint| {
+        write_checkpoint(folder.path(), checkpoint);
         StoppedLog::read(folder.path()).unwrap()
     };
-    assert_eq!(read_beside("checkpoint-000000000006-1").entries, entries(1, 7..=12));
-    let stopped = read_beside("checkpoint-000000000009-1");
+    assert_eq!(read_beside(at(1, 6)).entries, entries(1, 7..=12));
+    let stopped = read_beside(at(1, 9));
     assert_eq!((stopped.checkpoint, stopped.entries), (at(1, 9), entries(1, 7..=12)));
 
     // A start would drop a log that does not lead on from the newest checkpoint.
-    assert_eq!(read_beside("checkpoint-000000000011-2").entries, []);
-    assert_eq!(read_beside("checkpoint-000000000012-1").entries, entries(1, 7..=12));
+    assert_eq!(read_beside(at(2, 11)).entries, []);
+    assert_eq!(read_beside(at(1, 12)).entries, entries(1, 7..=12));
 }
 
 #[test]

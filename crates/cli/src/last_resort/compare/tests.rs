@@ -10,7 +10,8 @@ fn member(first: u64, checkpoint: u64, letters: &str) -> Member {
         payload: Vec::from_iter((letter != b'.').then_some(letter)).into(),
     });
     let (checkpoint, entries) = (at(checkpoint), entries.collect());
-    let log = StoppedLog { owner: String::new(), checkpoint, entries, damage: Vec::new() };
+    let (owner, overwritten, damage) = Default::default();
+    let log = StoppedLog { owner, checkpoint, entries, overwritten, is_adrift: false, damage };
     Member { node: "shard-0-0".parse().unwrap(), ledger: String::new(), log }
 }
 
@@ -37,7 +38,7 @@ fn what_is_final_is_not_compared() {
 
 #[test]
 fn a_checkpoint_is_not_taken_to_hold_another_members_entries() {
-    assert_eq!(choices([member(1, 0, "abc"), member(4, 3, "")]), [(true, 0), (false, 3)]);
+    assert_eq!(choices([member(1, 0, "abc"), member(4, 3, "")]), [(false, 0), (false, 3)]);
 }
 
 #[test]
@@ -48,4 +49,9 @@ fn a_log_that_ends_before_a_checkpoint_does_not_hold_all() {
 #[test]
 fn a_log_that_differs_before_a_checkpoint_does_not_hold_all() {
     assert_eq!(choices([member(1, 0, "a.cd"), member(1, 3, "abcd")]), [(false, 0), (false, 2)]);
+}
+
+#[test]
+fn padding_is_not_taken_for_what_a_checkpoint_replaces() {
+    assert_eq!(choices([member(1, 0, "....."), member(4, 3, "")]), [(false, 0), (true, 0)]);
 }
