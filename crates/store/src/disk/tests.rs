@@ -67,7 +67,7 @@ fn the_identity_has_its_pinned_bytes_and_outlives_a_flipped_bit() {
     plant(&FolderDisk::open(&folder, "node 1").unwrap(), "log-000001", b"data");
     let path = folder.path().join("identity");
     let sound = fs::read(&path).unwrap();
-    assert_eq!(str::from_utf8(&sound).unwrap(), "702c785d 5 node 1\n".repeat(2));
+    assert_eq!(str::from_utf8(&sound).unwrap(), "fea37fbe 6 node 1\n".repeat(2));
 
     for offset in 0..sound.len() {
         let mut flipped = sound.clone();
