@@ -1,6 +1,7 @@
 # CL41. A resend with a nonce that the first run had lost called a paid payment unpaid
 
 Since [CL42](bug-cl42-a-resend-beside-its-first-run.md) a payment never takes another nonce, so this fix is gone. Its first test is now `a_run_that_has_lost_its_nonce_takes_no_other_and_its_resend_says_the_same`.
+The last now shows that a salt of this earlier version gives exit 9, with no search. The rest of this page tells of the fix as it was.
 
 ## How it showed
 

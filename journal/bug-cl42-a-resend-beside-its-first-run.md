@@ -21,13 +21,13 @@ A payment has one nonce for good. The ledger then decides between all who send i
 - A salt says that it is of this version. With an earlier version's, a conflict is exit 9 unless the winner is a cancellation, since that run may have gone on.
 
 So that commands which run at once [do not fail each other](035-whose-payment-is-it.md), they take turns. Each locks a file for the payer before it reads the nonce, and removes it once its order is answered.
-A stream keeps the lock while it has orders unanswered, and lets them drain when another command asks for it. A command that has waited for half its timeout removes the lock and goes on.
+A stream keeps the lock while it has orders unanswered, and lets them drain when another command asks for it. A command that has waited for one holder for half its timeout removes the lock ([CL55](bug-cl55-a-queue-that-all-left-at-once.md)).
 No answer depends on the lock: whatever becomes of it, the worst is a true exit 4.
 
 `kedge cancel` names its nonce, and needed nothing. `--file` goes on from a lost nonce, which is safe because it goes by references, and takes turns only for the others' sake. The shop does the same.
 The Python wallet hands out a batch only once it has stopped trying. The Rust wallet had this bug if it was saving: that is [CL52](bug-cl52-a-saved-batch-beside-its-wallet.md).
 
-A resend with no salt still speaks only of the terms that it is given, since it is the same command whoever runs it. It takes a twin's payment with that nonce for its own, and says so.
+A resend with no salt still speaks only of the terms that it is given, since it is the same command whoever runs it. It takes a twin's payment with that nonce for its own, and says so. That is [CL53](bug-cl53-a-resend-with-no-salt-takes-a-twin.md), which is open.
 One that also changes the terms is a different order, to the ledger and to the first run.
 
 ## What was tried before
@@ -39,7 +39,7 @@ That failed when the folder was [copied](bug-cl49-a-copied-folder-of-links.md), 
 
 - A payment that loses its nonce to another machine, another user, a wallet or a `--nonce` exits 4, where it took the next. A stream stops there. Beside a program that keeps the payer busy, that can be every time.
 - A run that is only refused, as by an overloaded shard, exits 6 and needs a resend or a cancellation. It exited 4.
-- A paused or stuck command holds up the payer's next by half that one's timeout. Commands that have waited so long, as in a queue of many hundreds, race, and the losers exit 4.
+- A paused or stuck command holds up the payer's next by half that one's timeout. Commands that have waited for a whole timeout, as in a queue of many hundreds, race, and the losers exit 4.
 - A stream reads a payer's nonce whenever none of its orders is unanswered, where it did so once a second.
 - A command that is killed leaves an empty file, until the payer's next command.
 
@@ -81,3 +81,9 @@ These are for the turns:
 ## Review
 
 Two independent reviews broke the links, and the second recommended this design.
+
+A third ran eight users on two temporary folders for 40 s. They killed or paused commands and streams at random, and then resent or cancelled as advised. They believed in 247 payments, and each payee had just those.
+Every exit code of 1,000 commands, in crowds of up to 600, agreed with the balances. It found CL53, [CL54](bug-cl54-an-old-salt-and-a-lookalike.md), CL55 and [CL56](bug-cl56-another-users-lock.md).
+
+The turns had also kept three checks of `--file`, and one of identical commands, from racing. They race again. `a_resend_that_cannot_learn_the_winners_salt_does_not_call_its_own_payment_unpaid` is new, for a winner whose block is pruned or out of reach.
+The question whether a winner had a salt is answered by one member, with no proof. So a member of the payer's shard that lies can turn an exit 9 into 4, as it can falsify any plain read.

@@ -24,3 +24,5 @@ A program that saves must call `pay` again after a conflict. After a refusal it 
 - `a_wallet_does_not_call_a_payment_refused_whose_saved_batch_can_still_be_paid`
 
 ## Review
+
+An independent review read the fix and ran its tests, and found no way for a saved payment to get a second batch, or to be called refused.

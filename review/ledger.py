@@ -69,10 +69,16 @@ class Ledger:
         environment = os.environ | {"KEDGE_CLUSTER": str(self.cluster_file)}
         return subprocess.run(self.command(*words), env=environment, capture_output=True, text=True)
 
-    def begin(self, *words):
+    def begin(self, *words, env=None):
         """Starts a command, and does not look at what it prints."""
         command = self.command(*words, "--cluster", self.cluster_file)
-        return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        return subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=env
+        )
+
+    def begin_racing(self, *words):
+        """With no temporary folder, payments take no turns, like those of several machines."""
+        return self.begin(*words, env=os.environ | {"TMPDIR": str(self.folder / "absent")})
 
     def insist(self, *words, succeeded=lambda done: done.returncode == 0):
         """What a command prints, once it succeeds. Each failure goes to a log."""

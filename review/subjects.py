@@ -57,7 +57,7 @@ def identical_commands(ledger, record, over):
             "--wait",
             "credited",
         ]
-        runs = [ledger.begin(*words, "--timeout", random.choice([1, 5])) for _ in range(3)]
+        runs = [ledger.begin_racing(*words, "--timeout", random.choice([1, 5])) for _ in range(3)]
         record.write("commands", payer=TILL, reference=reference, reply=[it.wait() for it in runs])
 
 
@@ -84,7 +84,7 @@ def payout_files(ledger, record, over):
     """Each file is run twice at once, killed, and run again until it says that all is paid."""
     while not over.is_set():
         words, references = new_payouts(ledger)
-        for run in [ledger.begin(*words) for _ in range(2)]:
+        for run in [ledger.begin_racing(*words) for _ in range(2)]:
             with suppress(subprocess.TimeoutExpired):
                 run.wait(random.uniform(0.05, 1))
             run.kill()

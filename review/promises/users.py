@@ -72,9 +72,10 @@ class Users:
         words = [self.program, *words, "--cluster", self.cluster]
         return [*map(str, words), *(["--key", self.key(payer)] if payer else [])]
 
-    def machine(self):
+    def machine(self, number=None):
         """The environment of one of two. Commands on the same take turns, and the others race."""
-        (temp := self.folder / f"temp-{random.randrange(2)}").mkdir(exist_ok=True)
+        number = random.randrange(2) if number is None else number
+        (temp := self.folder / f"temp-{number}").mkdir(exist_ok=True)
         return os.environ | {"TMPDIR": str(temp)}
 
     def kedge(self, log, payer, *words):
@@ -201,7 +202,8 @@ class Users:
             path.write_text("payer,payee,amount,reference\n" + "".join(lines))
             command = self.command(FILE, "pay", "--file", path, "--timeout", 2)
             for run in [
-                subprocess.Popen(command, stdout=DEVNULL, stderr=DEVNULL) for _ in range(2)
+                subprocess.Popen(command, stdout=DEVNULL, stderr=DEVNULL, env=self.machine(it))
+                for it in range(2)
             ]:
                 with suppress(subprocess.TimeoutExpired):
                     run.wait(random.uniform(0.05, 0.6))

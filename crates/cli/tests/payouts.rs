@@ -73,6 +73,8 @@ fn nobody_is_paid_twice_by_three_runs_at_once_in_different_orders() {
     thread::scope(|scope| {
         for (name, text) in ["a", "b", "c"].into_iter().zip(&texts) {
             let mut command = pay(&dev, name, text);
+            // As on three machines, they take no turns.
+            command.env("TMPDIR", dev.path().join("absent"));
             scope.spawn(move || succeed(&mut command));
         }
     });

@@ -6,6 +6,7 @@ mod proxy;
 use std::{
     fs,
     io::Write,
+    os::unix::fs::PermissionsExt,
     path::PathBuf,
     process::Stdio,
     sync::atomic::{AtomicBool, Ordering},
@@ -137,6 +138,31 @@ fn a_run_that_is_paused_holds_up_one_command_and_fails_none() {
 }
 
 #[test]
+fn commands_that_have_waited_for_a_paused_run_still_take_turns() {
+    let it = Paused::refused(400);
+    let start = |_| {
+        let mut command = it.dev.kedge(&["pay", "1", "2", "5", "--timeout", "40"]);
+        command.env("TMPDIR", temp(&it.dev, "here")).stdout(Stdio::null()).stderr(Stdio::null());
+        Process(command.spawn().unwrap())
+    };
+    let waiting = Vec::from_iter((0..30).map(start));
+    let paid = waiting.into_iter().map(|mut it| it.wait()).filter(|it| it.success()).count() as u64;
+    assert_eq!(balance(&it.dev, 2), BALANCE + 5 * paid);
+    // Two that remove the lock in the same instant can race.
+    assert!(paid >= 29, "only {paid} of 30 were paid");
+}
+
+#[test]
+fn a_command_does_not_wait_for_a_lock_that_another_user_could_hold() {
+    let it = Paused::refused(400);
+    let lock = files(&it.dev).pop().unwrap();
+    fs::set_permissions(&lock, fs::Permissions::from_mode(0o666)).unwrap();
+    let mut command = it.dev.kedge(&["pay", "1", "2", "5", "--timeout", "30"]);
+    assert_eq!(run(command.env("TMPDIR", temp(&it.dev, "here"))).code, 0);
+    assert_eq!(fs::metadata(lock).ok().map(|it| it.len()), Some(0), "it asked for its turn");
+}
+
+#[test]
 fn a_command_pays_though_it_has_no_temporary_folder() {
     let dev = Dev::start(&["--shards", "1"]);
     let ending = run(dev.command_line("pay 1 3 250").env("TMPDIR", dev.path().join("absent")));
@@ -207,4 +233,33 @@ fn a_resend_of_a_payment_that_is_in_the_ledger_leaves_no_file() {
     assert!(it.wake());
     assert_eq!(it.run(&it.resend, "here").code, 0);
     assert!(files(&it.dev).is_empty(), "files are left");
+}
+
+/// CL53.
+#[test]
+#[should_panic(expected = "two callers were told that they had paid")]
+fn a_resend_with_no_salt_does_not_take_the_payment_of_a_twin_for_its_own() {
+    let mut it = Paused::refused(400);
+    assert_eq!(it.run("pay 1 3 250", "elsewhere").code, 0);
+    assert_eq!((it.finish(), balance(&it.dev, 3)), (4, BALANCE + 250));
+    let again = it.run(BARE, "here");
+    assert_ne!(again.code, 0, "two callers were told that they had paid: {again}");
+}
+
+#[test]
+fn a_resend_with_an_earlier_versions_salt_warns_of_later_nonces_whatever_has_its_own() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let mark = hex::encode(&dev.cluster().genesis.id().0.0[..4]);
+    let resend = |nonce| format!("pay 1 3 250 --nonce {nonce} --salt {mark}{}", "5f".repeat(12));
+    // That version lost two nonces, the second to an identical payment with no salt, and then paid.
+    dev.ask("pay 1 2 5");
+    dev.ask("pay 1 3 250 --nonce 1");
+    dev.ask(&resend(2));
+    for lost in [0, 1] {
+        let again = run(&mut dev.command_line(&resend(lost)));
+        assert!(
+            again.code == 9 && again.said.contains("the last nonce that it printed"),
+            "{again}"
+        );
+    }
 }

@@ -152,7 +152,7 @@ impl Followed {
                 ("cannot tell", "has this salt", Unpaid::Lookalike, Some(OTHER_TERMS))
             }
             Doubt::EarlierVersion => {
-                let why = "is another's, but the first run may have gone on";
+                let why = "lacks this salt, but the first run may have gone on";
                 ("cannot tell", why, Unpaid::Lookalike, Some(EARLIER_VERSION))
             }
             Doubt::NotKept => ("not kept", "may have this salt", Unpaid::NotKept, None),

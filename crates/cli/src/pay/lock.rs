@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::target::Connection;
 
-/// The share of the timeout after which the holder is taken to be stuck.
+/// The share of the timeout after which one holder is taken to be stuck.
 const PATIENCE: f64 = 0.5;
 /// How often a lock that is held is tried.
 const POLL: Duration = Duration::from_millis(5);
@@ -36,12 +36,7 @@ impl PayerLock {
         let ledger = hex::encode(&connection.cluster.genesis.id().0.0[..8]);
         let name = format!("kedge-pay-{}-{ledger}-{payer}.lock", geteuid().as_raw());
         let path = env::temp_dir().join(name);
-        let give_up = Instant::now() + connection.timeout.mul_f64(PATIENCE);
-        let mut file = lock(&path, give_up).await;
-        // A holder that is paused is to hold up one command, and not each that follows.
-        if file.is_none() && fs::remove_file(&path).is_ok() {
-            file = lock(&path, give_up).await;
-        }
+        let file = lock(&path, connection.timeout).await;
         Self { path, file }
     }
 
@@ -73,26 +68,42 @@ impl Drop for PayerLock {
     }
 }
 
-async fn lock(path: &Path, give_up: Instant) -> Option<File> {
-    // Anybody may have put a link or a pipe there.
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-    let mut options = File::options();
-    options.write(true).create(true).mode(0o600).custom_flags(flags);
+/// Waits for as long as the lock changes hands, up to `timeout`. If all who waited went on at once,
+/// one would be paid.
+async fn lock(path: &Path, timeout: Duration) -> Option<File> {
+    let began = Instant::now();
     loop {
-        let file = options.open(path).ok()?;
-        // Nor is a second name of some other file to be written.
-        file.metadata().ok().filter(|it| it.nlink() <= 1 && it.len() <= 1)?;
-        match file.try_lock() {
-            Ok(()) if has_name(&file) => return Some(file),
-            // Its holder has just removed it.
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
-                let _ = file.set_len(1);
-                sleep(POLL).await;
+        let (file, opened) = (open(path)?, Instant::now());
+        // It has no name once its holder is done.
+        while has_name(&file) {
+            match file.try_lock() {
+                Ok(()) if has_name(&file) => return Some(file),
+                Ok(()) => break,
+                Err(TryLockError::WouldBlock) if began.elapsed() < timeout => {}
+                Err(_) => return None,
             }
-            Err(_) => return None,
+            // A holder that is paused is to hold up those who wait now, and not each that follows.
+            if opened.elapsed() >= timeout.mul_f64(PATIENCE) && has_name(&file) {
+                let _ = fs::remove_file(path);
+                break;
+            }
+            if file.metadata().is_ok_and(|it| it.len() == 0) {
+                let _ = file.set_len(1);
+            }
+            sleep(POLL).await;
         }
     }
+}
+
+/// Anybody may have put something there: a link, a pipe, a second name of some other file, or a
+/// file of their own that they keep locked.
+fn open(path: &Path) -> Option<File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    let mut options = File::options();
+    let file = options.write(true).create(true).mode(0o600).custom_flags(flags).open(path).ok()?;
+    let found = file.metadata().ok()?;
+    let is_private = found.uid() == geteuid().as_raw() && found.mode() & 0o777 == 0o600;
+    (is_private && found.nlink() <= 1 && found.len() <= 1).then_some(file)
 }
 
 fn has_name(file: &File) -> bool {
