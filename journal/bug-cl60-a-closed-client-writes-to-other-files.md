@@ -50,4 +50,5 @@ After it none was, beside 178, and no descriptor or thread was left.
 
 ## Review
 
-None yet.
+An independent review read the fix against httpcore 1.0.9, and found no way to close a socket under a read or a write. `Closed` from a socket reaches the client as a broken
+connection, and so is never taken for a refusal. The three tests fail on the code before the fix. It found other faults of sharing a client: CL71 to CL74.

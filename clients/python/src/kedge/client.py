@@ -5,8 +5,9 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import reduce
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, get_args
 
 import httpx
 
@@ -41,45 +42,46 @@ P = TypeVar("P", bound=model.Page)
 
 @dataclass
 class Submission:
-    """Signed orders. It remembers every attempt, so one that was unknown is never forgotten."""
+    """Signed orders. It remembers every attempt, so one that was unknown is never forgotten.
+
+    Threads may submit it at once, as a wallet and the caller that it has told `Unknown` do.
+    """
 
     orders: Sequence[Order]
     _call: Call = field(repr=False)
-    payments: list[Payment] = field(default_factory=list)
-    """The latest answer, with one for each order. It is empty until there has been one."""
+    _answers: list[list[Payment]] = field(default_factory=list, repr=False)
+    """Each different answer. It is only added to, so no thread or interruption can undo one."""
 
     _refusals: Counter[int] = field(default_factory=Counter, repr=False)
     """For each order's position, how many answers have given it the state `refused`."""
 
+    @property
+    def payments(self) -> list[Payment]:
+        """The furthest answer for each order. It is empty until there has been one."""
+        histories = enumerate(zip(*self._answers, strict=True))
+        return [self._doubt(index, reduce(_merge, answers)) for index, answers in histories]
+
     def has_reached(self, stage: Stage) -> bool:
         """Whether the money of every order has come that far."""
-        return bool(self.payments) and all(it.has_reached(stage) for it in self.payments)
-
-    def _is_wait_over(self, stage: Stage) -> bool:
-        return bool(self.payments) and all(it.is_wait_over(stage) for it in self.payments)
+        payments = self.payments
+        return bool(payments) and all(it.has_reached(stage) for it in payments)
 
     def _note(self, news: list[Payment]) -> None:
-        def merge(old: Payment, new: Payment) -> Payment:
-            if old.state in UNANSWERED:
-                return new
-            if new.state in UNANSWERED:
-                return old
-            # Waiting for a later stage sends the order again, so only the first answer can tell.
-            return new.model_copy(update={"replayed": old.replayed})
-
         news = news[: len(self.orders)]  # The answer to a salt says nothing.
-        self.payments = [merge(*pair) for pair in zip(self.payments or news, news, strict=True)]
+        if len(news) < len(self.orders):
+            return
         self._refusals.update(index for index, it in enumerate(news) if it.state == "refused")
-        self._doubt_refusals()
+        if news not in self._answers:
+            self._answers.append(news)
 
-    def _doubt_refusals(self) -> None:
+    def _doubt(self, index: int, payment: Payment) -> Payment:
         """An order is refused only if every attempt that could have had an effect has said so."""
-        for index, payment in enumerate(self.payments):
-            if payment.state == "refused" and self._refusals[index] < len(self._call.doubts):
-                self.payments[index] = payment.model_copy(update={"state": "unknown"})
+        if payment.state == "refused" and self._refusals[index] < len(self._call.doubts):
+            return payment.model_copy(update={"state": "unknown"})
+        return payment
 
-    def _raise_for_failure(self) -> None:
-        states = [payment.state for payment in self.payments]
+    def _raise_for_failure(self, known: list[Payment]) -> None:
+        states = [payment.state for payment in known]
         failed = [it for it in states if it not in ("in_flight", "credited", "cancelled")]
         if not failed:
             return
@@ -95,7 +97,7 @@ class Submission:
             raise Conflict("conflict", "another order took the nonce", self)
         if failed[0] == "returned":
             raise Returned("no_such_payee", "the payer has the money again", self)
-        record = self.payments[0].record
+        record = known[0].record
         raise Declined((record and record.reason) or "declined", "no money moved", self)
 
 
@@ -163,14 +165,15 @@ class Client:
         call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
         answers = self._nodes.answers(call, model.Payments, self._deadline(timeout))
         try:
-            while not submission._is_wait_over(wait_for):
+            # One view decides all, since another thread may add to the submission at any time.
+            while not _is_wait_over(known := submission.payments, wait_for):
                 submission._note(next(answers).payments)
         except KedgeError as error:
-            submission._doubt_refusals()
-            failure = Pending if submission._is_wait_over("acknowledged") else _failure(call)
+            is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
+            failure = Pending if is_acknowledged else _failure(call)
             raise failure(error.reason, error.detail, submission) from None
-        submission._raise_for_failure()
-        return submission.payments
+        submission._raise_for_failure(known)
+        return known
 
     def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
         """Races a payment for its nonce, and gives whichever won. That answer is definite.
@@ -309,6 +312,21 @@ class Client:
 
     def _deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self.timeout if timeout is None else timeout)
+
+
+def _is_wait_over(payments: list[Payment], stage: Stage) -> bool:
+    return bool(payments) and all(it.is_wait_over(stage) for it in payments)
+
+
+def _merge(old: Payment, new: Payment) -> Payment:
+    if old.state in UNANSWERED:
+        return new
+    # An answer that arrives later may have been given earlier.
+    is_stale = any(old.is_wait_over(it) and not new.is_wait_over(it) for it in get_args(Stage))
+    if new.state in UNANSWERED or is_stale:
+        return old
+    # Waiting for a later stage sends the order again, so only the first answer can tell.
+    return new.model_copy(update={"replayed": old.replayed})
 
 
 def _failure(call: Call) -> type[KedgeError]:

@@ -1,5 +1,6 @@
 """Calls that go from node to node until one answers, or the deadline comes."""
 
+import os
 import random
 import re
 import time
@@ -8,13 +9,14 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from pathlib import Path
-from threading import Thread
+from threading import Thread, get_native_id
 from typing import Any, Self, TypeVar
 
 import httpx
 from pydantic import ValidationError
 
-from .closing import Closed, Users
+from .closing import Closed
+from .connections import Connections, Forked
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
 from .trust import context
@@ -70,18 +72,11 @@ class Nodes:
         self._addresses = cluster.nodes
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
-        self._attempts = Users()
-        self._http = httpx.Client(
-            verify=context(cluster.authority, cluster.retired),
-            headers={"Authorization": f"Bearer {cluster.token}"},
-            limits=httpx.Limits(max_connections=None),
-            transport=transport,
-            trust_env=False,
-        )
+        tls = context(cluster.authority, cluster.retired)
+        self._connections = Connections(tls, cluster.token, transport)
 
     def close(self) -> None:
-        # An attempt outlives its call, and a caller's own transport has no `SharedSocket`s.
-        self._attempts.close(self._http.close)
+        self._connections.close()
 
     def answers(self, call: Call, model: type[M], deadline: float) -> Iterator[M]:
         """Sends the call again for each answer wanted. It ends only by raising `KedgeError`."""
@@ -112,12 +107,14 @@ class Nodes:
         request = self._request(node, call, time_left)
         call.doubts.add(attempt)
         try:
-            response = _within(min(PATIENCE, time_left), lambda: self._send(request))
+            response = _within(min(PATIENCE, time_left), lambda: self._connections.send(request))
             if response.is_success:
                 return model.model_validate_json(response.content)
             problem = Problem.model_validate_json(response.content)
         except Closed:
             problem = Problem(outcome="refused", reason="closed", detail="the client is closed")
+        except Forked as error:
+            problem = Problem(outcome="refused", reason="forked", detail=str(error))
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
             problem = _unsent(f"cannot connect to {node}: {error}")
         except (httpx.HTTPError, OSError, ValidationError) as error:
@@ -129,15 +126,11 @@ class Nodes:
             self.current = self._names[self._names.index(node) - 1]
         return problem
 
-    def _send(self, request: httpx.Request) -> httpx.Response:
-        with self._attempts.use():
-            return self._http.send(request)
-
     def _request(self, node: str, call: Call, time_left: float) -> httpx.Request:
         body = call.body
         if body and "wait_for" in body:
             body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD, time_left / 2)))}
-        return self._http.build_request(
+        return self._connections.http.build_request(
             "GET" if body is None else "POST",
             f"https://{self._addresses[node]}/v1/{call.path}",
             params=call.query,
@@ -161,5 +154,27 @@ def _within(seconds: float, send: Callable[[], httpx.Response]) -> httpx.Respons
         except Exception as error:  # noqa: BLE001 - The caller gets it.
             future.set_exception(error)
 
-    Thread(target=run, daemon=True).start()
-    return future.result(seconds)
+    thread = Thread(target=run, daemon=True)
+    try:
+        thread.start()
+    except RuntimeError as error:
+        # A signal's handler may raise this too, after the thread has started.
+        raise OSError(f"the attempt has no thread: {error}") from error
+    future.exception(seconds)
+    _see_out(thread)
+    return future.result()
+
+
+def _see_out(thread: Thread) -> None:
+    """Waits, where the system lets it be seen, until a thread that has done its work is gone.
+
+    A thread takes one of OpenSSL's locks as it ends, after `join` has returned. A process that was
+    forked just then would wait for that lock for ever.
+    """
+    thread.join()
+    task, deadline = f"/proc/self/task/{thread.native_id}", time.monotonic() + LONGEST_PAUSE
+    # A green thread has no task of its own.
+    while thread.native_id != get_native_id() and os.path.exists(task):
+        if time.monotonic() > deadline:
+            return
+        time.sleep(0.00001)

@@ -44,7 +44,14 @@ class Key:
         """Writes a new file that only its owner can read. It never replaces one."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
             print(self._key.private_bytes_raw().hex(), file=file, flush=True)
-            os.fsync(file)
+            os.fsync(file.fileno())
+        if os.name == "posix":
+            # Until its folder is synced, a power cut can take the file's name.
+            folder = os.open(Path(path).parent, os.O_RDONLY)
+            try:
+                os.fsync(folder)
+            finally:
+                os.close(folder)
 
     def sign(self, ledger_id: bytes, name: Name, items: Items) -> dict[str, Any]:
         """The body of a request that carries these items."""
