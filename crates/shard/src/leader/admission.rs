@@ -2,6 +2,9 @@
 //!
 //! A submission is refused only here, before it is proposed. From then on its answer is what the
 //! log made of its nonces or, if the term ends first, "unknown".
+//!
+//! Admission foresees what execution will do. It passes over *strangers*, the payers of a batch who
+//! live elsewhere. So no bucket may be adopted between the judging of such a batch and its execution.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -29,17 +32,22 @@ const CONGESTED: (u64, Duration) = (8192, millis(250));
 struct Waiter {
     id: RequestId,
     asked: Asked,
-    /// What this submission put in `next_nonces`. That is all that it may take out again, because
-    /// its other orders can name any payer of another shard, whose bucket may since have come here.
+    /// What this submission put in `next_nonces`, which is all that it may take out again.
     reserved: NextNonces,
 }
 
 type NextNonces = FxHashMap<AccountId, Nonce>;
 
 enum Asked {
-    /// With the ascending positions of those orders that will not take their nonces by this submission.
-    Orders(Vec<Order>, Vec<usize>),
+    Orders(Vec<Order>, Foreseen),
     Openings(Vec<Opening>),
+}
+
+#[derive(Default)]
+struct Foreseen {
+    /// The ascending positions of the orders that will not take their nonces by this submission.
+    repeats: Vec<usize>,
+    has_strangers: bool,
 }
 
 /// A piece in the making.
@@ -48,6 +56,7 @@ struct Draft {
     inputs: Vec<Checked>,
     size: Size,
     waiters: Vec<Waiter>,
+    has_strangers: bool,
 }
 
 /// What a submission would add to the log.
@@ -71,6 +80,9 @@ pub(crate) struct Admission {
     pending: usize,
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: NextNonces,
+    /// The last entry that adopts a bucket, and the batches with strangers that wait for it.
+    last_adoption: LogIndex,
+    held: Vec<Submission>,
 }
 
 impl Admission {
@@ -82,14 +94,16 @@ impl Admission {
         id: RequestId,
         input: Checked,
     ) {
-        let mut moved =
-            self.consider(context, chain, room, Submission { id, input, arrived: context.now });
-        while let Some(&next) = moved.last() {
-            match self.early.wake(next) {
-                Some(woken) => moved.extend(self.consider(context, chain, room, woken)),
-                None => drop(moved.pop()),
-            }
-        }
+        self.admit(context, chain, room, Submission { id, input, arrived: context.now });
+    }
+
+    /// Whether a draft would have to be judged again, if a bucket were adopted ahead of it.
+    pub(crate) fn has_drafted_strangers(&self) -> bool {
+        self.drafts.iter().any(|draft| draft.has_strangers)
+    }
+
+    pub(crate) fn note_adoption(&mut self, index: LogIndex) {
+        self.last_adoption = index;
     }
 
     /// The size of all that is admitted and not yet proposed.
@@ -135,13 +149,13 @@ impl Admission {
         busy: impl Fn(&[Checked]) -> Vec<Busy>,
         log: &mut Log,
     ) {
-        while let Some(Draft { inputs, size, waiters }) = self.drafts.pop_front() {
-            match log.propose_piece(busy(&inputs), inputs) {
+        while let Some(draft) = self.drafts.pop_front() {
+            match log.propose_piece(busy(&draft.inputs), draft.inputs) {
                 Ok(index) => {
-                    room.add_orders(size);
-                    self.proposed.push_back((index, now, waiters));
+                    room.add_orders(draft.size);
+                    self.proposed.push_back((index, now, draft.waiters));
                 }
-                Err(inputs) => return self.drafts.push_front(Draft { inputs, size, waiters }),
+                Err(inputs) => return self.drafts.push_front(Draft { inputs, ..draft }),
             }
         }
     }
@@ -150,7 +164,7 @@ impl Admission {
         self.early.expire(context);
     }
 
-    pub(crate) fn acknowledge(&mut self, context: &mut Context, chain: &Chain) {
+    pub(crate) fn acknowledge(&mut self, context: &mut Context, chain: &Chain, room: &Room) {
         let applied = chain.applied().index;
         while let Some((.., waiters)) = self.proposed.pop_front_if(|(index, ..)| *index <= applied)
         {
@@ -158,6 +172,12 @@ impl Admission {
                 self.pending -= waiter.asked.len();
                 self.release(&waiter.reserved);
                 waiter.answer(context, chain);
+            }
+        }
+        if self.last_adoption <= applied {
+            for submission in std::mem::take(&mut self.held) {
+                self.pending -= submission.operations();
+                self.admit(context, chain, room, submission);
             }
         }
     }
@@ -168,7 +188,19 @@ impl Admission {
             context.fail(waiter.id, Failure::Unknown);
         }
         let drafted = self.drafts.into_iter().flat_map(|draft| draft.waiters).map(|it| it.id);
-        drafted.chain(self.early.into_requests()).for_each(|id| context.fail(id, refusal));
+        let waiting = self.held.iter().map(|it| it.id).chain(self.early.into_requests());
+        drafted.chain(waiting).for_each(|id| context.fail(id, refusal));
+    }
+
+    /// Deals with a submission, and with the early ones that were waiting for it.
+    fn admit(&mut self, context: &mut Context, chain: &Chain, room: &Room, first: Submission) {
+        let mut moved = self.consider(context, chain, room, first);
+        while let Some(&next) = moved.last() {
+            match self.early.wake(next) {
+                Some(woken) => moved.extend(self.consider(context, chain, room, woken)),
+                None => drop(moved.pop()),
+            }
+        }
     }
 
     /// Deals with one submission, and gives the orders that early ones may have been waiting to be.
@@ -185,6 +217,12 @@ impl Admission {
             Err(refusal) => context.fail(id, refusal),
             Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
             Ok((Novelty::Applied, asked)) => Waiter::new(id, asked).answer(context, chain),
+            Ok((_, asked))
+                if asked.has_strangers() && self.last_adoption > chain.applied().index =>
+            {
+                self.pending += submission.operations();
+                self.held.push(submission);
+            }
             Ok((Novelty::Pending, asked)) => self.wait(Waiter::new(id, asked)),
             Ok((Novelty::New(reserved), asked)) => {
                 self.next_nonces.extend(&reserved);
@@ -208,9 +246,9 @@ impl Admission {
     ) -> Result<(Novelty, Asked), Refusal> {
         let (novelty, asked) = match input.sound()? {
             Input::Orders(signed) => {
-                let mut repeats = Vec::new();
-                let novelty = self.judge_orders(chain, signed, &mut repeats)?;
-                (novelty, Asked::Orders(signed.body.0.clone(), repeats))
+                let mut foreseen = Foreseen::default();
+                let novelty = self.judge_orders(chain, signed, &mut foreseen)?;
+                (novelty, Asked::Orders(signed.body.0.clone(), foreseen))
             }
             Input::Openings(signed) => {
                 (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
@@ -239,7 +277,7 @@ impl Admission {
         &self,
         chain: &Chain,
         signed: &Signed<Orders>,
-        repeats: &mut Vec<usize>,
+        Foreseen { repeats, has_strangers }: &mut Foreseen,
     ) -> Result<Novelty, Refusal> {
         let (mut moved, mut all_applied) = (FxHashMap::default(), true);
         moved.reserve(signed.body.0.len());
@@ -256,6 +294,7 @@ impl Admission {
             }
             let Ok(payer) = chain.account(id.payer) else {
                 repeats.push(index);
+                *has_strangers = true;
                 continue;
             };
             let payer = payer.ok_or(Refusal::NoSuchAccount(id.payer))?;
@@ -263,7 +302,6 @@ impl Admission {
                 return Err(Refusal::NotOwner(id.payer));
             }
             let next = moved.get(&id.payer).or(self.next_nonces.get(&id.payer));
-            // An order that was passed over executes after all if its payer arrives first.
             let next = next.map_or(payer.nonce, |&next| next.max(payer.nonce));
             if id.nonce > next {
                 return Ok(Novelty::Early(Gap { early: id, next }));
@@ -289,15 +327,18 @@ impl Admission {
                 draft.inputs.push(input);
                 draft.size = draft.size + size;
             }
-            None => self.drafts.push_back(Draft { inputs: vec![input], size, waiters: Vec::new() }),
+            None => self.drafts.push_back(Draft { inputs: vec![input], size, ..Draft::default() }),
         }
     }
 
     /// Has `waiter` answered once everything admitted so far is applied.
     fn wait(&mut self, waiter: Waiter) {
         self.pending += waiter.asked.len();
-        let drafted = self.drafts.back_mut().map(|draft| &mut draft.waiters);
-        let last = drafted.or(self.proposed.back_mut().map(|(.., waiters)| waiters));
+        if let Some(draft) = self.drafts.back_mut() {
+            draft.has_strangers |= waiter.asked.has_strangers();
+            return draft.waiters.push(waiter);
+        }
+        let last = self.proposed.back_mut().map(|(.., waiters)| waiters);
         last.expect("what is pending is in a draft or a proposal").push(waiter);
     }
 
@@ -329,6 +370,10 @@ fn refusal_counter(cause: Overload) -> Counter {
 }
 
 impl Asked {
+    fn has_strangers(&self) -> bool {
+        matches!(self, Self::Orders(_, foreseen) if foreseen.has_strangers)
+    }
+
     fn len(&self) -> usize {
         match self {
             Self::Orders(orders, _) => orders.len(),
@@ -346,7 +391,7 @@ impl Waiter {
     /// Answers from the state alone, so the first answer and every later one show the same record.
     fn answer(self, context: &mut Context, chain: &Chain) {
         let action = match self.asked {
-            Asked::Orders(orders, repeats) => answer_orders(chain, self.id, orders, &repeats),
+            Asked::Orders(orders, it) => answer_orders(chain, self.id, orders, &it.repeats),
             Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
         };
         // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.

@@ -16,7 +16,7 @@ pub(super) struct Submission {
 }
 
 impl Submission {
-    fn operations(&self) -> usize {
+    pub(super) fn operations(&self) -> usize {
         self.input.as_ref().size().operations as usize
     }
 }
