@@ -44,3 +44,6 @@ It also checked the fourth test, which replaced one that asked the opposite of a
 The first two tests show the asking. Nothing showed the proving any more, so the review added the fifth. No test has both in one running committee.
 
 A third review read `second_opinion` again, beside a change of leader and drained members that stay silent, and found no fault. It ran no attack, and built no long proof.
+
+A fourth drove a leader's turns through 504 mixes, before the fixes of LI32 and LI33: one, two or four blocks with feigned long proofs, one drained follower, and three that each were drained, honest, silent, stuck, lying or changeable.
+In 488, the drained one or an honest one was asked for the oldest block within five minutes. In the other 16 all three lied or stuck, and the leader never proved that block itself.

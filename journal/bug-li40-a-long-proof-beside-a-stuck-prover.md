@@ -28,3 +28,5 @@ None is known.
 ## Review
 
 An independent review found the bug, wrote its test and proposed the fix. A second review compared the code with that from before the change: only the fix of LI31 is left of it. It ran no further attack.
+
+A third ran the mixes that [LI38](bug-li38-a-long-proof-with-one-prover.md) lists. No one or two stuck followers kept a long proof from a second prover.

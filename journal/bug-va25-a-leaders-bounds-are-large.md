@@ -60,3 +60,5 @@ It added `a_bucket_that_needs_a_warrant_arrives_though_both_leaders_die_on_the_w
 `a_leader_cannot_stage_any_number_of_accounts` now gives its liar a true order. That is as strict, since a liar without one is held to a quarter of that by another test.
 
 A second review read the warrants again, and found [VA49](bug-va49-a-shifted-tag.md) and, beside them, [VA50](bug-va50-a-parcel-logged-twice.md). It saw no way to make members differ, or to use a warrant for another bucket, epoch or shard.
+
+A third review attacked them, and nothing was staged: `an_anchored_hand_over_is_no_warrant_for_another_that_is_put_in_its_place` and `a_true_warrant_lets_no_other_bucket_in_beside_its_own`.

@@ -23,4 +23,4 @@ None. No format changes.
 
 ## Review
 
-Nobody has attacked the fix.
+An independent review saw the test fail with the old tag.

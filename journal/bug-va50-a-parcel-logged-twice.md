@@ -23,4 +23,4 @@ None. No format changes.
 
 ## Review
 
-Nobody has attacked the fix.
+An independent review saw the test fail without the fix. By reading, the leader drops just the parcels that `Staging::add` would pass over, and then asks the next member.
