@@ -21,7 +21,7 @@ The source could instead have asked the destination before each move. That would
 While a shard is short of disk, eight messages every 2 s for each other shard. Nothing otherwise, and no format changes.
 Two colleagues that lie together can have moves refused for as long as they lie. Any one member of the destination always could.
 
-If fewer than two of the source's followers hear the destination's leader, the warning still waits until the source notices the loss. A bucket that leaves meanwhile is in the position of [VA30](bug-va30-a-disk-that-has-just-filled.md).
+If fewer than two of the source's followers hear the destination's leader, the warning still waits until the source notices the loss. That is [PR16](bug-pr16-a-warning-that-is-not-heard.md).
 
 ## Tests
 
@@ -29,4 +29,5 @@ If fewer than two of the source's followers hear the destination's leader, the w
 
 ## Review
 
-An independent review of PR9 wrote the test. Nobody has attacked the fix.
+An independent review of PR9 wrote the test. A second saw it fail without the fix, and showed PR16.
+By reading, a warning reaches only what the leader proposes, never execution, and one colleague that lies can neither raise one nor hide those of two others.

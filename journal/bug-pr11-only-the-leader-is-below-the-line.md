@@ -11,12 +11,12 @@ A leader takes a bucket only while it has half of its own reserve. It passed the
 
 ## Fix
 
-While three members have half of their reserve and none has ample room, only they may be given the lead (`Committee::successors`), and a leader that has less passes it to them.
-The lead thus goes only to a member with more room, and cannot come back for the same reason. The delay before a transfer starts again when a member falls below the line, so five that fall together hold no election.
+While three members have half of their reserve and none has ample room, a leader that has less passes the lead to one of them (`Committee::alone_lacks_reserve`).
+The delay before a transfer starts again when a member falls below the line, so five that fall together hold no election.
 
 ## Cost
 
-One transfer of the lead. While that rule holds, a leader that is short cannot pass the lead to a member below the line for any other reason, such as better links or the operator's wish. No format changes.
+One transfer of the lead. No format changes.
 
 ## Tests
 
@@ -24,4 +24,5 @@ One transfer of the lead. While that rule holds, a leader that is short cannot p
 
 ## Review
 
-An independent review wrote the first test. Nobody has attacked the fix.
+An independent review wrote the first test. A second saw both fail without the fix. That fix at first also kept the lead from any member below the line, which caused
+[PR17](bug-pr17-a-lead-that-stuck-or-went-to-and-fro.md). The review mended that, and found the older [PR18](bug-pr18-the-only-member-with-room-is-cut-off.md).

@@ -16,7 +16,6 @@ Followers now hear of a shortage too ([PR10](bug-pr10-a-move-just-after-a-link-i
 ## Cost
 
 A new leader can refuse a move for up to 5 s after the destination has room again, unless it hears from there sooner.
-A member that leads within 2 s of its own start may have heard nothing yet. A bucket that leaves then is in the position of VA30.
 
 ## Tests
 
@@ -24,4 +23,4 @@ A member that leads within 2 s of its own start may have heard nothing yet. A bu
 
 ## Review
 
-Nobody has attacked the fix.
+An independent review saw the test fail without the fix. A member that led within 2 s of its own start had still heard nothing, which was [PR15](bug-pr15-a-move-just-after-a-restart.md).

@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub(crate) key: SecretKey,
     pub(crate) settings: Settings,
     pub(crate) now: Moment,
+    /// The first time that it was told.
+    pub(crate) started_at: Option<Moment>,
     pub(crate) stopping: bool,
     /// Whether it is relieved of proving, by the operator or because its machine is slow.
     pub(crate) is_spared: bool,

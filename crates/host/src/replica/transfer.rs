@@ -16,6 +16,8 @@ use crate::{DiskSettings, effect::Outlet};
 /// A transfer that fails blocks the log for an election timeout. So a leader that is short of disk
 /// waits this long before it tries again, and finishes what is acknowledged meanwhile.
 const RETRY: Duration = Duration::from_secs(2);
+/// The first pause between two transfers to followers that are short too.
+const FIRST_PAUSE: Duration = Duration::from_secs(10);
 /// The time that a follower is given to tell its leader what it found on its disk.
 const REPORT_TIME: Duration = Duration::from_millis(300);
 
@@ -85,12 +87,17 @@ pub(super) struct FullDiskTimer {
     headroom: Headroom,
     /// The earliest time for a transfer.
     due_at: Moment,
+    /// The same, for one to a follower that is short too, and the pause after that. The pause doubles
+    /// while the shortage lasts: the lead may come back for better links, or disks may hover at the line.
+    makeshift_at: Moment,
+    pause: Duration,
 }
 
 impl FullDiskTimer {
     pub(super) fn new(settings: &DiskSettings) -> Self {
         let delay = Duration::from_millis(settings.upkeep_ms.into()) + REPORT_TIME;
-        Self { delay, headroom: Headroom::Ample, due_at: Moment::default() }
+        let (due_at, makeshift_at) = Default::default();
+        Self { delay, headroom: Headroom::Ample, due_at, makeshift_at, pause: FIRST_PAUSE }
     }
 
     /// Whether to transfer now. Such a leader admits nothing new, so it can wait for its last
@@ -99,14 +106,23 @@ impl FullDiskTimer {
         if std::mem::replace(&mut self.headroom, committee.headroom()) < self.headroom {
             self.due_at = now + self.delay;
         }
-        let is_due = committee.is_short_of_disk()
-            && now >= self.due_at
-            && committee.committed_as_leader() == Some(committee.last())
-            && !committee.is_handing_over()
-            && committee.has_roomier_successors(now);
-        if is_due {
-            self.due_at = now + RETRY;
+        if !committee.is_short_of_disk() {
+            (self.makeshift_at, self.pause) = (now, FIRST_PAUSE);
+            return false;
         }
-        is_due
+        let is_ready = now >= self.due_at
+            && committee.committed_as_leader() == Some(committee.last())
+            && !committee.is_handing_over();
+        if !is_ready {
+            return false;
+        }
+        if committee.followers_with_room(now).next().is_none() {
+            if now < self.makeshift_at || !committee.alone_lacks_reserve(now) {
+                return false;
+            }
+            (self.makeshift_at, self.pause) = (now + self.pause, self.pause * 2);
+        }
+        self.due_at = now + RETRY;
+        true
     }
 }

@@ -46,6 +46,8 @@ impl Departures {
             context.fail(id, Refusal::TooLarge);
         } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {
             context.fail(id, overloaded(context, Overload::Disk));
+        } else if has_work && channels.is_yet_to_hear(context, order.signed.body.destination) {
+            context.fail(id, Refusal::Moving);
         } else if self.is_copying(context, chain, &order.signed.body) {
             context.tell_shard(order.signed.body.destination, &Moving::Order(order.clone()));
             context.fail(id, Refusal::Moving);

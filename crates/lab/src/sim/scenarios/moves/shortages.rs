@@ -1,0 +1,83 @@
+//! Who leads, and what a new leader knows, while a shard is short of disk.
+
+use kedge_ledger::{NodeId, Ticket, testing::shard};
+use kedge_service::Counter;
+
+use super::{Check, Committee, Plan, Run, committee, millis, seconds, ticket};
+use crate::sim::{agenda::Time, plan::RESERVE_BYTES, scenarios::disks::leave_room};
+
+#[test]
+fn no_bucket_leaves_for_full_disks_just_after_its_whole_shard_has_restarted() -> Check {
+    for wait_ms in (0..2000).step_by(125) {
+        let mut run = Run::started(Plan { hint_percent: 0, ..Plan::quiet(2) })?;
+        leave_room(&mut run, &committee(1).members(), RESERVE_BYTES / 2 - 1);
+        run.run_for(seconds(5))?;
+        run.cut_power(&committee(0).members())?;
+        run.run_for(millis(wait_ms))?;
+        committee(0).members().into_iter().try_for_each(|node| run.world.start(node))?;
+        run.leader(committee(0))?;
+        run.begin_move(1);
+        run.run_for(seconds(10))?;
+        assert_eq!(run.home_by(0)?.shard, shard(0), "the bucket has left");
+    }
+    Ok(())
+}
+
+/// Shard 1 has a payment that is not yet final. Then so many followers lose their links to the
+/// rest of the ledger, and the other members are left with `free_bytes`.
+fn room_without_links(roomier: usize, free_bytes: u64) -> Check<(Run, Vec<NodeId>, Ticket)> {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, followers) = run.leader_and_followers(committee(1))?;
+    let others = [committee(0).members(), Committee::Main.members()].concat();
+    run.world.network.cut(&others, &committee(1).members(), run.world.now + seconds(4));
+    let sent = ticket(run.pay(1, 0)?);
+    let (roomier, rest) = followers.split_at(roomier);
+    run.world.network.separate(roomier, &others, Time::MAX);
+    leave_room(&mut run, &[&[leader], rest].concat(), free_bytes);
+    Ok((run, roomier.to_vec(), sent))
+}
+
+#[test]
+fn the_lead_neither_stays_with_short_members_that_are_cut_off_nor_keeps_going_back() -> Check {
+    for are_apart in [false, true] {
+        let (mut run, roomier, sent) = room_without_links(3, RESERVE_BYTES / 2 - 1)?;
+        leave_room(&mut run, &roomier, RESERVE_BYTES - 1);
+        if are_apart {
+            run.world.network.separate(&roomier[..1], &roomier[1..], Time::MAX);
+            run.world.network.separate(&roomier[1..2], &roomier[2..], Time::MAX);
+        }
+        run.run_for(seconds(100))?;
+        assert!(run.has_arrived(sent)?, "the payment has not arrived");
+        let before = run.count(Counter::TermsLed);
+        run.run_for(seconds(100))?;
+        let transfers = run.count(Counter::TermsLed) - before;
+        assert!(transfers <= 4, "the lead has moved {transfers} more times");
+    }
+    Ok(())
+}
+
+/// A known issue. The lead goes to the one member with room, which passes it to none that is short.
+#[test]
+#[should_panic(expected = "the payment has not arrived")]
+fn the_lead_does_not_stay_with_the_only_member_that_has_room_if_that_is_cut_off() {
+    let (mut run, _, sent) = room_without_links(1, RESERVE_BYTES - 1).unwrap();
+    run.run_for(seconds(60)).unwrap();
+    assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
+}
+
+/// Whoever leads sinks below half of its reserve, and recovers once it follows.
+#[test]
+fn disks_that_hover_at_half_of_the_reserve_move_the_lead_ever_more_rarely() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let mut counts = Vec::new();
+    for _ in 0..200 {
+        let (leader, followers) = run.leader_and_followers(committee(1))?;
+        leave_room(&mut run, &followers, RESERVE_BYTES - 1);
+        leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
+        run.run_for(seconds(1))?;
+        counts.push(run.count(Counter::LeadsPassedForDisk));
+    }
+    let (early, late) = (counts[99], counts[199] - counts[99]);
+    assert!(2 * late <= early, "the lead has moved {early} times, and then {late}");
+    Ok(())
+}
