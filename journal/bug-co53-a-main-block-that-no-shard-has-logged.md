@@ -1,6 +1,6 @@
 # CO53. A client can read a main block that no shard has logged
 
-**This bug is open** for the block that makes an amendment. It is fixed for every other block.
+**This bug is open** for the block that makes an amendment. It is fixed for every other block, unless a main member lies.
 
 ## How it showed
 
@@ -52,6 +52,7 @@ One member's word that its shard has logged a block is believed, as for [an edit
 
 A main checkpoint has one more signed block, and is version 4. So the data folder is version 6, and the messages, which carry checkpoints, are version 7.
 A main member that lies has the signatures of every block, and can show any of them, in a roster or otherwise.
+It can also put a later block in a checkpoint, as the one that made the roster. A colleague that installs that shows it until the next amendment. Refusing it would take the block before as well, and would keep nothing from a client.
 
 ## Tests
 
@@ -67,6 +68,7 @@ A main member that lies has the signatures of every block, and can show any of t
 - `a_checkpoint_carries_true_evidence_of_its_roster_from_no_later_block`
 - `old_main_disks_sign_no_block_at_the_height_of_a_roster_that_only_a_client_has_read`, which is expected to fail
 - `old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_only_one_node_goes_by`, which is expected to fail
+- `a_checkpoint_that_shows_its_roster_with_a_later_block_is_refused`, which is expected to fail
 
 ## Review
 
@@ -83,3 +85,10 @@ A second independent review attacked the fix for cuts, and found no fault. With 
   With only the added shard up, restarted main members gave cuts. Old main disks halted after a revocation.
 
 That review wrote the fix for rosters, so it does not cover that.
+
+A third independent review covered it, found no fault, and agrees with the argument that no check can catch the loss of an amendment's block.
+
+- It read every use of a roster's evidence, and none takes its block for the newest. No hash or vote covers the block that a checkpoint names, and that block is signed and no later than the checkpoint's own.
+  So a liar's choice cannot make members diverge or halt. It added the last expected failure for what that choice can do.
+- With real processes, a backup by 46ef6e74 was restored with the same export, and that build's data folders were refused untouched, with a message that says how to upgrade.
+  Main members with empty disks came back after the amendment's block was pruned, and the ledger took amendments and audits with two others down.

@@ -19,7 +19,7 @@ So a liar can spoil the cuts of about 128 main blocks at the start of what a mem
 A record that cannot be checked is kept only once every colleague has been asked. What two have sent alike comes first. If no two agree, one sender's word is taken, since it may have the last copy.
 
 Between two pairs, or between lone senders, the cuts decide. The member tries the 128 cuts that could need the records, newest first, and keeps the offer that is first to make one which its rival does not.
-True records make every cut from some height on, so an offer that beats them makes all of those too. Nothing is discarded for this.
+True records make every cut from some height on, unless another hole follows, so an offer that beats them makes all of those too. Nothing is discarded for this.
 
 ## What was tried
 
@@ -27,6 +27,7 @@ The first fix asked only for two that agree, which two liars do. Now this is lef
 
 - Two liars while only one honest colleague supplies the record, or one liar while none does.
 - Two liars, or one beside a single honest colleague, if an honest answer is cut short by `disk.answer_bytes`, before the hole's end and before 64 records. At the default that takes records of 32 KiB.
+  An honest answer also ends with the hole, so a second hole within 64 records does the same: a liar can send both. That follows from the code, and was not run.
 
 Letting the cuts overrule a pair would mend the two liars of the first case. But one liar's long answer could then beat the short answers of three honest colleagues.
 
@@ -48,8 +49,13 @@ If a member's cuts are spoiled all the same, clients ask another. To mend it, st
 - `two_liars_beside_two_honest_colleagues_spoil_no_cut_of_a_hole_of_any_length`
 - `one_liar_beside_one_honest_colleague_spoils_no_cut`
 - `two_liars_beside_one_honest_colleague_spoil_no_cut`, which is expected to fail
+- `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`, which is expected to fail
+- `a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_is_late`
 
 ## Review
 
 An independent review read the fix for ways to be asked twice running, by late, repeated or partial answers, and found none: a colleague has one answer for each request, and the turn
 passes on from whoever answered. A colleague that is silent for its second counts as one that cannot supply the record. The review ran no attack of its own. It read the first fix, and not the choice by cuts.
+
+A second independent review attacked that choice with late, mute and lying colleagues. It found and fixed [ST40](bug-st40-a-late-answer-takes-a-colleagues-turn.md), which the first had missed, and added the last two tests.
+With real processes and a retention, main members refilled with none, one and two colleagues down.

@@ -4,6 +4,8 @@
 //! So every colleague is asked first, and what two have sent alike comes before what one has. Two liars
 //! can agree too, so between equals the cuts decide: no false record can make one.
 
+use std::mem;
+
 use bytes::Bytes;
 use kedge_anchor::{ArchivedRound, REPEAT_BLOCKS, cut_from_archive};
 use kedge_ledger::{MainHeight, SEATS, Seat};
@@ -19,6 +21,8 @@ pub(super) struct Offers {
     first: u64,
     /// The first [`REPEAT_BLOCKS`] records. Any later one can be checked with those.
     heard: [Option<Offer>; SEATS],
+    /// Who has answered, or has been waited for in vain, since the first offer.
+    has_had_turn: [bool; SEATS],
 }
 
 impl Offers {
@@ -28,12 +32,18 @@ impl Offers {
             *self = Self { first, ..Self::default() };
         }
         let offer = records.iter().take(REPEAT_BLOCKS as usize).cloned().collect();
-        // A colleague is asked again only after all the others.
-        let is_again = self.heard[from.index()].replace(offer).is_some();
-        if is_again || self.heard.iter().flatten().count() == SEATS - 1 {
-            return self.heard.iter_mut().filter_map(Option::take).collect();
+        self.heard[from.index()] = Some(offer);
+        self.end_turn(from);
+        if self.has_had_turn.iter().filter(|&&it| it).count() < SEATS - 1 {
+            return Vec::new();
         }
-        Vec::new()
+        mem::take(self).heard.into_iter().flatten().collect()
+    }
+
+    /// A second answer from one colleague does not show that the others were asked: a late answer
+    /// sets the turn back, and a liar can choose when to give one.
+    pub(super) fn end_turn(&mut self, colleague: Seat) {
+        self.has_had_turn[colleague.index()] = true;
     }
 }
 
@@ -54,8 +64,8 @@ pub(super) fn choose(history: &History, offers: &[Vec<ArchivedRound>]) -> Vec<Ar
     best.unwrap_or_default().to_vec()
 }
 
-/// Whether each cut that could need `offer` can be made with it, newest first. True records make every
-/// cut from some height on, so an offer that compares as greater makes those too.
+/// Whether each cut that could need `offer` can be made with it, newest first. Unless another hole follows,
+/// true records make every cut from some height on, so an offer that compares as greater makes those too.
 fn cuts_with(history: &History, offer: &[ArchivedRound]) -> Vec<bool> {
     let Some(first) = offer.first().map(|it| it.main.block.height) else { return Vec::new() };
     let read = |at: MainHeight| {

@@ -1,9 +1,12 @@
 //! The main shard's retention. Shard 1 is idle from the start, so its newest header is in the first record.
 
+use std::time::Duration;
+
 use kedge_anchor::{ArchivedRound, REPEAT_BLOCKS};
 use kedge_ledger::{Format, MainHeight, NodeId};
 use kedge_service::{Cursor, Refusal, Reply, Request};
 use kedge_store::{Archive, Disk, Spot};
+use kedge_wire::CatchUp;
 
 use super::{Check, Plan, RETENTION_BLOCKS, Run, Stop, committee, refusal, seconds, ticket};
 use crate::sim::{agenda::Time, world::Committee};
@@ -300,4 +303,83 @@ fn one_liar_beside_one_honest_colleague_spoils_no_cut() -> Check {
 #[should_panic(expected = "it lacks a cut")]
 fn two_liars_beside_one_honest_colleague_spoil_no_cut() {
     Run::refill_among(10, &[1, 2], &[3]).unwrap();
+}
+
+impl Run {
+    /// A main member and its colleagues, in the order in which it asks them. The liars among those leave out the first record's headers.
+    fn with_liars(liars: &[usize]) -> Check<(Self, NodeId, [NodeId; 4])> {
+        let (mut run, [victim, ..]) = Self::with_a_pruned_main_shard()?;
+        let mut seats = victim.seat().expect("it is a member").others();
+        let colleagues = [(); 4].map(|()| NodeId::Main(seats.next().expect("there are four")));
+        for &liar in liars {
+            run.rewrite_archive(colleagues[liar], |place, mut round| {
+                if place == 0 {
+                    (round.anchored, round.repeated) = Default::default();
+                }
+                Some(round)
+            })?;
+        }
+        Ok((run, victim, colleagues))
+    }
+
+    /// Starts `victim` without its first `lost` records. Each of `late` holds back its answers for so many milliseconds.
+    fn assert_gets_its_cuts_back(
+        &mut self,
+        victim: NodeId,
+        lost: u64,
+        late: &[(NodeId, u64)],
+    ) -> Check {
+        let before = self.heights_with_cuts(victim)?;
+        self.rewrite_stopped(victim, |place, round| (place >= lost).then_some(round))?;
+        let answer = CatchUp::Archive { first: 0, skipped: 0, parts: Vec::new() }.into();
+        for &(node, millis) in late {
+            let until = self.world.now + Duration::from_millis(millis);
+            self.world.meddling.hold_back_like(&answer, node, until);
+        }
+        self.world.start(victim)?;
+        self.run_for(seconds(20))?;
+        assert!(self.heights_with_cuts(victim)? == before, "it lacks a cut");
+        Ok(())
+    }
+}
+
+/// The turn passes on from whoever answered, so the first honest colleague is asked twice before the other is asked at all.
+#[test]
+fn two_liars_cannot_cost_an_honest_colleague_its_turn_by_answering_late() -> Check {
+    for millis in (1100..=1700).step_by(150) {
+        let (mut run, victim, colleagues) = Run::with_liars(&[0, 1])?;
+        run.assert_gets_its_cuts_back(victim, 10, &[(colleagues[1], millis)])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_is_late() -> Check {
+    for (mute, late) in [([0, 1], 2), ([1, 3], 0), ([2, 3], 1)] {
+        let (mut run, victim, colleagues) = Run::with_liars(&[])?;
+        let [one, other] = mute.map(|it| (colleagues[it], 1_000_000));
+        run.assert_gets_its_cuts_back(victim, 80, &[one, other, (colleagues[late], 3000)])?;
+    }
+    Ok(())
+}
+
+/// A known issue. The liars send the whole hole, and so make more recent cuts than one true record does.
+#[test]
+#[should_panic(expected = "it lacks a cut")]
+fn two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut() {
+    let story = || -> Check {
+        let (mut run, victim, [one, other, honest @ ..]) = Run::with_liars(&[])?;
+        for liar in [one, other] {
+            run.rewrite_archive(liar, |place, round| match place {
+                0 => Some(ArchivedRound { anchored: Vec::new(), ..round }),
+                _ => Some(round),
+            })?;
+        }
+        run.world.settings.disk.answer_bytes = 0;
+        for node in honest {
+            run.rewrite_archive(node, |_, round| Some(round))?;
+        }
+        run.assert_gets_its_cuts_back(victim, 10, &[])
+    };
+    story().unwrap();
 }
