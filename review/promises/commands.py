@@ -7,7 +7,7 @@ import json
 import random
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from functools import partial
 
@@ -39,6 +39,7 @@ class Commands(Stories):
         self.expect("B11 D17", not is_denied, "a command denied what is there", [command, done.stderr])
         if "no order has taken" in done.stderr:
             write("payment", reply={"state": "unused"}, payer=words[2], nonce=words[3])
+        self.successes[words[0]] += not done.returncode
         return None if done.returncode else done.stdout, write
 
     def some_order(self, account):
@@ -130,6 +131,7 @@ class Commands(Stories):
     def commands_read_in_a_storm(self):
         self.nonces, self.cursors = defaultdict(int), defaultdict(lambda: ["0.0"])
         self.heights, self.is_over = [self.main_height()], threading.Event()
+        self.successes = Counter()
         self.clients = [kedge.Client(self.users.cluster, timeout=it) for it in (0.5, 2)]
         reads = [self.read_balance, self.read_balance, self.read_balances, self.read_payment,
                  self.read_payment, self.read_statement, self.read_feed, self.read_evidence]  # fmt: skip
@@ -146,3 +148,5 @@ class Commands(Stories):
         self.is_over.set()
         self.within(40, lambda: not readers.is_alive())
         self.tried(len(self.heights) - 1, "reads of all balances were answered")
+        counts = dict(self.successes)
+        self.tried(min(counts.values()), f"successes of the rarest command, in {counts}")

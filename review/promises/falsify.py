@@ -3,7 +3,7 @@
 import multiprocessing
 
 from ..api import payments
-from .cast import SAVER
+from .cast import SAVER, TREASURY
 from .judge import AT_A_LIMIT, Judge
 
 LIES = {}
@@ -89,9 +89,19 @@ def money_kept_from_its_payee():
     ] = "refunded"
 
 
+@lie("D6")
+def money_sent_back_from_a_payee_that_exists():
+    """The payer gets it in the end, so only the record that turns it round is at fault."""
+    records = [it for page in found("feed") for it in page["records"]]
+    order = middle([it["transfer"] for it in records if it.get("delivery") == "returned"])
+    for it in records:
+        if it.get("transfer") == order:
+            it["transfer"] = order | {"payee": TREASURY}
+
+
 @lie("D56")
 def another_owner():
-    middle(found("account"))["reply"]["owner"] = "00" * 32
+    middle(found("account", lambda it: "command" not in it))["reply"]["owner"] = "00" * 32
 
 
 @lie("B7 B12")
@@ -166,6 +176,11 @@ def a_false_height_beside_pruning():
 def commands_that_mislead():
     middle(found("balance_evidence"))["reply"]["claim"]["nonce"] += 1
     middle(found("opening"))["is_open"] ^= True
+
+
+@lie("D18", "commands_read_in_a_storm")
+def evidence_of_another_arrival():
+    middle(found("arrival"))["reply"]["index"] += 1
 
 
 def broken_by(name):

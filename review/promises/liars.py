@@ -172,6 +172,7 @@ class Liars(Rollbacks):
             return None
         if words[0] == "evidence":
             shown = Verifier(self.ledger.kedge, self.ledger.genesis).by_document(path.read_bytes().hex())
+            self.expect("D18 D87", shown, "the command wrote bytes that are no evidence", words)
             return shown["claim"] if shown else "bytes that are no evidence"
         return done.stdout
 
@@ -187,7 +188,7 @@ class Liars(Rollbacks):
                                    [*order, "--arrival"], ["evidence", "balance", payer]])  # fmt: skip
             true = self.told(words)
             got = self.told(words, "--cluster", cluster, "--timeout", 1)
-            counts["failed" if got is None else "succeeded"] += 1
+            counts[words[0]] += got is not None
             self.expect("D18 D19", got in (None, true), f"`kedge {words[0]}` believed a lie",
                         [words, set(str(got).split()) ^ set(str(true).split())])  # fmt: skip
 
@@ -195,7 +196,7 @@ class Liars(Rollbacks):
             for doors.shares in [(0.05, 0), (0.3, 0), (0, 0.05), (0, 0.3)] * 6:
                 at_once(ask, range(4))
         self.tried(doors.altered, "messages were altered")
-        self.tried(counts["succeeded"], f"commands succeeded, of {counts.total()}")
+        self.tried(min(counts.values()), f"successes of the rarest command, in {dict(counts)}")
         self.flip_evidence()
 
     def flip_evidence(self):

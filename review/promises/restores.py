@@ -95,13 +95,17 @@ class Restores(Apart):
         return [json.loads(it) for it in path.open()]
 
     def spoil(self, backup, topology):
-        for number, file in enumerate(sorted(backup.iterdir()) * 4):
+        """The first copy is left whole, to show that the others are refused only for their bit."""
+        for number, file in enumerate([None, *sorted(backup.iterdir()) * 4]):
             shutil.copytree(backup, copy := self.folder / "spoilt")
-            flip(copy / file.name)
+            if file:
+                flip(copy / file.name)
             done = self.ledger.cli("restore", copy, topology, "--genesis", self.ledger.genesis,
                                    "--dir", self.folder / f"spoilt-{number}")  # fmt: skip
-            is_changed = file.read_bytes() != (copy / file.name).read_bytes()
-            self.expect("", done.returncode or not is_changed, "a changed backup passed", file.name)
+            if file and file.read_bytes() != (copy / file.name).read_bytes():
+                self.expect("", done.returncode, "a changed backup passed", file.name)
+            else:
+                self.expect("", not done.returncode, "a whole backup was refused", done.stderr)
             shutil.rmtree(copy)
 
     def sign_again(self, new, lost, restored):
