@@ -12,7 +12,10 @@ A slow member is meant to find that out by its own probes, and to decline turns 
 So its round trips look short, and in the simulator it never declined. The scenario that covers a starved processor delays each step by chance, which does catch the probes, and leaves proofs at full speed.
 
 The leader learns a prover's speed only from a finished proof, and waits for a whole one for three times its cost and 3 s. So one block takes four times as long, and holds up those behind it.
-After that the member sits out. In `leader-cpu` the lead moved, which leaves a throttled follower. That drill was not traced further.
+After that the member sits out, unless its colleagues are slow too.
+
+Both drills were then run once with each turn logged, and with proofs that slept, since no core was free. No member was declining turns when any was given out.
+In `leader-cpu` the new leader gave its very first block to the throttled old one, and took it away after 6.7 s. In `prover-cpu` the throttled member had a second block, since the others were late as well.
 
 It is as old as those rules, and is not due to a later fix. These are nine runs in the simulator for each row, of three followers at up to four moments:
 
@@ -32,7 +35,7 @@ The member would have to notice that its timers fire late. But so do those of ev
 
 ## Cost
 
-With whole proofs, credits of that shard take about 5 s, once. A new leader knows nobody's speed, so it can happen again after an election.
+With whole proofs, credits of that shard take 5 to 6 s for a while, and up to 7.6 s on the crowded machine. A new leader knows nobody's speed, so it can happen again after an election.
 With segments, the longest credit in the simulator was 2.2 s, and from 3 s on they were within 5% of calm. Nothing is lost.
 
 ## Tests
