@@ -32,3 +32,6 @@ One or two more syncs for each node's folder. `kedge key new` fails in a folder 
 - `a_backup_that_is_killed_is_whole_or_absent` passed before too.
 
 ## Review
+
+An independent review killed `restore`, `prepare`, `renew` and `replace` at each of their syncs, and ran each again. It found [RE12](bug-re12-a-renewal-that-was-killed.md) and [RE13](bug-re13-a-preparation-that-was-run-again.md).
+A restore that is killed leaves a whole ledger, or part of one, which `restore` and `bootstrap` refuse: `a_restore_that_is_killed_leaves_a_whole_ledger_or_one_that_no_command_takes`. It cut no power either.

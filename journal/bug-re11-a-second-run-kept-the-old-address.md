@@ -24,3 +24,8 @@ None.
 - `a_move_that_is_killed_and_run_again_gives_the_node_its_new_address` kills the command at each of its syncs.
 
 ## Review
+
+An independent review killed `kedge replace --address` on a running ledger at each of its syncs, ran it again, and started the new machine. Each time it had its address and zone, and joined:
+`a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins`.
+
+A move that is interrupted must be run again, and not given up: `node.toml` may already have the new address and zone, though the topology has the old.

@@ -3,14 +3,15 @@
 mod common;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
+    net::SocketAddr,
     os::unix::{fs::MetadataExt, process::ExitStatusExt},
     path::{Path, PathBuf},
     process::Command,
 };
 
-use common::{Dev, kedge, refuse, succeed};
+use common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
 use tempfile::TempDir;
 
 /// Notes in `$SYNCED` what each sync makes durable: a file's content, or the names in a folder.
@@ -206,4 +207,139 @@ fn a_replacement_that_stops_at_a_slip_in_the_settings_moves_the_node_when_it_is_
     fs::write(&path, sound).unwrap();
     succeed(&mut replace());
     assert_eq!(settings(dev.path(), "shard-0-1")["listen"]["peers"].as_str(), Some("127.0.1.1:21"));
+}
+
+#[test]
+fn a_renewal_that_is_killed_leaves_a_folder_that_its_node_starts_from() {
+    let (machine, dev) = (Machine::new(), Dev::start(&["--shards", "1"]));
+    let (node, key) = (dev.node("main-1"), dev.path().join("nodes/main-1/tls.key"));
+    let first = fs::read_to_string(&key).unwrap();
+    node.kill();
+    for sync in 1.. {
+        let mut renew = machine.kedge("renew main-1 --dir");
+        renew.arg(dev.path());
+        let was_killed = machine.kill_at(sync, renew);
+        let mut running = node.restart();
+        eventually("it starts", || {
+            assert_eq!(running.0.try_wait().unwrap(), None, "killed at sync {sync}");
+            glance(&mut dev.kedge(&["status"])).contains("all 10 nodes are up").then_some(())
+        });
+        if !was_killed {
+            break;
+        }
+    }
+    let last = fs::read_to_string(&key).unwrap();
+    assert!(last != first && last.matches("BEGIN").count() == 1, "an old key is kept");
+}
+
+/// Every file of a ledger's folder, but for drafts. Those that are the same at each run have their text.
+fn contents(ledger: &Path) -> BTreeMap<PathBuf, Option<String>> {
+    let (mut found, mut folders) = (BTreeMap::new(), vec![ledger.to_owned()]);
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            let is_steady =
+                ["node.toml", "peers.toml", "topology.toml", "settled.csv"].contains(&name);
+            if !name.starts_with(".tmp") {
+                let text = is_steady.then(|| fs::read_to_string(&path).unwrap());
+                found.insert(path.strip_prefix(ledger).unwrap().to_owned(), text);
+            }
+            folders.extend(path.is_dir().then_some(path));
+        }
+    }
+    found
+}
+
+#[test]
+fn a_restore_that_is_killed_leaves_a_whole_ledger_or_one_that_no_command_takes() {
+    let (machine, dev) = (Machine::new(), Dev::start(&["--shards", "1"]));
+    succeed(&mut machine.watch(dev.command_line("backup backup")));
+    let restore = |folder: &str| {
+        let mut command = machine.kedge(&format!("restore backup --dir {folder}"));
+        command.arg(machine.outside("topology.toml")).env("RAYON_NUM_THREADS", "1");
+        command.arg("--genesis").arg(dev.path().join("operator/genesis.bin"));
+        command
+    };
+    succeed(&mut restore("whole"));
+    let whole = contents(&machine.disk.path().join("whole"));
+    for sync in (1..).take_while(|&it| machine.kill_at(it, restore("new"))) {
+        let folder = machine.disk.path().join("new");
+        if folder.join("operator/topology.toml").exists() {
+            refuse(&mut restore("new"), "holds a ledger already");
+            assert_eq!(contents(&folder), whole, "killed at sync {sync}");
+        } else if folder.join("operator").exists() {
+            refuse(&mut machine.kedge("bootstrap --dir new"), "there is no ledger");
+            refuse(&mut restore("new"), "holds part of a ledger");
+        } else {
+            succeed(&mut restore("new"));
+            assert_eq!(contents(&folder), whole, "killed at sync {sync}");
+        }
+        fs::remove_dir_all(folder).unwrap();
+    }
+}
+
+#[test]
+fn a_preparation_that_is_killed_and_run_again_prepares_each_node_once() {
+    let machine = Machine::new();
+    machine.init("--dir first");
+    let prepare = |folder: &str| {
+        let committee = Vec::from_iter((1..=5).map(|it| format!("127.0.2.{it}"))).join(",");
+        let flags = format!("--committee {committee} --verifier 127.0.2.6 --dir {folder}");
+        machine.kedge(&format!("prepare --files-only {flags}"))
+    };
+    let copy = |name| {
+        succeed(&mut machine.watch({
+            let mut command = Command::new("cp");
+            command.args(["-a", "first", name]);
+            command
+        }));
+        machine.disk.path().join(name)
+    };
+    let whole = copy("whole");
+    succeed(&mut prepare("whole"));
+    for sync in 1.. {
+        let folder = copy("ledger");
+        if !machine.kill_at(sync, prepare("ledger")) {
+            return;
+        }
+        let said = succeed(&mut prepare("ledger"));
+        assert!(said.contains("shard-1-4") && said.contains("verifier-6"), "{sync}: {said}");
+        assert_eq!(contents(&folder), contents(&whole), "killed at sync {sync}");
+        fs::remove_dir_all(folder).unwrap();
+    }
+}
+
+#[test]
+fn a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins() {
+    let (machine, dev) = (Machine::new(), Dev::start(&["--shards", "1"]));
+    let (node, folder) = ("shard-0-1", dev.path().join("nodes/shard-0-1"));
+    // Ten nodes leave the end of their block of 64 ports unused.
+    let block = dev.cluster().nodes[&node.parse().unwrap()].parse::<SocketAddr>().unwrap().port();
+    dev.ask("pay 1 2 3 --wait final");
+    dev.node(node).kill();
+    for sync in 1.. {
+        let address = format!("127.0.0.1:{}", block / 64 * 64 + 60 + sync as u16 % 2 * 2);
+        let replace = || {
+            let line = format!("replace --fence --node {node} --address {address}@z{sync} --dir");
+            let mut command = machine.kedge(&line);
+            command.arg(dev.path());
+            command
+        };
+        succeed(&mut dev.command_line("wait shard-0-0 shard-0-2 shard-0-3 shard-0-4"));
+        dev.ask("pay 1 2 3 --wait final");
+        let was_killed = machine.kill_at(sync, replace());
+        succeed(&mut replace());
+        let found = settings(dev.path(), node);
+        assert_eq!(found["listen"]["peers"].as_str(), Some(&*address), "killed at sync {sync}");
+        assert_eq!(found["zone"].as_str(), Some(&*format!("z{sync}")), "killed at sync {sync}");
+
+        let generation = fs::read_to_string(folder.join("generation")).unwrap();
+        let mut start = kedge(["node", "--log", "error", "--config"]);
+        start.arg(&folder).arg("--data").arg(dev.path().join(format!("data-{sync}")));
+        let _new = Process(start.spawn().unwrap());
+        succeed(&mut dev.command_line(&format!("wait {node} --generation {}", generation.trim())));
+        if !was_killed {
+            return;
+        }
+    }
 }

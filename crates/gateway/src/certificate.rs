@@ -8,7 +8,7 @@ use rustls::{
     CertificateError, Error, SignatureScheme,
     client::ResolvesClientCert,
     crypto::ring::sign::any_supported_type,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject},
     server::{ClientHello, ResolvesServerCert},
     sign::CertifiedKey,
 };
@@ -18,15 +18,20 @@ use rustls::{
 pub struct Certificate(RwLock<(Arc<CertifiedKey>, Timestamp)>);
 
 impl Certificate {
-    /// Reads the two, and checks that they belong together.
+    /// Reads the two, and checks that they belong together. Of several keys it takes the certificate's:
+    /// two files cannot change in one step, so the old key stays until the new certificate is there.
     pub fn from_pem(certificate: &str, key: &str) -> Result<Self, Error> {
         let unreadable = |error| Error::General(format!("it is not PEM: {error}"));
         let certificate =
             CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unreadable)?;
-        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unreadable)?;
         let expiry = Self::expiry_of(&certificate)?;
-        let pair = CertifiedKey::new(vec![certificate], any_supported_type(&key)?);
-        pair.keys_match()?;
+        let with = |key: Result<PrivateKeyDer, _>| {
+            let key = any_supported_type(&key.map_err(unreadable)?)?;
+            let pair = CertifiedKey::new(vec![certificate.clone()], key);
+            pair.keys_match().map(|()| pair)
+        };
+        let pair = PrivateKeyDer::pem_slice_iter(key.as_bytes()).map(with).reduce(Result::or);
+        let pair = pair.unwrap_or_else(|| Err(unreadable(pem::Error::NoItemsFound)))?;
         Ok(Self(RwLock::new((Arc::new(pair), expiry))))
     }
 
