@@ -16,14 +16,10 @@ and it had made the same blocks as the others, so nothing told it that it had di
 ## Fix
 
 No honest leader proposes bad signatures, signatures out of turn, or an illegible entry. After one of those, a member refuses to give the roster until the blocks in question are certified in its log.
-If it serves for 10 s without the next of them, it raises the alarm and starts again from a colleague's checkpoint, like any member that has diverged.
-
-It waits, because a liar may have put the entry into every log. No colleague has anything better then, and the next leader needs the members in order to gather the signatures again.
-The time does not run while a member replays its log, so such an entry cannot keep a committee from starting.
+If it serves for 10 s without the next of them, it raises an alarm. Once three colleagues have archived that block, it starts again from a checkpoint of theirs, like any member that has diverged.
+Otherwise it stays, since a liar may have put the entry into most logs ([ST28](bug-st28-a-liar-made-the-main-shard-leave.md)).
 
 ## Cost
-
-A main leader that lies in this way, and then certifies nothing for 10 s, makes its followers leave for up to 10 s and start again. It had stopped all finality already.
 
 An entry that is false and well formed, such as an empty one in the place of signatures, shows only with the next block's signatures. Until then the member can give an old roster. That is part of what is left of ST6.
 
@@ -34,3 +30,7 @@ An entry that is false and well formed, such as an empty one in the place of sig
 - `signatures_out_of_turn_show_that_the_log_has_skipped_some_until_it_has_them_all`
 
 ## Review
+
+An independent review put the false entry into one, two, three and four followers' logs, with the liar staying or dying, with members down, and with starts that were 25 s apart.
+No log was thrown away, and no slow start made a member leave. But members left when no checkpoint could be had, which was [ST28](bug-st28-a-liar-made-the-main-shard-leave.md).
+It read every place that proposes to the main log, and found no honest entry that raises a doubt. It also read how the fix joins CO53's in `Chain::certify`: signatures that are skipped change no roster's evidence.

@@ -20,8 +20,7 @@ use crate::{
 
 /// How often signatures are sent again while their main blocks are not certified.
 const RESEND: Duration = Duration::from_millis(100);
-/// How long a member waits for signatures that its log has skipped. If every log has skipped them, no
-/// colleague has anything better, and the next leader needs the members in order to gather them.
+/// How long a member waits for signatures that its log has skipped. The next leader may gather them again.
 const SKIPPED_PATIENCE: Duration = Duration::from_secs(10);
 /// With nothing in hand, there is nothing to wake for.
 const IDLE: Duration = Duration::from_secs(1);
@@ -39,8 +38,7 @@ pub enum Action {
     Recall(RequestId, MainHeight),
     /// Put this in the archive. Rounds come in order, and stay in memory until released.
     Archive(Box<ArchivedRound>),
-    /// This member's main block at that height is not its committee's, or its log has skipped that
-    /// block's signatures. It must stop, and rebuild.
+    /// This member's main block at that height is not its committee's. It must stop, and rebuild.
     Diverged(MainHeight),
 }
 
@@ -250,6 +248,11 @@ impl Member {
         &self.chain
     }
 
+    /// The main block whose signatures its log has skipped, once it has waited for them in vain.
+    pub fn overdue(&self) -> Option<MainHeight> {
+        self.skipped.filter(|it| self.now.since(it.1) >= SKIPPED_PATIENCE).map(|it| it.0)
+    }
+
     /// Whether it makes main blocks.
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
@@ -290,15 +293,10 @@ impl Member {
         self.signing.next = self.chain.newest().height().next();
     }
 
-    /// Signatures are in the log only once, so a member whose copy was false would stand still for ever.
     fn await_skipped(&mut self) {
         let height = self.chain.skipped().filter(|_| self.may_lead);
         self.skipped.take_if(|it| Some(it.0) != height);
-        let Some(height) = height else { return };
-        let (_, since) = *self.skipped.get_or_insert((height, self.now));
-        if self.now.since(since) >= SKIPPED_PATIENCE {
-            self.actions.push_back(Action::Diverged(height));
-        }
+        self.skipped = self.skipped.or(height.map(|it| (it, self.now)));
     }
 
     fn lead(&mut self, committee: &mut Committee) {

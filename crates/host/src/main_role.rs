@@ -118,6 +118,16 @@ impl MainRole {
         }
     }
 
+    /// Signatures are in the log only once, so a member whose copy was false would stand still for ever.
+    /// But unless three others have them, it would get no checkpoint, and its committee needs it.
+    fn rebuild_if_overdue(&mut self, outlet: &mut Outlet) {
+        if let Some(height) = self.member.overdue()
+            && self.replica.checkpointer.can_others_make_one(outlet, height.next().0)
+        {
+            self.perform(outlet, Action::Diverged(height));
+        }
+    }
+
     fn perform(&mut self, outlet: &mut Outlet, action: Action) {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
@@ -206,6 +216,10 @@ impl Role for MainRole {
                 return true;
             }
         }
+        self.rebuild_if_overdue(outlet);
+        if outlet.successor.is_some() {
+            return true;
+        }
         self.queries.advance(outlet, || None);
         self.ask_to_be_passed_over(outlet);
         self.replica.advance(outlet, self.member.chain())
@@ -248,6 +262,12 @@ impl Role for MainRole {
         self.replica.report(status);
         status.leading = self.member.is_leading();
         status.main_height = self.member.chain().certified().unwrap_or_default();
+        status.alarms.extend(self.member.overdue().map(|height| {
+            format!(
+                "its log has skipped the signatures of main block {height}, so a leader has lied. If three \
+                 members say this, give one of them the lead with `kedge lead`; if fewer, give it to another"
+            )
+        }));
         status.counters.merge(self.member.counters());
         self.member.gauge(&mut status.gauges);
         self.reads.gauge(&mut status.gauges);
