@@ -29,4 +29,4 @@ After the fix, none of 520 children got another's balance.
 
 ## Review
 
-None yet.
+An independent review read the fix and found no fault. The tests fail on the code before it, and passed six times of six on two busy cores.

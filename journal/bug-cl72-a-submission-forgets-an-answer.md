@@ -37,4 +37,5 @@ In `clients/python/tests/test_sharing.py`, and each fails without the fix:
 
 ## Review
 
-None yet.
+An independent review read the merging against the order in which a node reports stages, and found no true answer that it would drop as stale. Threads that lose a count of refusals
+can only make an order unknown. The tests fail on the code before the fix, and passed six times of six on two busy cores.

@@ -18,7 +18,7 @@ Without `/proc` there is only the `join`. An attempt that has been given up stil
 
 ## Cost
 
-Each call waits for its thread to end.
+Each call waits for its thread to end. If that is slow, the call can outlast its timeout by half a second.
 
 ## Tests
 
@@ -26,4 +26,5 @@ In `clients/python/tests/test_sharing.py`, `test_a_call_that_is_answered_leaves_
 
 ## Review
 
-None yet.
+An independent review ran the wait with `/proc` hidden, and in a PID namespace with another's `/proc`. It neither hung nor failed. With a task that never went, it slept and gave up after half a second.
+macOS was not tried, and nor were the forks repeated. The test fails on the code before the fix, and passed six times of six on two busy cores.

@@ -22,4 +22,4 @@ In `clients/python/tests/test_sharing.py`, `test_a_process_that_runs_out_of_thre
 
 ## Review
 
-None yet.
+An independent review read the fix and found no fault. The test fails on the code before it.

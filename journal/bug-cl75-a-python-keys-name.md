@@ -22,4 +22,4 @@ In `clients/python/tests/test_sharing.py`, `test_a_saved_key_has_its_name_synced
 
 ## Review
 
-None yet.
+An independent review read the fix and found no fault. The test fails on the code before it.

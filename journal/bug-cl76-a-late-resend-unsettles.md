@@ -26,4 +26,4 @@ that was dropped, refused or called a conflict.
 
 ## Review
 
-None yet.
+An independent review found that a first sending could do the same: [CL77](bug-cl77-a-cancelled-payment-is-listed.md).

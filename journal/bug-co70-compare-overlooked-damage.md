@@ -30,3 +30,4 @@ It reads every checkpoint through. It fails after a torn last write, which it ca
 ## Review
 
 The review that found it made the fix, and saw the first test fail without it.
+A second read it, and found no fault. A member that starts still opens its files for writing and replays its log as before: only `compare` reaches the new code in the store.

@@ -24,3 +24,4 @@ It also lists orders that an honest leader overwrote, which were never acknowled
 ## Review
 
 The review that found it made the fix, and saw the test fail without it.
+A second read it, and found no fault. A member that starts collects no overwritten entries.
