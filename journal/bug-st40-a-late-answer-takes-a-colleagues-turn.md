@@ -17,12 +17,17 @@ A late answer sets the turn back once for each request, so liars cannot keep a r
 
 ## Cost
 
-None.
+None while each colleague answers within a second or not at all. If some answer later, a round can be longer: by up to 8 s, to 15 s at most, with answers up to 5 s late on a test's clock.
 
 ## Tests
 
 - `two_liars_cannot_cost_an_honest_colleague_its_turn_by_answering_late`
+- `a_round_of_offers_ends_soon_and_has_each_prompt_one_whoever_is_mute_or_late`
 
 ## Review
 
 The review that found it wrote the fix, and saw the test fail without it.
+
+A second independent review looked for a refill that never ends, and found none. It added the second test, which tries 2,385 mixes of colleagues that are mute, lack the record, or answer
+after 50 ms to 5 s. Every round ended, with the offer of each that answered within its second. Against the old rule, 750 rounds were shorter, 1,409 the same and 226 longer, so it corrected the cost.
+By reading, a shard's refill is unchanged: it never notes an offer.
