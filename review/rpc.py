@@ -32,10 +32,15 @@ OPTIONS = {
 }
 
 
+def marked(cursor, ledger):
+    return cursor if ledger is None else f"{cursor}@{ledger:016x}"
+
+
 def plain(message):
     """A message as JSON has it."""
     if message.DESCRIPTOR.name == "Place":
-        return f"{message.epoch}:{message.height}.{message.index}".removeprefix("0:")
+        text = f"{message.epoch}:{message.height}.{message.index}".removeprefix("0:")
+        return marked(text, message.ledger if message.HasField("ledger") else None)
     fields = {}
     for field in message.DESCRIPTOR.fields:
         if field.message_type and field.message_type.GetOptions().map_entry:
@@ -72,7 +77,9 @@ def fields_of(value, name=None):
     if name in ("signer", "signature", "reference", "owner"):
         return bytes.fromhex(value)
     if name == "from":
-        return dict(zip(("epoch", "height", "index"), place(value)))
+        mark = value.partition("@")[2]
+        ledger = {"ledger": int(mark, 16)} if mark else {}
+        return dict(zip(("epoch", "height", "index"), place(value))) | ledger
     return int(value) if name == "amount" else value
 
 
@@ -108,7 +115,8 @@ def translate(path, body):
 def problem(failure):
     """The outcome and the reply of a call that failed."""
     if failure["reason"] == "pruned":
-        failure["from"] = f"{failure['epoch']}:{failure['subject']}.0"
+        cursor = f"{failure['epoch']}:{failure['subject']}.0"
+        failure["from"] = marked(cursor, failure.get("ledger"))
     return "unknown" if failure["reason"] == "unknown" else "refused", failure
 
 

@@ -79,6 +79,25 @@ async fn statement(client: &Client, id: AccountId) -> Vec<(u64, u64)> {
     }
 }
 
+/// CL80. Taken for a place in the first home, it would give every line of the second again.
+#[test]
+fn a_records_place_does_not_repeat_the_statement_of_an_account_that_has_moved() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let first = pay(&dev, &[(2, 0, 4)]).await[0];
+        let saved = newcomer(&dev).statement(account(2), first.place, 10).await.unwrap();
+        assert_eq!(saved.items[0].recorded.place, first.place);
+
+        dev.ask("move 2 --to 1");
+        let last = pay(&dev, &[(2, 1, 1), (2, 2, 1)]).await[1];
+        let page = newcomer(&dev).statement(account(2), last.place, 10).await;
+        assert!(matches!(page, Err(Error::Malformed(_))), "from {}: {page:?}", last.place);
+
+        let rest = newcomer(&dev).statement(account(2), saved.next, 10).await.unwrap();
+        assert_eq!((rest.items.len(), rest.items[1].recorded.place), (2, last.place));
+    });
+}
+
 #[test]
 fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);

@@ -1,19 +1,21 @@
 //! Statements and feeds, a page at a time. Every cursor that they give names this ledger.
 
-use kedge_api::Error;
-use kedge_ledger::{AccountId, Record, ShardId};
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{AccountId, Epoch, Record, ShardId};
 use kedge_service::{Cursor, Line, Page, Query, Recorded, Refusal, Reply, Request};
 
 use crate::{Client, Member, access::Errand, network::Committee};
 
 impl Client {
     /// A cursor for a place that is known to be this ledger's, such as that of a record just read.
+    /// In a statement, a place with no epoch is taken to be in the account's first home.
     pub fn cursor(&self, place: impl Into<Cursor>) -> Cursor {
         place.into().marked(self.genesis())
     }
 
     /// Up to `limit` lines of an account's statement, from `from` on. The lines of one page are all
-    /// from one of the account's homes.
+    /// from one of the account's homes. A record's place does not say which, so it is refused as a
+    /// cursor once the account has moved.
     pub async fn statement(
         &self,
         account: AccountId,
@@ -21,7 +23,16 @@ impl Client {
         limit: u32,
     ) -> Result<Page<Line, Cursor>, Error> {
         let from = self.own(from.into())?;
-        self.mark(self.lines(account, from, limit).await)
+        let remaining = self.countdown();
+        let is_bare = from.mark.is_none() && from.epoch == Epoch(0) && from != Cursor::default();
+        if is_bare && self.access.has_moved(account.bucket()).await? {
+            let why = format!(
+                "account {account} has moved, and {from} does not say in which of its homes it is; \
+                 go on from a page's `next`, or begin again at 0.0"
+            );
+            return Err(Malformed(why).into());
+        }
+        self.mark(remaining().lines(account, from, limit).await)
     }
 
     /// Up to `limit` of a shard's records, from `from` on.
