@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-An independent review of CL42 found and fixed this, and saw the test fail first. Nobody else has reviewed the fix.
+An independent review of CL42 found and fixed this, and saw the test fail first. A second read the fix and ran its test, and found nothing. The exit code is 9 as before, and only the advice differs.

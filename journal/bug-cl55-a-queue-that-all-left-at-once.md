@@ -23,7 +23,7 @@ Each is one run on a busy machine.
 
 ## Cost
 
-A command can wait for a whole timeout before it reads its nonce. Two that remove a stuck lock in the same instant can still race, and one then exits 4.
+A command can wait for a whole timeout before it reads its nonce.
 
 ## Tests
 
@@ -31,4 +31,5 @@ A command can wait for a whole timeout before it reads its nonce. Two that remov
 
 ## Review
 
-An independent review of CL42 found and fixed this, and saw the test fail first. Nobody else has reviewed the fix.
+An independent review of CL42 found and fixed this, and saw the test fail first. Its test allowed one of 30 to fail. A second review found that
+the race behind that had no such bound, and removed it ([CL57](bug-cl57-two-removers-of-one-lock.md)). The test now demands all 30.

@@ -23,4 +23,4 @@ Beside such a file, commands take no turns, and those that lose a race exit 4. S
 
 ## Review
 
-An independent review of CL42 found and fixed this, and saw the test fail first. Nobody else has reviewed the fix.
+An independent review of CL42 found and fixed this, and saw the test fail first. A second read the fix and ran its test, and found nothing. It did not try a second user either.

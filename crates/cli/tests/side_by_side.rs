@@ -6,7 +6,7 @@ mod proxy;
 use std::{
     fs,
     io::Write,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::PathBuf,
     process::Stdio,
     sync::atomic::{AtomicBool, Ordering},
@@ -16,7 +16,10 @@ use std::{
 
 use common::{BALANCE, Dev, Lines, PATIENCE, Process};
 use proxy::{Ending, Proxy, Treatment, balance, run};
-use rustix::process::Signal;
+use rustix::{
+    fs::{FlockOperation, fcntl_lock},
+    process::Signal,
+};
 
 const BARE: &str = "pay 1 3 250 --nonce 0";
 
@@ -148,8 +151,18 @@ fn commands_that_have_waited_for_a_paused_run_still_take_turns() {
     let waiting = Vec::from_iter((0..30).map(start));
     let paid = waiting.into_iter().map(|mut it| it.wait()).filter(|it| it.success()).count() as u64;
     assert_eq!(balance(&it.dev, 2), BALANCE + 5 * paid);
-    // Two that remove the lock in the same instant can race.
-    assert!(paid >= 29, "only {paid} of 30 were paid");
+    assert_eq!(paid, 30, "not all were paid");
+}
+
+/// If both removed it, the slower would remove the lock of whoever has the next turn.
+#[test]
+fn a_command_leaves_a_stuck_lock_to_another_that_is_about_to_remove_it() {
+    let it = Paused::refused(400);
+    let lock = fs::File::options().write(true).open(files(&it.dev).pop().unwrap()).unwrap();
+    fcntl_lock(&lock, FlockOperation::LockExclusive).unwrap();
+    let mut hasty = it.dev.kedge(&["pay", "1", "2", "5", "--timeout", "2"]);
+    let hasty = run(hasty.env("TMPDIR", temp(&it.dev, "here")));
+    assert_eq!(lock.metadata().unwrap().nlink(), 1, "it was removed: {hasty}");
 }
 
 #[test]

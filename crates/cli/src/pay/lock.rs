@@ -12,7 +12,10 @@ use std::{
 };
 
 use kedge_ledger::AccountId;
-use rustix::{fs::OFlags, process::geteuid};
+use rustix::{
+    fs::{FlockOperation, OFlags, fcntl_lock},
+    process::geteuid,
+};
 use tokio::time::sleep;
 
 use crate::target::Connection;
@@ -62,8 +65,8 @@ impl PayerLock {
 
 impl Drop for PayerLock {
     fn drop(&mut self) {
-        if self.file.as_ref().is_some_and(has_name) {
-            let _ = fs::remove_file(&self.path);
+        if let Some(file) = &self.file {
+            remove(file, &self.path);
         }
     }
 }
@@ -83,9 +86,8 @@ async fn lock(path: &Path, timeout: Duration) -> Option<File> {
                 Err(_) => return None,
             }
             // A holder that is paused is to hold up those who wait now, and not each that follows.
-            if opened.elapsed() >= timeout.mul_f64(PATIENCE) && has_name(&file) {
-                let _ = fs::remove_file(path);
-                break;
+            if opened.elapsed() >= timeout.mul_f64(PATIENCE) {
+                remove(&file, path);
             }
             if file.metadata().is_ok_and(|it| it.len() == 0) {
                 let _ = file.set_len(1);
@@ -104,6 +106,17 @@ fn open(path: &Path) -> Option<File> {
     let found = file.metadata().ok()?;
     let is_private = found.uid() == geteuid().as_raw() && found.mode() & 0o777 == 0o600;
     (is_private && found.nlink() <= 1 && found.len() <= 1).then_some(file)
+}
+
+/// Of two who both saw that it has its name, the slower would remove the next holder's file. So they
+/// look under a lock of the other kind, which does not meet the holder's, and lasts until they close it.
+fn remove(file: &File, path: &Path) {
+    // Other systems have only one kind.
+    let may_remove = !cfg!(target_os = "linux")
+        || fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).is_ok();
+    if may_remove && has_name(file) {
+        let _ = fs::remove_file(path);
+    }
 }
 
 fn has_name(file: &File) -> bool {
