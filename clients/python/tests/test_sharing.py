@@ -8,9 +8,11 @@ import select
 import ssl
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from threading import Event
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -108,6 +110,14 @@ def test_a_closed_client_stays_closed_in_a_forked_process(bank):
     assert in_a_fork(client.ledger).reason == "closed"
 
 
+def patient(monkeypatch, *script):
+    """A scripted client that leaves no attempt, and ends no call, because this process stalls."""
+    monkeypatch.setattr(kedge.nodes, "PATIENCE", PATIENCE)
+    client, _ = scripted(*script)
+    client.timeout = PATIENCE
+    return client
+
+
 @contextmanager
 def at_line(number, act, is_counting=lambda: True):
     """Has this thread `act` before that line of those that it runs in client.py."""
@@ -178,12 +188,14 @@ def interleave(client, script, slow, quick):
     ("stale", "true", "told"),
     [("unknown", "credited", "credited"), ("in_flight", "returned", "Returned")],
 )
-def test_a_stale_answer_to_one_thread_does_not_change_what_another_is_told(stale, true, told):
+def test_a_stale_answer_to_one_thread_does_not_change_what_another_is_told(
+    stale, true, told, monkeypatch
+):
     def answer():
         return script.pop(0)() if script else REVOKED
 
     script = []
-    client, _ = scripted(*[answer] * 100_000)
+    client = patient(monkeypatch, *[answer] * 100_000)
     for slow_line in range(0, 20, 3):
         for quick_line in itertools.count():
             slow, quick = Submitter(stale, slow_line), Submitter(true, quick_line)
@@ -227,16 +239,20 @@ def test_an_unknown_submission_is_still_unknown_in_the_process_that_it_is_sent_t
 
 def test_a_process_that_runs_out_of_threads_in_mid_payment_is_given_the_submission(monkeypatch):
     def cannot_start(_):
+        # Each failure moves the client's clock on, so that the deadline comes after about ten.
+        skipped.append(PATIENCE / 10)
         raise RuntimeError("can't start new thread")
 
     def lose():
-        monkeypatch.setattr(threading.Thread, "start", cannot_start)
+        shortage.setattr(threading.Thread, "start", cannot_start)
         raise httpx.ReadError("reset")
 
-    client, _ = scripted(lose, states("credited"))
-    with pytest.raises(kedge.Unknown) as failure:
-        kedge.Wallet(client, 1, KEY).pay(2, 3, timeout=3)
-    monkeypatch.undo()
+    client, skipped = patient(monkeypatch, lose, states("credited")), []
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + sum(skipped), sleep=time.sleep)
+    with monkeypatch.context() as shortage, pytest.raises(kedge.Unknown) as failure:
+        shortage.setattr(kedge.nodes, "time", clock)
+        kedge.Wallet(client, 1, KEY).pay(2, 3, timeout=PATIENCE)
+    assert skipped
     assert client.submit(failure.value.submission)[0].state == "credited"
 
 
