@@ -39,3 +39,4 @@ In `clients/python/tests/test_sharing.py`, and each fails without the fix:
 
 An independent review read the merging against the order in which a node reports stages, and found no true answer that it would drop as stale. Threads that lose a count of refusals
 can only make an order unknown. The tests fail on the code before the fix, and passed six times of six on two busy cores.
+A stall of 4 s could fail the first test, so its client now waits as long as the test does.

@@ -23,3 +23,4 @@ In `clients/python/tests/test_sharing.py`, `test_a_process_that_runs_out_of_thre
 ## Review
 
 An independent review read the fix and found no fault. The test fails on the code before it.
+A stall of a few seconds could fail the test too, so it now reaches its deadline by moving the client's clock.

@@ -27,3 +27,4 @@ that was dropped, refused or called a conflict.
 ## Review
 
 An independent review found that a first sending could do the same: [CL77](bug-cl77-a-cancelled-payment-is-listed.md).
+Another saw the test fail at its last assertion with the fix reverted.

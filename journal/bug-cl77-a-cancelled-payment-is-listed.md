@@ -26,4 +26,5 @@ An entry in a map for each payment that is not yet acknowledged.
 
 ## Review
 
-None yet.
+An independent review read every way in which a note is removed, and found no fault. A note goes only once its nonce is known to be used, or its sending was certainly refused, so a payment
+that can still take effect is listed before its `wait` returns. Every sending's end removes its note, so the map does not grow.
