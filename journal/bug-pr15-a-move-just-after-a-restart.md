@@ -23,4 +23,5 @@ A move can begin up to 3 s later after such a restart. No format changes. A shar
 
 ## Review
 
-An independent review of PR13 wrote the test and the fix. Nobody else has attacked it.
+An independent review of PR13 wrote the test and the fix. A second one saw the test fail without the fix, and found no fault. Clients retry `Moving`,
+and the 3 s run from the source's start, so a newly admitted shard adds no wait. The tests of moves and of growth with real processes pass.

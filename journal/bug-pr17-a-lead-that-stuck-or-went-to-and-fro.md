@@ -29,4 +29,5 @@ In `sim/scenarios/moves/shortages.rs`: `the_lead_neither_stays_with_short_member
 
 ## Review
 
-An independent review of PR11 wrote the tests and the fix. Nobody else has attacked it.
+An independent review of PR11 wrote the tests and the fix. A second one only read the fix, and found no fault. Placement and speed give the lead only to members with ample room,
+so neither can undo such a transfer or steer it below the line.

@@ -23,7 +23,8 @@ Working out afterwards which batch took the nonce would have mended the flag alo
 
 ## Cost
 
-A batch with payers on several shards can wait for one more round of the log, when a bucket arrives. It counts towards `limits.pending_orders` meanwhile. No format changes.
+A batch with payers on several shards can wait for one more round of the log, when a bucket arrives. It counts towards `limits.pending_orders` meanwhile. Its payers' later orders wait as early ones,
+and are refused with a nonce gap if that round takes longer than `limits.early_ms`. No format changes.
 
 ## Tests
 
@@ -31,4 +32,13 @@ In `sim/scenarios/strangers.rs`: `an_order_whose_payer_is_just_arriving_is_not_c
 
 ## Review
 
-An independent review of the fixes to moves wrote the tests and the fix. Nobody else has attacked it.
+An independent review of the fixes to moves wrote the tests and the fix.
+
+A second one found no fault. By reading, only an adoption makes a payer resident, and a new leader has applied every earlier one before it judges. In the simulator:
+
+- The salted test had only ever failed on the false flag. Its rival now also goes ahead of each batch, and without the hold it is then told that it paid. Each half of the fix is needed to pass.
+- A mixed batch every millisecond delayed a receipt and a bucket by 1 ms at most (`a_stream_of_batches_with_strangers_holds_up_neither_receipts_nor_buckets_nor_itself`).
+- A held batch is refused when its leader is cut off, and the next leader takes it as new (`a_batch_that_waits_for_an_adoption_is_refused_when_the_lead_is_lost`).
+- `a_stranger_cannot_make_the_leader_forget_the_nonces_of_a_payer_who_has_just_arrived` now has two defences. It passes with its own fix undone, and fails if this one is undone too.
+
+The race has not been staged with real processes.
