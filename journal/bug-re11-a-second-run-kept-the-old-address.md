@@ -28,4 +28,4 @@ None.
 An independent review killed `kedge replace --address` on a running ledger at each of its syncs, ran it again, and started the new machine. Each time it had its address and zone, and joined:
 `a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins`.
 
-A move that is interrupted must be run again, and not given up: `node.toml` may already have the new address and zone, though the topology has the old.
+A move that is interrupted must be run again, and not given up: `node.toml` may already have the new address and zone, though the topology has the old. That is [RE14](bug-re14-a-move-that-was-given-up.md).

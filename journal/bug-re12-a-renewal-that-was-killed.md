@@ -24,3 +24,9 @@ The operator still copies two files to the machine. A node that runs keeps its o
 - `a_renewal_that_is_killed_leaves_a_folder_that_its_node_starts_from`
 
 ## Review
+
+An independent review killed `kedge renew` at each of its syncs. No file with a key was ever open to other users: `a_renewal_that_is_killed_shows_no_key_to_other_users`.
+It read every use of `tls.key`. A node reads it through `Certificate::from_pem`, at a start and at a renewal, and no client needs it. Some tests and `review/` read it with other libraries, but never after an interrupted run.
+
+A run that ends leaves only the new key in `tls.key`. But one that is killed can leave a draft named `.tmp…` with the old key, which no later run removes. It is as private as the `tls.key` beside it, and can be deleted.
+The review did not run the test with the fix taken out.

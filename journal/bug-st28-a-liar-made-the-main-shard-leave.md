@@ -22,7 +22,7 @@ If three lack the signatures, they are gathered again as soon as one of those th
 ## Cost
 
 Where the member stays, an operator may have to move the lead, as the alarm says. While it lasts, the member archives nothing, and keeps later main blocks in memory.
-If the leader itself lacks the signatures, and only one colleague does too, and a third member is down, nothing becomes final until the lead is moved or that member is back.
+If the leader itself lacks the signatures, and only one colleague does too, and a third member is down, nothing becomes final until the lead is moved or that member is back. That is [ST29](bug-st29-a-leader-that-lacks-signatures.md).
 
 A liar can claim to have the block, and so make two members leave. That is no more than it can do with any other false entry (ST6).
 
@@ -40,3 +40,6 @@ These passed before too:
 - `main_members_that_start_slowly_with_false_signatures_in_every_log_wait_for_each_other`
 
 ## Review
+
+An independent review paused a follower, and then the leader, for 12 s each under load. No member raised this alarm or left. By reading, delay cannot start the wait: only a committed entry that is flawed or out of turn does.
+The count of three archives leaves out the member's own, and clearing it can only put off a checkpoint. The review showed ST29, and that the alarm's advice ends it. It did not run the tests with the fix taken out.

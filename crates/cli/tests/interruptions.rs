@@ -343,3 +343,43 @@ fn a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins() {
         }
     }
 }
+
+#[test]
+fn only_the_same_preparation_is_taken_for_one_that_is_run_again() {
+    let machine = Machine::new();
+    machine.init("--dir ledger");
+    for (net, port, shard) in [(2, "", 1), (3, "", 2), (3, "", 2), (3, ":31", 3), (3, ":31", 3)] {
+        let hosts = Vec::from_iter((1..=5).map(|it| format!("127.0.{net}.{it}{port}"))).join(",");
+        let said =
+            succeed(&mut machine.kedge(&format!("prepare --files-only --committee {hosts}")));
+        assert_eq!(said.matches(&format!("shard-{shard}-")).count(), 5, "{said}");
+    }
+}
+
+/// Open bug RE14.
+#[test]
+#[should_panic(expected = "the settings have the address that was given up")]
+fn a_move_that_is_killed_can_be_taken_back() {
+    let machine = Machine::new();
+    machine.init("--dir ledger");
+    let to = |it| machine.kedge(&format!("relocate --files-only --node shard-0-1 --address {it}"));
+    let listen = || settings(&machine.disk.path().join("ledger"), "shard-0-1")["listen"].clone();
+    let first = listen();
+    for sync in (1..).take_while(|&it| machine.kill_at(it, to("127.0.1.1:31"))) {
+        succeed(&mut to("127.0.0.2:23"));
+        assert!(listen() == first, "sync {sync}: the settings have the address that was given up");
+    }
+}
+
+#[test]
+fn a_renewal_that_is_killed_shows_no_key_to_other_users() {
+    let machine = Machine::new();
+    machine.init("--dir ledger");
+    let folder = machine.disk.path().join("ledger/nodes/main-1");
+    let has_key = |it: &PathBuf| fs::read_to_string(it).is_ok_and(|it| it.contains("PRIVATE KEY"));
+    for sync in (1..).take_while(|&it| machine.kill_at(it, machine.kedge("renew main-1"))) {
+        for path in fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()).filter(has_key) {
+            assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "killed at sync {sync}");
+        }
+    }
+}

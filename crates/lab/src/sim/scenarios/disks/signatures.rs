@@ -165,3 +165,38 @@ fn a_main_member_that_has_missed_signatures_stays_while_its_committee_needs_it()
     assert_they_go_on(&mut run, &[node], height)?;
     run.finish()
 }
+
+/// Open bug ST29. The two that have those signatures do not sign again, and are too few for a checkpoint.
+#[test]
+#[should_panic(expected = "nothing becomes final")]
+fn a_main_leader_that_has_missed_signatures_does_not_hold_up_three_running_colleagues() {
+    let mut run = led_by_one_of_two_that_missed_signatures().unwrap().0;
+    let height = newest_certified(&run);
+    run.run_loaded(seconds(2)).and_then(|()| run.run_for(seconds(60))).unwrap();
+    assert!(newest_certified(&run) > height, "nothing becomes final");
+}
+
+#[test]
+fn the_lead_can_be_taken_from_a_main_member_that_has_missed_signatures_as_its_alarm_says() -> Check
+{
+    let (mut run, sound) = led_by_one_of_two_that_missed_signatures()?;
+    let (leader, height) = (run.leader(Committee::Main)?, newest_certified(&run));
+    assert!(run.world.status(leader).is_some_and(|it| it.alarms[0].contains("has skipped")));
+    run.insist(sound, Request::TakeLead)?;
+    assert_they_go_on(&mut run, &[sound], height)
+}
+
+/// The liar is switched off. Gives one of the two others, whose logs are sound.
+fn led_by_one_of_two_that_missed_signatures() -> Check<(Run, NodeId)> {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (liar, [first, _, sound, _]) = spoil_logs(&mut run, PLACES[1], 2)?;
+    run.world.stop(liar, Stop::Crash)?;
+    run.insist(first, Request::TakeLead)?;
+    run.run_for(seconds(15))?;
+    Ok((run, sound))
+}
+
+fn newest_certified(run: &Run) -> MainHeight {
+    let running = Committee::Main.members().into_iter().filter_map(|it| run.world.status(it));
+    running.map(|it| it.main_height).max().expect("a member runs")
+}
