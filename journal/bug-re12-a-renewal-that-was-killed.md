@@ -29,4 +29,4 @@ An independent review killed `kedge renew` at each of its syncs. No file with a 
 It read every use of `tls.key`. A node reads it through `Certificate::from_pem`, at a start and at a renewal, and no client needs it. Some tests and `review/` read it with other libraries, but never after an interrupted run.
 
 A run that ends leaves only the new key in `tls.key`. But one that is killed can leave a draft named `.tmp…` with the old key, which no later run removes. It is as private as the `tls.key` beside it, and can be deleted.
-The review did not run the test with the fix taken out.
+With the fix taken out, its test fails.

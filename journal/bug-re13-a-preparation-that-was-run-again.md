@@ -25,4 +25,4 @@ To prepare a second committee on the same machines before the first is admitted,
 
 An independent review prepared committees in a row: on other machines, on the same, and on the same with ports. Only a repeat of the last was taken for a second run: `only_the_same_preparation_is_taken_for_one_that_is_run_again`.
 By reading, `--files-only` with no node answering can also take a shard that was added and admitted for one that is only prepared. It then adds nothing, and says to give ports.
-The review did not run the test with the fix taken out.
+With the fix taken out, its test fails.

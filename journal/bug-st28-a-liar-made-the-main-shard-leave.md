@@ -42,4 +42,4 @@ These passed before too:
 ## Review
 
 An independent review paused a follower, and then the leader, for 12 s each under load. No member raised this alarm or left. By reading, delay cannot start the wait: only a committed entry that is flawed or out of turn does.
-The count of three archives leaves out the member's own, and clearing it can only put off a checkpoint. The review showed ST29, and that the alarm's advice ends it. It did not run the tests with the fix taken out.
+The count of three archives leaves out the member's own, and clearing it can only put off a checkpoint. The review showed ST29, and that the alarm's advice ends it. With the wait for three colleagues taken out, the three tests fail.
