@@ -25,7 +25,20 @@ through the `Node` service, must give the epoch too.
 ## Tests
 
 - `a_records_place_does_not_repeat_the_statement_of_an_account_that_has_moved`
+- `a_records_place_does_not_repeat_the_statement_of_an_account_that_has_come_back`
+- `a_bare_place_is_refused_only_for_an_account_that_has_moved_though_its_move_is_pruned`
 
 The review's gRPC client used to drop the mark from each `next`, and now keeps it. The lab's reader marks the cursor that it makes.
 
 ## Review
+
+An independent review found the fix sound, and added the last two tests. All three fail without it. It tried a bucket that left and came back, two moves in the middle of paging,
+and a first home that had pruned the move. With the first home stopped, a bare place gives an error, as any cursor of that home does.
+
+The commands, the console, the Python client, the shop and the review's readers begin at `0.0` and go on from cursors that they were given, so none is refused. The two changed
+harnesses check the same pages as before.
+
+The refusal goes by the mark. So a feed's `next`, which was never promised to serve in a statement, is still taken there for a place in the first home. So is a place that was
+marked by hand with no epoch, and a restored ledger takes a record's place only with a mark.
+
+It also corrected the API's page, which still said that a member's cursors have no mark (RE9).

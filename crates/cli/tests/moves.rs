@@ -98,6 +98,34 @@ fn a_records_place_does_not_repeat_the_statement_of_an_account_that_has_moved() 
     });
 }
 
+/// CL80. A place of the second stay is on the same shard as one of the first.
+#[test]
+fn a_records_place_does_not_repeat_the_statement_of_an_account_that_has_come_back() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, first) = (newcomer(&dev), pay(&dev, &[(2, 0, 4), (2, 1, 4)]).await);
+        let mut page = client.statement(account(2), first[0].place, 1).await.unwrap();
+
+        dev.ask("move 2 --to 1");
+        let away = pay(&dev, &[(2, 2, 1)]).await[0];
+        dev.ask("move 2 --to 0");
+        let back = pay(&dev, &[(2, 3, 4)]).await[0];
+        for asker in [&client, &newcomer(&dev)] {
+            let page = asker.statement(account(2), back.place, 10).await;
+            assert!(matches!(page, Err(Error::Malformed(_))), "from {}: {page:?}", back.place);
+        }
+
+        // Whoever was in the middle of paging goes on through both moves.
+        let mut lines = page.items;
+        while page.more {
+            page = client.statement(account(2), page.next, 1).await.unwrap();
+            lines.append(&mut page.items);
+        }
+        let shown = lines.iter().map(|it| Recorded { anchored: None, ..it.recorded });
+        assert_eq!(Vec::from_iter(shown), [first[0], first[1], away, back]);
+    });
+}
+
 #[test]
 fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);

@@ -76,6 +76,20 @@ fn a_payout_that_an_added_shard_keeps_is_not_paid_again_after_a_move() {
     assert_eq!((again.code, balance(&dev, 1)), (0, BALANCE - 7001), "{again}");
 }
 
+/// CL80. The cursor of a refusal as pruned would lead to lines from before the place.
+#[test]
+fn a_bare_place_is_refused_only_for_an_account_that_has_moved_though_its_move_is_pruned() {
+    let dev = grown_and_pruned();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&dev.cluster()).unwrap().with_timeout(common::PATIENCE);
+        let place: Cursor = "1.0".parse().unwrap();
+        let moved = client.statement(account(1), place, 10).await;
+        assert!(matches!(moved, Err(Error::Malformed(_))), "{moved:?}");
+        let stayed = client.statement(account(2), place, 10).await;
+        assert!(matches!(stayed, Err(Error::Refused(Refusal::Pruned(_)))), "{stayed:?}");
+    });
+}
+
 #[test]
 fn what_an_added_shard_keeps_is_not_called_pruned() {
     let dev = grown_and_pruned();
