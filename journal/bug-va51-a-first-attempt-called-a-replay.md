@@ -41,4 +41,6 @@ A second one found no fault. By reading, only an adoption makes a payer resident
 - A held batch is refused when its leader is cut off, and the next leader takes it as new (`a_batch_that_waits_for_an_adoption_is_refused_when_the_lead_is_lost`).
 - `a_stranger_cannot_make_the_leader_forget_the_nonces_of_a_payer_who_has_just_arrived` now has two defences. It passes with its own fix undone, and fails if this one is undone too.
 
+A third read the changes that the second made to existing tests, and found them as strict: every case and every assertion remains.
+
 The race has not been staged with real processes.
