@@ -17,9 +17,16 @@ pub(crate) struct Args {
     #[arg(long, default_value = "ledger")]
     dir: PathBuf,
     /// Leave out the shards' files of accounts, for `kedge seed` to make where they are needed
+    // It saves carrying 56 bytes for each trial account; the time saved was not measured. Off by
+    // default, because `kedge seed` then needs every secret on the shards' machines. Turn it on
+    // only for a trial with too many accounts to carry. No journal entry covers it: see
+    // docs/running.md.
     #[arg(long)]
     no_accounts_files: bool,
     /// Go ahead though a committee has three seats in one zone, or on one host
+    // Off by default, because the loss of that zone or host would stop the committee. It gains a
+    // ledger on fewer zones or hosts, which was not measured. Turn it on for a trial, or where that
+    // outage is acceptable. No journal entry covers it: see docs/running.md, "Zones".
     #[arg(long)]
     force: bool,
 }

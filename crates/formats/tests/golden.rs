@@ -29,6 +29,9 @@ fn the_encodings_are_the_pinned_ones() {
         }
     }
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden.hex");
+    // `KEDGE_PIN` records the new bytes, which saves editing them by hand (not measured). It is off
+    // by default, because the test then passes whatever has changed. Set it for one run, after a
+    // change of format that is meant. No journal entry covers it: see CONTRIBUTING.md.
     if env::var_os("KEDGE_PIN").is_some() {
         fs::write(&path, &lines).unwrap();
     }

@@ -33,6 +33,11 @@ pub struct RuntimeSettings {
     pub signature_threads: NonZeroUsize,
     /// For nodes that share a machine: how many of its processors their provers may claim between
     /// them. Give each node the same number.
+    // With 8 shards on 32 cores, 16 claims took credit p99 from 3,908 ms to 1,709 and 2,061. Off by
+    // default, because all other work keeps off those processors: acknowledgement p99 went from 55
+    // ms to 53 and 136, and on separate machines the runs were too few to show a gain. Set it to
+    // half where nodes share a machine and proofs need about that much, as `kedge dev` does. See
+    // journal/031-sharing-one-machine.md and journal/041-segments.md.
     pub prover_processors: Option<usize>,
 }
 

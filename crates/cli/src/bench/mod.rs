@@ -52,6 +52,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE", group = "plan")]
     trace: Option<PathBuf>,
     /// Drop a payment that is certainly not in the ledger this long after it was due
+    // It imitates payers who give up, so that retries do not pile up; no gain was measured. Off by
+    // default, because it needs a list of nonces for each payer, which once took 29% of the
+    // generator's time in `bulk`. Turn it on for a run past the ledger's capacity. See
+    // journal/052-a-cheaper-generator.md.
     #[arg(long, value_name = "G")]
     give_up_ms: Option<u32>,
     /// How long to go on retrying and waiting after the last payment was due
@@ -61,6 +65,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
     /// Then check every balance and nonce against the outcomes, and audit the ledger
+    // It shows that the run left every balance right, and gains no speed. Off by default, because
+    // it reads every account twice, and needs a ledger at rest; that cost was not measured. Turn it
+    // on for any figure that will be quoted. No journal entry covers the choice, but
+    // journal/bug-cl44-reconcile-before-the-anchor.md says why it waits.
     #[arg(long, conflicts_with = "part")]
     check: bool,
     /// The length of a step of the JSON's timeline
@@ -86,6 +94,9 @@ pub(crate) struct MergeArgs {
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Check every account, given what `kedge audit --json` printed before the run and after it
+    // This is `--check` for a run in parts, and likewise gains no speed. Off by default, because it
+    // needs an audit from before the run; its cost was not measured. Give it for any figure that
+    // will be quoted. No journal entry covers it: see docs/benchmarking.md.
     #[arg(long, num_args = 2, value_names = ["BEFORE", "AFTER"])]
     audits: Vec<PathBuf>,
     #[command(flatten)]

@@ -171,6 +171,9 @@ fn the_published_examples_are_what_the_ledger_gives() {
         "balance": hex::encode(balance.encode()),
     });
     let text = format!("{examples:#}\n");
+    // `KEDGE_PIN` records the new examples, which saves editing them by hand (not measured). It is
+    // off by default, because the test then passes whatever has changed. Set it for one run, after
+    // a change of format that is meant. No journal entry covers it: see CONTRIBUTING.md.
     if std::env::var_os("KEDGE_PIN").is_some() {
         std::fs::write(FILE, &text).unwrap();
     }
