@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 The network delayed an order, and `kedge pay` exited 6. The advised resend met an overloaded shard, and exited 4 with "the order has had no effect,
 and never will". The delayed order was then paid. Whoever believed the command paid twice.
 

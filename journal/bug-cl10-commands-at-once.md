@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Of eight `kedge key new` for one file, one that exited 0 printed a key whose secret another had overwritten. Of eight `kedge init`, five
 exited 0 and left no usable ledger. Two `kedge prepare` handed out the same names and keys for different machines.
 

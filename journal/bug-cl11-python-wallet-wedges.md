@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A payment of 0 met one broken connection, and so was unknown. Every later payment, of any amount, raised `Refused` with the reason `zero_amount`.
 
 ## Cause

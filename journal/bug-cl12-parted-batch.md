@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A batch had a payer on each shard, and the signer did not own the second. The first order was paid. The second was unknown after every resend,
 with all nodes up, while the documents said to resend until none was.
 

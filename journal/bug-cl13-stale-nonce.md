@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A Rust wallet was idle while another process paid from its account, until that payment was pruned. Its next payment ended with "it may have been
 paid long ago", though it had just been signed. An idle `kedge pay --stdin` did the same, and exited 7.
 

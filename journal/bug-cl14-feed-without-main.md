@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 `kedge follow 1 --from 0` failed with `main-1 cannot be reached`. That feed is the only record of what a restore loses.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With anything listening at the new address, the command exited 0 and said to start the node there. That would have made a twin.
 
 ## Cause

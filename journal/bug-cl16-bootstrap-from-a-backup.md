@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (CL16). Who found ED6 is not recorded.
+
 All nodes started on empty folders, and `kedge bootstrap` ran from a backup that was made before the first start. The ledger began again
 under the same id, and denied final payments (CL16). Two more ways led there (ED6): `kedge admit` from a copy that was made between
 `prepare` and `admit`, and a `bootstrap` that had failed after a committee had taken its word.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Somebody moved a bucket after its last survey. Two minutes later it exited 1 with `some shard has yet to hear of the moves`, though all had heard.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Two payments went at once. Nonce 0 was refused, and nonce 1 ended unknown. With all well again, neither `resend` nor `cancel` could settle nonce 1.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A shard was down for a whole run, and its `longest_ack_gap_ms` was 0, the best of all.
 
 ## Cause

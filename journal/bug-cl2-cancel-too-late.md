@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A cancellation that was refused, and one that came after the payment, both exited 4 with "the order has had no effect, and never will".
 That was true of the cancellation. A reader took it to be about the payment, and then it was false both times.
 

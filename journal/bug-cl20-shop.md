@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 The same command, run from two folders, charged twice. The order `2027/17` was charged, and then every run died while shipping it.
 And an order whose nonce had been cancelled was charged with the next one.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A member showed an earlier, genuine hand-over of a bucket in flight, and `kedge export` exited 0 with an old balance. A member that left a bundle out made
 `kedge audit` say FAILED of a sound ledger.
 

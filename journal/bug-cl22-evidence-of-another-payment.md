@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 1/1 was declined. One member answered for it with the record of 1/0, and the command exited 0 with `ok: sent 1/0`. The same worked with `--arrival` for a payment that was returned.
 
 ## Cause

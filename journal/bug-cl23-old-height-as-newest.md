@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 An account had paid away 999,999, and that was final. One main member gave the cut of height 0 as the newest. `evidence balance`, `backup`, `audit` and `balance --anchored`
 all succeeded there. An old roster passed in the same way.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 After `kedge revoke 12`, `kedge token pay --id 12` exited 0. Every node refused that token.
 
 ## Cause

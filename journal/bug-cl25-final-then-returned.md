@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge pay 1 5000 5 --wait final` exited 0, though account 5000 did not exist. So did its resend, long after the money had come back.
 
 ## Cause

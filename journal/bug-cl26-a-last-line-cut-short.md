@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** independent reviews of [CL5](bug-cl5-empty-fields.md) and [CL6](bug-cl6-stray-quote.md).
+
 `kedge pay --stdin` was given `1 2 70`, as a writer leaves it that dies within `1 2 7000`. It paid 70, and exited 0.
 A file that ended `1,2,7000,ju` was paid, and then the whole file with `1,2,7000,june` was too. The payee got 14,000.
 

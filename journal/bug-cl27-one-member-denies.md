@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** independent reviews of [CL21](bug-cl21-false-export.md), [CL22](bug-cl22-evidence-of-another-payment.md) and [CL23](bug-cl23-old-height-as-newest.md).
+
 One member answered that there was no such record, and `kedge evidence` exited 1 with `account 1 does not exist`. It could deny a payment or its arrival in the same way.
 One member that refused for good, or gave an old map, also ended `audit`, `backup` and `evidence`, though four others would have answered.
 

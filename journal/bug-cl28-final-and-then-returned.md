@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL25](bug-cl25-final-then-returned.md).
+
 Shard 0 was paused, and had no account 5000. `kedge pay 1 5000 5 --wait final` printed `in flight` and `final`, and exited 0. The money came back once the shard woke.
 `--wait acknowledged` exited 0 even while that shard answered. This was what was left of [CL25](bug-cl25-final-then-returned.md).
 

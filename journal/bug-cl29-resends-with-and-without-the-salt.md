@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL3](bug-cl3-lost-salt.md).
+
 A payment ended unknown. It was sent again with `--nonce 0` alone, against the command's advice, and was made. It was then sent with `--nonce 0 --salt …`,
 which exited 4: another order has the nonce. Whoever paid anew on that code paid twice. The Rust wallet's `resend`, the front doors and Python said `Conflict` in the same way.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One caller's payment ended unknown, and another made an identical one with the same nonce. The first resent as advised, and was told "credited".
 Two callers had been told so, and the payee had been paid once. And a command that was killed before its first answer had paid, and printed nothing.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL20](bug-cl20-shop.md).
+
 The shop sold `tea`. Its key was copied to another folder, without `shop.db`, and the same order was run with the copy. The customer was charged twice.
 
 ## Cause

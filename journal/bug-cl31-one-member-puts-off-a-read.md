@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL27](bug-cl27-one-member-denies.md).
+
 One main member answered each request for a cut by naming itself as the leader, or by saying that it was overloaded for ten seconds.
 The read failed at its timeout, though four others would have answered. An independent review of [CL27](bug-cl27-one-member-denies.md) found it.
 

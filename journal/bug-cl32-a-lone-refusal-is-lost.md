@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL27](bug-cl27-one-member-denies.md).
+
 One member refused a read for good, and the other four were down. At the timeout the caller was told only that a member was down.
 An independent review of [CL27](bug-cl27-one-member-denies.md) found it, and that fix had caused it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge pay 1 3 250 --reference rent` was made. It was sent again with its nonce and salt, but without the reference, and exited 4: "the order has had no effect, and never will".
 Paying anew, as that code allows, paid twice. The slip is likely after `--stdin`, where the resend must be typed out from a line.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge cancel 1 0` was run twice, as it advises after exit 6. The second run printed `cancelled; in block 1; it had already been made`.
 Those are the words for a payment that went through, so a reader could skip one that had not. The exit code was right.
 

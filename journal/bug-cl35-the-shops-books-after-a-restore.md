@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 After a backup, the shop had one order declined, and sold `tea` with the next nonce. The ledger was restored, and the tea was signed again as the runbook says.
 It got the declined order's nonce. The shop was then run again for `tea`, sent its saved nonce, which was free, and charged the customer twice.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A payment was made after a backup. The ledger was restored, and the payment was signed again as the runbook says, which gave it the same nonce and a new salt.
 The first run's resend then exited 4, which says that paying anew is safe. Had the nonce still been free, the resend itself would have paid a second time.
 

@@ -4,6 +4,8 @@ Since [CL42](bug-cl42-a-resend-beside-its-first-run.md) a payment never takes an
 
 ## How it showed
 
+**Found by** an independent review.
+
 The first line of `kedge pay 1 3 250` was kept, as `2>&1 | head -1` keeps it. The command lost nonce 0 to another caller, and paid with nonce 1 and a new salt.
 The resend with the only salt that it had printed exited 4, which says that paying anew is safe. An independent review found this.
 

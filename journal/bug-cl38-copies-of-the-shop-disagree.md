@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL30](bug-cl30-a-copy-of-the-shops-key.md).
+
 The shop said that `tea` "was cancelled, and will never be charged", so it was billed under a new name. A copy of the key with no books then charged `tea` too.
 And if a copy had charged an order since its nonce was cancelled or declined, the first shop still called it unpaid. An independent review of [CL30](bug-cl30-a-copy-of-the-shops-key.md) found these.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL30](bug-cl30-a-copy-of-the-shops-key.md).
+
 `client.transfer_for` was given a bill with no reference, and gave the payer's first payment that had none. To sign and submit that, as advised, says `credited` and pays nothing.
 An independent review of [CL30](bug-cl30-a-copy-of-the-shops-key.md) found this.
 

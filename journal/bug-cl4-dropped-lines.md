@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With the payee's shard down, 256 of 600 lines were sent, and nothing mentioned the rest. With a declined first line and a bad second one,
 the command exited 3, and never named the second line or the third.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge pay 1 2 250 --nonce 1` was made after a backup. The ledger was restored, and the payment was signed again as the runbook says, which gave it nonce 0.
 The first command was then run again, as a script that has saved its nonce does. Nonce 1 was free, so the payee was paid twice, with exit 0.
 

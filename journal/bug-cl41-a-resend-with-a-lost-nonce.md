@@ -5,6 +5,8 @@ The last now shows that a salt of this earlier version gives exit 9, with no sea
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge pay 1 3 250` lost nonce 0 to another caller, said so, and paid with nonce 2. A resend with the first line that it had printed exited 4, which says that paying anew is safe.
 If the winner was an identical payment with no salt, it exited 9, with advice that led to the same. A script that keeps the first line, or a log that lost its end, is enough.
 

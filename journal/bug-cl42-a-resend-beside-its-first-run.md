@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge pay 1 3 250` was paused after it had named nonce 0. Another caller took that nonce, and the resend exited 4, which says that paying anew is safe.
 The first run then woke, took nonce 1, and paid. So it went too if a dead run's order with a later nonce was still on its way, and the resend named the earlier one.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL28](bug-cl28-final-and-then-returned.md).
+
 With `[trial] accounts` raised from 100 to 9000 by hand, `kedge pay 1 5000 5 --wait acknowledged` exited 0. There was no account 5000.
 
 ## Cause

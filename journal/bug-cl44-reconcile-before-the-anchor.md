@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 With slow proofs, `kedge reconcile` was run just after a payment was acknowledged. It said that the ledger was not what the outcomes imply, though it was.
 A payment that the outcomes lack would likewise have passed unseen.
 

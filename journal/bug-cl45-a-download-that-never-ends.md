@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 One member answered a download with heartbeats, and nothing else. `kedge audit` failed at its timeout, though four others would have answered. Exports and backups download in the same way.
 By reading, an honest member does the same if its gateway lives and what is behind it hangs.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A member of a shard of 101 accounts answered a download with 524,288, and `kedge audit` kept them all before it found them false. It then asked another member, and gave the right answer.
 A liar could go on until the timeout, or until the command had no memory left. No answer was false.
 

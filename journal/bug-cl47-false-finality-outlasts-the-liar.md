@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A follower told a client that it led in a vast term, and that a vast height was final. It was then killed, and so was the main shard. The client's next payment was reported final at once.
 Nodes pass orders on with the same client, so by reading an honest front door would have said the same until it was restarted.
 

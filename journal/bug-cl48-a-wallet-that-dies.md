@@ -4,6 +4,8 @@ Since [CL52](bug-cl52-a-saved-batch-beside-its-wallet.md) a payment that is save
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A program saved `payment.transfer()` as soon as `pay` had returned. The wallet lost that nonce, and paid with the next. What was saved then named another caller's order, so after a crash the payment would look unpaid.
 The documentation did say that the nonce can change, but it gave a user of the wallet no way to survive a crash.
 

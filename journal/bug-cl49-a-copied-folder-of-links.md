@@ -4,6 +4,8 @@ The folder, this fix and its tests are gone, since the last fix of [CL42](bug-cl
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 The temporary folder of a paused `kedge pay` was copied, as into a machine's image. A resend that used the copy exited 4, and the first run then paid with a later nonce.
 
 ## Cause

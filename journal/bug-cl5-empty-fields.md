@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 `1,,25,7001`, which has no payee, paid 7,001 to account 25. `1 2 1,000` paid 1. Each exited 0.
 
 ## Cause

@@ -4,6 +4,8 @@ The folder, this fix and its tests are gone, since the last fix of [CL42](bug-cl
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A resend stopped its paused first run, and exited 4. The folder was removed, and another command made it again. The first run woke, and paid with a later nonce.
 And once the folder was gone, a long `kedge pay --stdin` failed at each nonce that it lost.
 

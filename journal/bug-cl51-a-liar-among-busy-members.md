@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL46](bug-cl46-invented-accounts-in-a-download.md).
+
 Four members refused a download as overloaded. The fifth was asked in each round, and its long answer was kept at the third. A liar could have gone on so to any size.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A Rust wallet [saved its batch](bug-cl48-a-wallet-that-dies.md), and another caller took the nonce. A second process took the first for dead, sent the saved batch, and heard of the conflict,
 which says that paying again is safe. The wallet then paid with the next nonce. A wallet that was only refused also said that paying again was safe, though the saved batch could be paid.
 

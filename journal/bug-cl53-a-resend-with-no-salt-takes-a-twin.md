@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL42](bug-cl42-a-resend-beside-its-first-run.md).
+
 `kedge pay 1 3 250` named nonce 0, and lost it to the same command on another machine. `kedge pay 1 3 250 --nonce 0`, which leaves out the salt against all advice, then exited 0.
 Two callers had been told that they had paid, and the payee was paid once. A note on stderr says that any identical payment counts. A first run whose user chooses the nonce can meet the same.
 

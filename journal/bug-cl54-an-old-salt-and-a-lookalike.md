@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL42](bug-cl42-a-resend-beside-its-first-run.md).
+
 A run of the earlier version lost its nonce to an identical payment with no salt, and paid with a later one. A resend with its first line exited 9, and said to pay anew if it had never been sent without its salt.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL42](bug-cl42-a-resend-beside-its-first-run.md).
+
 Of 30 commands that waited behind a paused one, 4 were paid. Of 600 at once on a busy machine, 43 were paid, where 356 had been before [CL42](bug-cl42-a-resend-beside-its-first-run.md).
 The others exited 4, which was true.
 

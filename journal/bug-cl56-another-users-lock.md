@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL42](bug-cl42-a-resend-beside-its-first-run.md).
+
 A command waited for a [lock file](bug-cl42-a-resend-beside-its-first-run.md) that anybody could open. Another user can make such a file in a shared temporary folder, where the command cannot remove it.
 Each command, and each line of a file, would then wait for half its timeout.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL55](bug-cl55-a-queue-that-all-left-at-once.md).
+
 Ten commands waited behind a stuck holder, with their first `unlink` delayed by half a second or so, as a busy machine may delay it. In each of two runs, four were paid. The others exited 4, which was true.
 
 ## Cause

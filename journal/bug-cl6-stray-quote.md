@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A name of `"Jo` in an ignored column made `kedge pay --file` pay one line of three, say that none was left, and exit 0.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent check, during a storm of faults.
+
 An independent check closed many Python clients during a storm of faults. The output of a `kedge status --json` that the same process ran was then no JSON.
 
 It can be had at will. A payment is left with a frozen node, and ends `Unknown`. The program leaves its `with kedge.Client(…)` block, and opens its books to note that.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With the main shard down, a payment within one shard printed `credited` and exited 5. So did a declined one. With stdout closed,
 a payment was made, and the command exited 1 with no word.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review made a client, used it once and forked, as `multiprocessing` and pre-forking servers do. Four children each asked for a different account: 2 of 344 got another's balance.
 With the timing arranged, a child that paid 1,000 from an empty account was told `credited`. That was the answer to its parent's payment.
 

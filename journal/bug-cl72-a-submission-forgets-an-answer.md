@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review had two threads submit one `Submission`, and stopped each before every line in turn. That sharing is ordinary: a wallet sees an unknown payment through
 while the caller that it told `Unknown` submits it too.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It showed while [CL71](bug-cl71-a-fork-takes-the-wrong-answer.md) was tried.
+
 While CL71 was being tried, a child now and then never ended its first call, whatever its timeout. It was inside OpenSSL, making a connection, and no other thread of it ran.
 The program had no threads of its own. With CL71 mended, 4 of 1,735 children that were forked straight after a call hung.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review had `Thread.start` fail after one attempt had lost its answer. `Wallet.pay` raised a bare `RuntimeError`, which neither said that the payment was unknown nor carried the submission.
 
 ## Cause

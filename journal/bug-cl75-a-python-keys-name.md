@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review found it by reading, and saw that only the file was synced. No power was cut. A cut soon after `save` could take the only copy of a key whose account had been funded.
 
 ## Cause

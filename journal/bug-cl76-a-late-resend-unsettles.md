@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review resent an unknown payment, and cancelled its nonce while the resend was still unanswered. `unsettled()` was then empty, and when the resend timed out it listed the payment again.
 A program that cancels whatever is listed, and pays again if the cancellation wins, would pay again twice.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL76](bug-cl76-a-late-resend-unsettles.md).
+
 An independent review cancelled a payment whose first sending was still unanswered. The cancellation won, so paying again was safe. When the sending timed out, `unsettled()` listed the payment.
 A program that also cancels whatever is listed, and pays again if the cancellation wins, would pay again twice.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 It said `ready` of a main member that was 30 main blocks behind. It also did for about a second after three of the five had been killed.
 
 ## Cause

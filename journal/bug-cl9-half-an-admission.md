@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Two committees were prepared, and only one ran. `kedge admit` admitted that one, and failed on the other. The first was then in every cut and never started, so `kedge backup` failed.
 
 ## Cause

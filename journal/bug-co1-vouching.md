@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A payment was on A, B and C. All power was lost, A stayed dead, and one bit of C's log flipped. No disk had been restored, swapped or repaired, so the operator
 ran `kedge vouch` for C, D and E. They elected a leader and overwrote B, which was running and had the payment. No alarm was raised.
 

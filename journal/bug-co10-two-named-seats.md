@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A payment was on A, B and C. All power was lost, A and B stayed dead, and one bit of C's log flipped. The operator named A and B, as `kedge status` advised.
 The shard came back healthy, with no alarm, and denied the payment.
 

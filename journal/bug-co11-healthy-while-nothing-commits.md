@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 The log disks of three followers stalled. After 14 s with a payment waiting, the committee had a leader, five healthy members and no alarm.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (CO14). Who found CO19 is not recorded.
+
 A payment was on A, B and C, which restarted before their volumes were mounted. The shard went on from the logs of D and E, which lagged. When the volumes
 were mounted, the new term overwrote the three true logs (CO14).
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A virtual machine held the third copy of an entry, and went back to a snapshot of its disk and its memory. It was ready at once, and voted for a log without the entry.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With every sync taking 1.4 s and the leader lost, two minutes brought 41 terms and no leader.
 
 ## Cause

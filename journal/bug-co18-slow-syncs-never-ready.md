@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A member restarted 5 MiB behind, under load, with syncs of 2.5 s. After a minute it was still catching up, though it had passed its floor long before.
 
 ## Cause

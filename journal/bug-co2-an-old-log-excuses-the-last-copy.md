@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 E was excused and later readmitted. A died and was excused, and a payment was acknowledged on B, C and E. After a power cut B and C had disks from when E was
 excused, and E was slow to boot. `kedge status` advised naming A. The shard then denied the payment, with only two seats damaged.
 If the payment was final, the shard halted, but its leader went on replicating, and overwrote the last copy when E started.

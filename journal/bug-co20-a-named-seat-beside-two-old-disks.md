@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A payment is on A, B and C. Power fails, A stays off, and B and C go back to before the payment. The operator names A, and the committee goes on without the payment.
 If it was final, the committee halts. If it was not, no alarm is raised.
 

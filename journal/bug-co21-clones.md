@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 Two machines were started from copies of one member's folder. One committed an entry with A and B. The other elected a leader with D and E, which overwrote it.
 A stand-in from the last resort is such a clone, if the old machine runs again.
 

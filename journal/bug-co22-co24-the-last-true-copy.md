@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 With three damaged seats, a committee can go on from a log that lacks committed entries. A member that held them returned, and was overwritten like any follower
 with a stray tail. Even one that refused the leader's entries went on to install its checkpoint (CO24).
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review ran `kedge bootstrap` in the moment after five members had started on empty folders. It exited 0 with no warning, and
 the committee stayed down ([journal 027](027-an-independent-check.md)).
 

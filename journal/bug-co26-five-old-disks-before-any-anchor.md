@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A payment is acknowledged, and no word of it has left its shard. All five disks go back to just before it. The shard starts, serves, and
 says that the payment was never made. There is no alarm.
 

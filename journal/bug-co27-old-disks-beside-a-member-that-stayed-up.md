@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 One member is cut off from everybody, and keeps running. A payment becomes final without it. Its four colleagues are then put back to before
 the payment, and can reach that member but not the main shard. The shard served, and denied the payment. It halted when it first heard from
 the main shard.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 This was found by reading the first version of `kedge last-resort`. `serve`, given to members that had yet to rejoin, was kept, and later
 let them serve unchecked. `start` went ahead where `kedge switched-off` would have done, and for a minute gave up on any further member that
 stopped. `kedge status` named the command in ordinary outages, and gave no advice for three empty disks or for a committee that waits for

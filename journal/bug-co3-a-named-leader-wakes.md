@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A led. B acknowledged an entry, and came back with an old disk. A was suspended, and was named as switched off, so B became ready without the entry.
 A woke, reached E, and committed on B's old word. B, C and D then elected a leader that lacked the entry.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO5](bug-co5-co6-co12-five-old-disks-after-one-second.md).
+
 The disks of the main shard and of one shard were put back together, as when the two share their machines. Another shard held a newer
 anchor, so the main shard halted. The restored shard went on serving, with no alarm, and said that a final payment was never made.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO30](bug-co30-a-shard-restored-with-the-main-shard.md).
+
 In the simulator, all five main disks are lost, and the main shard is bootstrapped again while every shard is down. One shard then starts on five old
 disks. It serves, and says that a final payment was never made, although another shard that is still down holds a newer anchor. An independent
 review of [CO30](bug-co30-a-shard-restored-with-the-main-shard.md) found it.

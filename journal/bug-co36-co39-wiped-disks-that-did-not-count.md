@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO14](bug-co14-co19-three-empty-folders.md).
+
 A payment was on A, B and C, which then lost their checkpoints. Their logs no longer reached back to anything, so each dropped its log as it started.
 The shard went on from D and E, which lagged, and denied the payment with no alarm (CO36).
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 A follower sent a colleague one append that contradicted its log, and was switched off. When that colleague later fell behind, it refused the honest leader's
 checkpoint for the rest of the term, and raised a false alarm about three old disks. An independent review found this.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 Four members went on from old logs, and three of them halted for want of a final payment. The fourth, which led, had not been shown the anchor.
 The machine with the only copy returned, and was overwritten. An independent review found this.
 

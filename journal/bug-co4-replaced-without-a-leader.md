@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 E was suspended, and C and D were down, so there was no leader. `kedge replace --old-machine-is-off` gave the new E the old one's generation. C, D and the new E
 acknowledged a payment, and lost power. The old E woke, and with A and B elected a leader that denied the payment.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 Three old disks had elected a leader, and a member with a true copy refused its entries. A follower sent that member the same entries as its own. The member then
 went for the leader's checkpoint, which would have replaced the true copy. An independent review found this by reading, and a test confirmed it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 A leader halted, and its request that a follower take over was lost. It kept the lead and served nobody, though its four colleagues were sound.
 An independent review found this by reading, and a test confirmed it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It showed while [CO22](bug-co22-co24-the-last-true-copy.md) was narrowed.
+
 Three disks went back to before an election, started alone, and elected a leader in the same term again. A member with a true copy returned. It found the same
 terms at the same places as in its own log, so it raised no alarm, and added the leader's entries to its own. This was found while [CO22](bug-co22-co24-the-last-true-copy.md) was narrowed.
 

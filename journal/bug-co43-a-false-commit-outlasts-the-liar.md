@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO22](bug-co22-co24-the-last-true-copy.md).
+
 An independent review of [CO22](bug-co22-co24-the-last-true-copy.md) played two lies.
 
 - A leader told one follower that an entry had committed, which no other seat held, and was switched off. That follower refused the next leader, and a restart no longer mended it.

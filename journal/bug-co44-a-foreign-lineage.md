@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review found this by reading. A member with a `lineage` file from another committee or ledger would show it when it led, and hand it on with its checkpoints.
 A sound colleague that had fallen behind could then refuse, as it does after [a false lineage](bug-co43-a-false-commit-outlasts-the-liar.md).
 

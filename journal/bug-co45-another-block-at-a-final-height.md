@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 It was found by reading, and then shown in the simulator. The main leader proposes a block, and is cut off from its colleagues before any has it. They elect
 another, and anchor the same header at the same height. Their four disks then go back, so the old leader's log is the best, and its block commits. The main shard
 served, and signed a second block at that height, though the shard was up and had shown it the first. Five old disks can hold such a block too.

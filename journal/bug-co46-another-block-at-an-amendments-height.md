@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO45](bug-co45-another-block-at-a-final-height.md).
+
 An independent review of [CO45](bug-co45-another-block-at-a-final-height.md) found it, in the simulator. The main shard's disks are copied, the roster is amended, and
 no shard makes a block. The disks then go back. The main shard served, and signed a second block at the amendment's height, though the shard was up and had the evidence.
 

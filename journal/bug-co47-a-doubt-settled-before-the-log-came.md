@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO27](bug-co27-old-disks-beside-a-member-that-stayed-up.md).
+
 An independent review of [CO27](bug-co27-old-disks-beside-a-member-that-stayed-up.md) found it, in the simulator. Three disks go back to when the other two seats were
 excused, and cannot reach the main shard. One of those two leads, with the true log. It is checked, and both are lost before the three have its entries. The three
 elected, served, and denied a final payment.

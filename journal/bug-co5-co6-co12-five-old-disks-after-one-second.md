@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 All five disks of a committee were put back, and the committee that knew better was out of reach. A shard then said of a final payment that
 it was never made (CO5). The main shard gave an old cut as the newest (CO6), and signed a second main block at one height (CO12).
 

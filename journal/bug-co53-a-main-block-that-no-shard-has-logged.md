@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 It was found by looking for siblings of [CO46](bug-co46-another-block-at-an-amendments-height.md), and then shown in the simulator. The main shard is cut off from the shards, and
 makes a block. A client reads the cut at that height. The main shard's five disks go back, and it signs another block there, with no alarm.
 

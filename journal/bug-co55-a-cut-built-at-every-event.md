@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md).
+
 An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) found it by reading. Up to 4,096 clients wait for a shard to log a block, and each cost a Merkle tree and an anchor for every shard at every event. It was not measured.
 
 ## Cause

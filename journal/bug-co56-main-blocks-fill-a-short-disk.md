@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md).
+
 An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) asked a shard that was short of disk to log one main block after another. Its disks filled to the last byte.
 A main member that lies can ask so. So does an honest one, for its readers, while anchors take over 200 ms to reach a log.
 

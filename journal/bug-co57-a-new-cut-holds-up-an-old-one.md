@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md).
+
 An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) left one member of the only shard running, amended the roster, and kept asking for the newest cut. An earlier cut, which that member had logged, was refused too.
 
 ## Cause

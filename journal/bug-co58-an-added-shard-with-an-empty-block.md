@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md).
+
 An independent review of [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) admitted a shard while the only other was down, and had it change leader 70 times. It made an empty block, and a cut was then given on its word.
 Main disks from before the admission would have asked only the older shard, which had heard of nothing.
 

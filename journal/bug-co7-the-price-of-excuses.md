@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 This bug is open. D and E are cut off from everybody for a minute, and are excused. C dies as they return. A, B, D and E elect nobody until C is back.
 
 ## Cause

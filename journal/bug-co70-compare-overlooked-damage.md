@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review spoiled the checkpoints in one of two real folders. `kedge last-resort compare` said that each held all that the other did. A start would have dropped the spoiled one's whole log.
 No release had the command.
 

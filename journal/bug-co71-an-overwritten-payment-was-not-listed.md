@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review overwrote an acknowledged payment in real folders, as a leader that lies can where its followers do not know it to have committed. `kedge last-resort compare` said that each held all, and listed nothing.
 [CO23](bug-va3-co23-a-false-seating.md) had argued that no honest disk can tell of such a payment.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A follower was 40 MiB behind, on a link that was four times as fast as the load. A minute later it was 86 MiB behind.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 `kedge admit` failed after its amendment, and its folder was lost. From the backup, `admit` said that all was done, and `bootstrap` said
 falsely that the shard had run before. The shard was in every cut, so backups, audits and rebalancing failed from then on.
 

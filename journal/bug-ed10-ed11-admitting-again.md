@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [TO5](bug-to5-co28-an-admitted-and-empty-shard.md).
+
 Power was cut at random moments of `kedge admit`, and the command was run again as the nodes were starting. In eight tries of ten it failed
 with "the main shard did not answer", and nothing became final until it was run a third time (ED10).
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review deleted `data/` in the folder of a stopped `kedge dev`, and ran it again. It said that it was resuming, and then nothing.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ED1](bug-ed1-admitted-and-never-started.md).
+
 An independent review of [ED1](bug-ed1-admitted-and-never-started.md) deleted the five data folders of an added shard. From the operator's folder that had seen the shard running,
 `kedge admit` exited 0, and said only that every node is admitted already. It started nothing, which is right.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 It was found by reading, and shown by making the last write fail. The folder then held a ledger that could be started, without `settled.csv`. That is the only record of
 what became of the payments that were in flight. A restore that was interrupted earlier left a folder of which a second run said that it "holds a ledger already", and other commands that it held none.
 

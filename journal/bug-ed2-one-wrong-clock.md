@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 After a power cut, one machine's clock read 1970, or three years ahead. Its committee needed all five, and stayed without a leader. The status blamed the network or the certificate.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 Seven backups of a running ledger were ended half way, by `SIGKILL` or `SIGINT`. None left a false backup, but each left a folder `.unfinished-backup*`, which
 later backups did not remove. A scheduler that kills a slow backup each night would fill the disk unseen.
 

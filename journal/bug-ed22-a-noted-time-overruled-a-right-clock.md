@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI12](bug-li12-expired-nodes-accept-each-other.md).
+
 An independent review of [LI12](bug-li12-expired-nodes-accept-each-other.md) gave a node a certificate from a time when all clocks were three years ahead, as a wrong time server and `kedge renew` would.
 Once the clocks were set, it turned away every colleague whose certificate ended before the time that it had noted. A restart did not help.
 

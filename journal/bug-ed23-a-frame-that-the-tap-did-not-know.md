@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a run of the independent check, `python -m review`, which itself failed.
+
 `python -m review --quick` failed now and then with "the tap must know each kind of frame". The ledger was not at fault.
 
 ## Cause

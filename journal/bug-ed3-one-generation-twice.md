@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A seat was replaced with the operator's clock a day ahead. Two copies of the operator's folder then each replaced it, and both gave out the
 same generation. Both machines ran, and neither was fenced.
 

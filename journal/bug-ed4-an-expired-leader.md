@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One certificate was left out of a renewal, and it was a leader's. Its shard refused every payment, while the other four members were healthy.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 While any prepared node ran, `kedge revoke 12` exited 1 and called that node cut off. Running it again did not help. The node gave its status and its metrics to the revoked token.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Shard 1 had no majority, and one token read its accounts 150 times a second. All 40 of that token's payments within shard 0 were refused at the same door.
 With 4,200 payments to shard 1 waiting for their credits, the door took no new connection.
 

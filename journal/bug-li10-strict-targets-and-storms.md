@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the drill `follower-death`.
+
 This bug is open. The drill `follower-death` misses its strict targets of time, as [the page on failover](../docs/failover.md) shows. Balances were exact.
 What this file once said of memory in a storm is now [LI34](bug-li34-callers-pass-the-budget.md).
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI2](bug-li2-co13-the-log-outruns-a-fetch.md).
+
 This is what was left of [LI2](bug-li2-co13-the-log-outruns-a-fetch.md). In the simulator, two members returned under load, 300 ms away and
 with small chunks. After four minutes they had installed six checkpoints between them, and were still behind. Nothing was lost.
 

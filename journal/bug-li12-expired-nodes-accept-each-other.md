@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ED2](bug-ed2-one-wrong-clock.md).
+
 An independent review of [ED2](bug-ed2-one-wrong-clock.md) set a node's clock a year past its certificate's end, and it accepted a peer whose
 certificate had ended at the same time. So a stolen one outlived its expiry at such a node.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `with_a_zone_lost_credits_do_not_wait_for_a_leader_that_is_slow_to_prove` failed with 2 of 12 sets of dice. One prover began each of its segments 0.45 s late, and made that up only in about 15 s.
 Every credit waited as much longer, while its two colleagues were on time.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `only_heavy_blocks_with_room_to_grow_come_half_as_often_while_proofs_are_slow` failed with 1 of 12 other sets of dice, and with all three that were tried once [LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) was fixed.
 Every prover took half as long again as it should, and 13 or 14 blocks were sealed where 10 should be.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `no_credit_takes_over_three_seconds_when_a_zone_is_lost_with_only_some_leaders` failed now and then, when other changes shifted its draws. That was not reproduced with 15 sets of dice,
 but its longest credit with segments came to 2,283 ms, of the 2,400 allowed. In that run a block waited 440 ms for two dead verifiers in turn.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With 3,000,000 accounts and 200,000 payments a second, a returning member installed ten checkpoints in 45 s and was still behind.
 
 ## Cause

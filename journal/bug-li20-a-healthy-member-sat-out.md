@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_rolling_restart_leaves_credits_within_a_twentieth_of_calm` failed with one of four sets of dice: credit p99 was 1,006 ms, against 948 when calm. Two blocks had three provers, though only one member was away at a time.
 
 ## Cause

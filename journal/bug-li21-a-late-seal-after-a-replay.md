@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_rolling_restart_leaves_credits_within_a_twentieth_of_calm` failed with one of four other sets of dice, after [LI20](bug-li20-a-healthy-member-sat-out.md) was fixed.
 With whole proofs, credit p99 was 1,868 ms against 1,587 when calm.
 

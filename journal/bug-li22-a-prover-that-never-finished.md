@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 In an independent review, one follower took a thousand times as long over each proof, and was otherwise well. With whole proofs, credits took up to 7.5 s for as long as that lasted.
 With segments, if it also sent pulses that left out its tasks, the wait grew without end: over 30 s after 40 s.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 **This bug is open.** `one_slow_prover_is_not_taken_for_a_shortage_of_cpu` allows a credit 1,200 ms. It passes at its own seed, and failed with 5 of 11 other sets of dice, at 1,216 to 1,231 ms.
 So it can turn red when its draws shift.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_credit_between_distant_zones_waits_for_six_round_trips` allows a credit p99 of 1,780 ms with all leaders in one zone. It passed at its own seed, and failed with 5 of 11 other sets of dice, at up to 1,796 ms.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a review of [LI22](bug-li22-a-prover-that-never-finished.md).
+
 In a review of [LI22](bug-li22-a-prover-that-never-finished.md), two followers turned thirty times slower in the simulator, and one of them mended. Over a minute later it still sat out, and the leader proved in its place.
 
 ## Cause

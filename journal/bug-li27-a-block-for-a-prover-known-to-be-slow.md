@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a review of [LI22](bug-li22-a-prover-that-never-finished.md).
+
 In a review of [LI22](bug-li22-a-prover-that-never-finished.md), two followers took eight times as long over whole proofs. One block in every 6.5 s waited 7.5 s for its credits, for minutes on end.
 
 ## Cause

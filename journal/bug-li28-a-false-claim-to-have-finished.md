@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a review of [LI22](bug-li22-a-prover-that-never-finished.md).
+
 A review of [LI22](bug-li22-a-prover-that-never-finished.md) saw it by reading. In the simulator, a follower that proved nothing and said that it had finished held up a block every 6 s or so, for up to 7.5 s each.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a review of [LI18](bug-li18-a-shortage-that-came-and-went.md).
+
 A review of [LI18](bug-li18-a-shortage-that-came-and-went.md) saw it by reading. In the simulator, with proofs of 400 ms, blocks every 200 ms and round trips of 50 ms, heavy blocks came at half their pace for good.
 With the usual costs, and round trips of up to 60 ms, the pace came back at once.
 

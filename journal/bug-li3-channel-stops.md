@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Two minutes after every fault had ended, with every member healthy, a receipt had not arrived. Its debit was final. No later receipt of that
 channel could come either.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 **This bug is open.** A follower proves nothing, and says that it has finished only its auditions. Each time it is given a whole block, whose credits then wait about 7.5 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI27](bug-li27-a-block-for-a-prover-known-to-be-slow.md).
+
 An independent review of [LI27](bug-li27-a-block-for-a-prover-known-to-be-slow.md) saw credits take up to 69 s in random stories, after all four followers had been very slow together.
 In a scripted story, three followers take 20 s over one whole proof each and then mend, and the fourth never finishes. The three stood idle for 43 s, and credits took 64.5 s.
 

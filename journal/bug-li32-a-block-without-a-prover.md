@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review saw a block lie for 18 s without a prover. In a scripted story, three followers each begin a whole proof that takes a minute.
 The oldest block is taken from its prover and given to the fourth follower, which is as slow and loses it too. It then had no prover for 48 s, though two followers and the leader counted as free.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It showed while [LI32](bug-li32-a-block-without-a-prover.md) was traced.
+
 It showed while [LI32](bug-li32-a-block-without-a-prover.md) was traced. All four followers began whole proofs that took a minute, and went on answering.
 No block was sealed until the first ended, and credits took 61 s, though the leader could have proved each block in a second.
 

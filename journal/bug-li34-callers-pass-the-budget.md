@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 These are members of an empty ledger, which report a budget of 164 MB.
 
 | tokens held | it had | and now has |

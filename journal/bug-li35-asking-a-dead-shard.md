@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [CL28](bug-cl28-final-and-then-returned.md).
+
 The review of [CL28](bug-cl28-final-and-then-returned.md) fed `kedge pay --stdin` 3,500 lines for payees of a dead shard. The command kept three cores busy until the timeout.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI35](bug-li35-asking-a-dead-shard.md).
+
 An independent review of [LI35](bug-li35-asking-a-dead-shard.md) put 4,096 questions that each take 200 ms, in simulated time. The last was answered after 12.8 s, and a line of `kedge pay --stdin` waits 10 s.
 So payments to sound payees would have been reported as unknown. No answer was false.
 

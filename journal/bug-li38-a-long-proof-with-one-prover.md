@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE25](bug-se25-one-frame-passes-the-budget.md).
+
 An independent review of [SE25](bug-se25-one-frame-passes-the-budget.md) altered the simulator's verifiers to treat every proof as long. In two random runs of 310, all four followers of a shard were drained.
 Its leader sent its proof again and again, and nothing more of that shard became final.
 

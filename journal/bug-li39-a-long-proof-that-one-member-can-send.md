@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review found it by reading. In a test, one member sends a verifier a proof of over 96 MiB three times, and it is never read.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 On an idle ledger, a member whose answers took 600 ms still waited for "a checkpoint from seat 0" after 90 s. A chunk of 1 MiB takes that long at 14 Mbit/s.
 
 ## Cause

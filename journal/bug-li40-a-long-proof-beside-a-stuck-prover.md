@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI38](bug-li38-a-long-proof-with-one-prover.md).
+
 An independent review read the fix of [LI38](bug-li38-a-long-proof-with-one-prover.md) beside the change for [LI32](bug-li32-a-block-without-a-prover.md), and wrote a story for a leader's turns.
 Three followers are drained. The leader proves a block whose proof has 96 MiB, and the fourth follower never finishes the next. For two minutes the first block went back to the leader, and to nobody else.
 

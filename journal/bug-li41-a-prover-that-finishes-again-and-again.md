@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI31](bug-li31-patience-after-a-slow-proof.md).
+
 In an attack on [LI31](bug-li31-patience-after-a-slow-proof.md)'s fix, a follower proved nothing, and said in every pulse both that it was at work on its task and that it had finished.
 Its block was never anchored, and the shard soon refused all orders. With segments that happened from each of four seats. With whole proofs it did when no other block came in time.
 

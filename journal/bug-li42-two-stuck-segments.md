@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI31](bug-li31-patience-after-a-slow-proof.md).
+
 It showed in an attack on [LI31](bug-li31-patience-after-a-slow-proof.md)'s fix. Two followers stuck on their segments of one block, and went on answering.
 With five of the six pairs, credits took 14 to 32 s, though the other two followers were sound and free.
 

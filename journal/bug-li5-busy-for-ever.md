@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Each member missed one member of the other shard, and the two leaders missed each other. Two minutes after all 100 receipts were credited,
 payments were still declined as `destination_busy`.
 

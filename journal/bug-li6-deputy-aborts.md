@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A member ended with `overflow when subtracting durations`, when `kedge proof-cost` raised the cost about sevenfold during an election. Its
 committee had just lost its leader.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A client that reached four members, but not the leader, could pay. `open_accounts` failed after 10 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One follower's `fsync` was made to block, at 100,000 payments a second. It grew by 5.3 MB a second, to 836 MB after 100 s, and said that it was healthy.
 
 ## Cause

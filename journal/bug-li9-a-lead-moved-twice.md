@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the drill `main-leader-delay`.
+
 On a busy machine, the drill `main-leader-delay` once moved the lead twice, where once was enough. Nothing was lost.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the project's own measurements of memory. The check of the promises at 38db579 listed it as a bug.
+
 With 625,000 accounts, 3,125 payments a second and proofs of 4 s, the largest of five members [reached 379 MB](../docs/results/memory.jsonl)
 in half an hour, where the budget is 354. An independent review saw up to 396 MB, with a live heap of 140 to 160 MB, and found no leak.
 `kedge-lab scenario dear-proofs` missed its target of level memory.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. An independent review of [PR9](bug-pr9-moves-over-a-lost-link.md) wrote its test.
+
 This is what is left of [PR9](bug-pr9-moves-over-a-lost-link.md). In the simulator, two idle shards' leaders lost their link, the destination was left with less than half of its reserve, and a second later a move was ordered.
 The bucket left, where the move should have been refused. It cannot be used until the destination has room ([VA30](bug-va30-a-disk-that-has-just-filled.md)). Nothing is lost.
 

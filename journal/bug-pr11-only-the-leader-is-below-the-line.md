@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a review of [VA30](bug-va30-a-disk-that-has-just-filled.md).
+
 A review of [VA30](bug-va30-a-disk-that-has-just-filled.md) found it by reading, and the simulator bears it out. While a bucket was on its way, four members of its destination became short of disk, and their leader fell below half of its reserve.
 Half a minute later the bucket had not arrived, though the four could have taken it. Nothing is lost.
 

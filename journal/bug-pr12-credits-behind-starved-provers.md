@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** the check of the promises.
+
 [The check of 2860f222](../docs/results/promises-2860f222.txt) found B22 broken in `dear_proofs`, with the fix of [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) in place.
 The longest credits took 9.2, 20.7 and 25.1 s, by thirds of the story, and the last may not reach 25 s. The check's two halves shared eight cores with other work, and the load average was 124 to 130 on 32.
 An earlier run with that fix had failed too, with 13.8, 20.6 and 29.3 s, at a load average of about 190. [Its record](bug-pr6-a-receipt-that-chases-its-bucket.md#review) tells the same story.

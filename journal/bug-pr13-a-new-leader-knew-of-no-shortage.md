@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 In the simulator, a shard had had less than half of its reserve for five seconds. Another shard's leader lost power, and its successor was at once ordered to move a bucket there.
 The bucket left, where the move should have been refused, and could not be used until the destination had room ([VA30](bug-va30-a-disk-that-has-just-filled.md)). Nothing was lost.
 

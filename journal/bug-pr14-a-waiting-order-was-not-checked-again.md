@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 By reading, and then in the simulator. A move must come first in its block, so its order waited for the open one to be sealed. Meanwhile the destination fell below half of its reserve, and said so.
 The bucket left all the same, and could not be used until there was room ([VA30](bug-va30-a-disk-that-has-just-filled.md)). Nothing was lost.
 

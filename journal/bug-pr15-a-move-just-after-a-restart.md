@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. An independent review of [PR13](bug-pr13-a-new-leader-knew-of-no-shortage.md) wrote its test.
+
 This was left of [PR13](bug-pr13-a-new-leader-knew-of-no-shortage.md). In the simulator all five members of a shard lost power and came back, and were at once ordered to move a bucket to a shard with less than half of its reserve.
 The bucket left, where the move should have been refused ([VA30](bug-va30-a-disk-that-has-just-filled.md)). Nothing was lost.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [PR11](bug-pr11-only-the-leader-is-below-the-line.md).
+
 A review of [PR11](bug-pr11-only-the-leader-is-below-the-line.md) found that its fix caused this, in the simulator. Two members had less than half of their reserve, and the other three were short.
 
 - Those three could not reach the rest of the ledger. One was given the lead and kept it, and an acknowledged payment had not arrived 100 s later. Before that fix it arrived.

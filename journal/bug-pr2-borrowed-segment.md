@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a run of `kedge-lab tamper`.
+
 `kedge-lab tamper --cases 2000 --seed 1799139971` exited 1, with one case "not as expected". The forgery was rejected, but for its list of inputs and not for its chain of roots.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a run of the independent check, `python -m review`, which itself failed.
+
 `python -m review --first` ended after nine minutes with `KeyError: 'shard-1-3'`, on a build of 6eba485. Its record was not complete, so it was not judged.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the check of the promises.
+
 In `python -m review.promises`, at a84b6c6, the story `cuts_between_committees` cuts each member from one member of each other committee, and leaders from leaders.
 Shard 0 had nothing anchored for 46 s, and shard 1 for the last 12 s. Both refuse orders after ten. Nothing was lost.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 After [PR8](bug-pr8-a-leaders-own-proof.md), every message between committees was traced under the same fault: each member has lost its link to one member of each other committee, and leaders to leaders.
 No lead moves then, because no member has better links.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 On a ledger that had grown and had a retention, an account paid a file on an added shard, and was moved. The same command then paid the file again.
 `kedge payment` said of a payment that was a second old that it was no longer kept.
 

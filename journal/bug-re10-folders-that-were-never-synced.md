@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review noted each sync that the operator's commands make, and compared those with what the commands had written. After exit 0, no sync covered:
 
 - the name of the file that `kedge key new` had made. An account may be opened for its public key at once, and money there cannot be spent without the file;

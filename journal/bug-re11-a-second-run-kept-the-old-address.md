@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 `kedge replace --address` met a slip in the node's `node.toml`, and said "mend it, and run this again". The second run exited 0, and the roster had the new address.
 But `node.toml` still listened at the old port, and named the old zone, so nobody could reach the new machine. `kedge relocate` did the same.
 So did either command if it was killed, or its disk was full, just before its end.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [RE10](bug-re10-folders-that-were-never-synced.md).
+
 `kedge renew` was killed at each of its syncs. After one of them, the node's folder had the new `tls.key` and the old `certificate.pem`, and the node could not start from it.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [RE10](bug-re10-folders-that-were-never-synced.md).
+
 `kedge prepare` was killed at its last sync, before it had printed anything. The second run exited 0, and listed the folders of shard 2, though the ledger had only shard 0.
 Shard 1 was prepared too, on the same machines. Shards are admitted in order, so `kedge admit` would wait for nodes that the operator had never been told of.
 

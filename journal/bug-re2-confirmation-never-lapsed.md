@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Once any order of a payer was pruned, every `kedge pay --file` needed the flag, so it went into the script. The very command that had paid
 June's file then paid it again, once June had been pruned. `--after-restore` did the same.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A shop saved `next`, as the API's page says. The ledger was restored from a backup, and the shop was paid 7,000. `kedge statement 2 --from 11.0`
 exited 0 with no lines, and the feed agreed. All that was paid until the new shard reached block 11 was skipped for good.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A payment of 7,000 was in flight at the backup's height, and the restore credited it. Its `received` record was anchored later, so the runbook called it lost.
 Signed again, it left the payee with 14,030 and not 7,030.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Two followers were short of disk. `kedge status` named nobody as not safe to stop. One of the other three was stopped cleanly, and the shard refused every order until it was back.
 
 ## Cause

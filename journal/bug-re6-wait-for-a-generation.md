@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 `kedge replace --fence` said that the old machine is fenced once `kedge wait NODE` returns. The old machine woke at the same address, and `wait` said `ready`. It was still a full member.
 
 ## Cause

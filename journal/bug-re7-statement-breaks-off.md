@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 An account's second home was down. `kedge statement` printed nothing, and said to go on with `--from 1:0.0`. The payment of 7,000 in the first home was in neither output.
 
 ## Cause

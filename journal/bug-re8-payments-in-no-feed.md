@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [RE4](bug-re4-signed-again.md).
+
 After a backup, account 1 paid account 3 on the same shard, and account 5001 was opened there. That shard was then lost. Neither was in any saved feed,
 and the runbook said that no payment but those in the feeds may be signed again. So the payee would never have had its 30.
 

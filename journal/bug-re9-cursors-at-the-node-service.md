@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [RE3](bug-re3-old-cursors.md).
+
 A statement was asked of a restored ledger's member through the `Node` service, with a cursor of the old ledger. The member answered from that place,
 which skipped whatever the new ledger had before it. This was what was left of [RE3](bug-re3-old-cursors.md).
 

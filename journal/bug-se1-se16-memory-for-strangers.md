@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (SE1). Who found SE16 is not recorded.
+
 One connection of half-sent health checks made a node grow by 1,110 MiB, and 16 connections of unread descriptions by 1,484 MiB (SE1).
 With that mended, 300 connections that each sent questions behind an unread answer still made it grow by 398 MiB (SE16).
 

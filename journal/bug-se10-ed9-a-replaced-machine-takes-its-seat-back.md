@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (SE10). Who found ED9 is not recorded.
+
 Whoever had a replaced machine's folder wrote a larger number in its `generation` file, and started it. It got the seat, and the new machine
 stopped (SE10). With the first mend, which checked only callers, a colleague that dialled such a machine still believed it, and sent it the
 committee's messages (ED9).

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A caller with a verifier's certificate announced the largest frame on each of six links to a member, and sent all but one byte. The member grew by 1,442 MiB.
 
 ## Cause

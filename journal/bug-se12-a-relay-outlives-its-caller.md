@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A caller opened `Relay` at a follower, sent without reading until the node took no more, and left. The leader still had the stream 15 s later.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 After 8,192 revocations, no token could be revoked, no shard added and no node moved. Changing 23 tokens a day reaches that in a year.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (SE15). Who found ED7 is not recorded.
+
 A verifier answered with a member's status, in which a seat had the greatest generation there is. Two runs of `kedge replace --fence` then
 gave out that same generation, and each said that it fenced the last (SE15). Once that was mended, a colleague could still tell the same lie
 under its own name (ED7).

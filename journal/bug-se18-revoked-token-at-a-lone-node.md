@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It was a known limit at 38db579.
+
 A verifier was down while a token was revoked, and came back when no other node was up. It answered that token.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It was a known limit at 38db579.
+
 A machine was replaced. A program with its old certificate listened at its address, and the operator's client believed its status.
 
 ## Cause

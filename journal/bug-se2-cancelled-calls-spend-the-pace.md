@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One token sent status questions with a deadline of 1 ms for 10 s, and left. The operator's next question waited 53 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A cluster file listed one node's address under another's name, and the Python client took its answers. So a verifier with a place on the network could
 answer for every node.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE7](bug-se7-nodes-are-shown-the-operators-token.md).
+
 An independent review of [SE7's fix](bug-se7-nodes-are-shown-the-operators-token.md) signed a drain, had it carried out, undid it, and sent the same bytes again.
 The node was drained again. The same would hold for the last resort, which can lose payments. A machine with [an old certificate of that name](bug-se19-certificates-cannot-be-revoked.md)
 can record such an instruction. One that lay in the socket of a paused node was also good whenever that woke.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** independent reviews of [SE5](bug-se5-se17-a-revoked-token-goes-on.md) and [SE7](bug-se7-nodes-are-shown-the-operators-token.md).
+
 A node took a drain and did not answer in time, or died with it. The Rust client gave `Unreachable`, which promises that a call had no effect and never will.
 An amendment that a main member was working on when its token was revoked ended as `Revoked`, which promises the same. A token that revokes itself is such a case.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE9](bug-se9-payers-are-not-metered.md).
+
 An independent review of [SE9's fix](bug-se9-payers-are-not-metered.md) found six ways past the 256 MiB of pages. Each needs only a `read` token.
 
 | the caller sends | the node grew by | and now grows by |

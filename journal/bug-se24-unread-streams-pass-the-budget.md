@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE9](bug-se9-payers-are-not-metered.md).
+
 A caller opened streams of payments, of which a token may have 768. A member's whole budget is 400 MB.
 
 | the caller | the node grew by | and now grows by |

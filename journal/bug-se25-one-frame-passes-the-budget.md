@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE11](bug-se11-half-sent-frames.md).
+
 A program had a member's certificate. A member's budget is 400 MB.
 
 | it sent | the node grew by | and now grows by |

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A caller made 107 calls on each of 300 connections. It asked the node to remember each call's path, and followed each with 16 KiB that HTTP/2 ignores.
 The node grew by 328 MiB. At the limit of 4,096 connections that would be over 4 GiB.
 

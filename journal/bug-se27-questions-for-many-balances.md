@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A `read` token asked 12,000 questions for 4,096 balances each, while reads were paced slowly. The node grew by 946 MiB, where the token's pages are 192 MiB. It now grows by 184.
 With only 2,000 questions and a quicker pace it grew by 306 MiB, and now by 110.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE26](bug-se26-remembered-headers.md).
+
 An independent review attacked the first fix of [SE26](bug-se26-remembered-headers.md), which was never released.
 
 - The HTTP client of Go 1.19, which Debian 12 ships, needed 200 connections for 200 calls. Sixteen callers that shared a client had not made 200 calls each in a minute.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE24](bug-se24-unread-streams-pass-the-budget.md).
+
 An independent review of [SE24](bug-se24-unread-streams-pass-the-budget.md) filled two streams and read neither. After the node had given up on them, no other call on that connection could send its request.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE24](bug-se24-unread-streams-pass-the-budget.md).
+
 `curl --http2 --head` for a path that does not exist failed with `PROTOCOL_ERROR`, and not with 404.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 In the simulator, a committee that reached another shard but not the main shard never heard of a revocation. Nor did such a verifier. So they took the token for as long as
 that lasted. A single member that reaches its colleagues was not affected: it hears within a second.
 

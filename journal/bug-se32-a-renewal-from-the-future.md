@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md).
+
 An independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md) gave a node's folder the certificate that `kedge renew` leaves when its clock is ahead, and replaced the node.
 The command said that the old certificate was revoked, and it was not.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md).
+
 In an independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md), one copy of the operator's folder prepared a verifier and replaced it. Another copy then prepared
 a verifier of that name. `kedge admit` waited for a minute, and said that its certificate was revoked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE28](bug-se28-emptying-a-clients-table.md).
+
 An independent review of [SE28](bug-se28-emptying-a-clients-table.md) had 100 connections each send 1,000 calls in one write.
 
 - Calls of 16 bytes, which recalled a long header four times, made a node grow by 1,514 MiB. Two megabytes had been sent. This came with SE28's fix, which was never released.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE25](bug-se25-one-frame-passes-the-budget.md).
+
 An independent review of [SE25](bug-se25-one-frame-passes-the-budget.md) found it by reading. A test then sent a gatherer 49 MiB of rubbish as a segment, and the gatherer took it to the verifiers.
 
 ## Cause

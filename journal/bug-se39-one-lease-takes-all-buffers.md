@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [LI34](bug-li34-callers-pass-the-budget.md).
+
 An independent review of [LI34](bug-li34-callers-pass-the-budget.md) found it by reading, and showed it on the limit alone, not with real processes.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE39](bug-se39-one-lease-takes-all-buffers.md).
+
 In an independent review of [SE39](bug-se39-one-lease-takes-all-buffers.md), two threads each took half of a room for one token, again and again. Within a million tries they held all of it. That was on the limit alone.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 Another copy of the operator's folder renewed a node's certificate with its clock a month ahead. `kedge replace` then said that the node's certificates were revoked, and that one was not.
 The same happened in one folder, if it was renewed again after its clock had been set.
 

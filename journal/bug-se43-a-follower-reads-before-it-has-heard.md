@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 In the simulator, a token was revoked while a follower was cut off. Once the follower was back it answered reads, and only later learned of the revocation.
 So a thief who kept asking it could read the shard, although it was no longer cut off.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md).
+
 An independent review of [SE19](bug-se19-certificates-cannot-be-revoked.md) retired one node after another. rustls then refused the authority's certificate as badly encoded.
 After 34 runs of `kedge replace`, `kedge status` could not reach a node that was running. Every command and Rust client needs that file for each handshake.
 

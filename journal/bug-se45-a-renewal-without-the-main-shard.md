@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE42](bug-se42-a-renewal-that-replace-cannot-see.md).
+
 An independent review of [SE42](bug-se42-a-renewal-that-replace-cannot-see.md) stopped three main members, replaced a verifier, and renewed its certificate from an old copy of the operator's folder.
 The new certificate was of a generation that the replacement had revoked. That is [TO6](bug-to6-ed8-renewing-shuts-a-machine-out.md) again.
 

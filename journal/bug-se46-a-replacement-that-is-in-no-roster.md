@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE45](bug-se45-a-renewal-without-the-main-shard.md).
+
 An independent review of [SE45](bug-se45-a-renewal-without-the-main-shard.md) replaced a verifier with `--files-only`, started it, and renewed its certificate from an old copy of the operator's folder, with the main shard working.
 The new certificate was of generation 0, which the replacement had revoked. That is [TO6](bug-to6-ed8-renewing-shuts-a-machine-out.md) once more.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [SE46](bug-se46-a-replacement-that-is-in-no-roster.md).
+
 An independent review of [SE46](bug-se46-a-replacement-that-is-in-no-roster.md) ran `replace`, `renew` and `revoke` at random from two copies of the operator's folder, and stopped and started the main shard.
 A node was replaced twice, the second time while the main shard was down. `replace` said to run `kedge revoke NODE` later. From the other copy that succeeded, and the second machine's certificate was not revoked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (SE5). Who found SE17 is not recorded.
+
 A caller sent only a call's headers, waited until `kedge revoke` had succeeded, and sent the rest. It drained a node, and made a payment. The drain was
 answered as refused (SE5). A revoked token's half-sent calls and unread replies kept their pages for as long as it stayed connected (SE17).
 

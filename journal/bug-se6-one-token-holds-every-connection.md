@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With `gateway.connections` at 64, one `pay` token made 64 connections. Nobody else could connect, even after it was revoked.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A program with only a verifier's folder listened in its place. `kedge status` showed it the operator's token, with which it drained a member.
 Any member could do the same, and that token now also allows the last resort, which can lose payments.
 

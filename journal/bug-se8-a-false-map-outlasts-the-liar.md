@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A program with one member's folder said that every bucket was on shard 1, at epoch 2^40. After it had gone, the door that had asked still answered
 every payment and read on shard 0 with "the account is moving".
 

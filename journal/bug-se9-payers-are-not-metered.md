@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Three connections of half-sent requests with a `pay` token made a node grow by 1,930 MiB. Four downloads that were left unread kept every other reader
 from a snapshot, even after their tokens were revoked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms, in an independent review of 38db579.
+
 The leader lost its links to two followers. One of the two that it still reached had a stalled log or a full disk. Nothing became final for as
 long as that lasted, though three sound members reached one another. About one seed in 150 of `kedge-lab sim --harsh` failed in this way.
 

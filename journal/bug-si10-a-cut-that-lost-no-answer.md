@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_lost_answer_is_asked_for_again_and_the_source_is_not_blamed` failed with 7 of 41 sets of dice: the receipt that it meant to lose had arrived.
 
 ## Cause

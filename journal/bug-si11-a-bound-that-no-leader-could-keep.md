@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `one_slow_prover_is_not_taken_for_a_shortage_of_cpu` failed with 6 of 12 sets of dice. The longest credit took just over its 1,200 ms.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history` failed with 3 of 4 other sets of dice. The replacement had writes that found no room.
 
 ## Cause

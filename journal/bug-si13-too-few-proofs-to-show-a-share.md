@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_verifier_that_lags_its_partners_is_passed_over_until_it_has_mended` failed with 1 of 16 sets of dice. The mended verifier gave 15 of 94 verdicts, and the test wants 16%.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_credit_between_distant_zones_waits_for_six_round_trips` failed with 4 of 6 sets of dice. With all leaders in one zone, credit p99 was 1,767 ms or about 1,783, and the test allowed 1,780.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms, in an independent review of 38db579.
+
 A receipt did not arrive in a minute, though its debit was final. The two leaders missed each other, and one follower of the source could
 not send to its own leader.
 

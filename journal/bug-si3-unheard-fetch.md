@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms, in an independent review of 38db579.
+
 The destination's leader had the hand-over, and its messages stopped reaching the source. The bucket and its channel were frozen for a
 minute, though its four colleagues reached everybody.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms.
+
 In a harsh storm, the main shard's leader lost its links to every node outside its committee. Nothing became final for the 90 s that the storm waits, and
 the shard refused orders. The other four members of the main shard heard that shard throughout.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, when its random draws were changed.
+
 `a_member_that_has_the_log_and_has_not_executed_it_lets_another_succeed_the_leader` failed after a change that only reshuffled the simulator's draws. Its audit was
 refused as `CatchingUp` for 90 s. With 25 sets of dice, it failed in three at 38db579 and in two after the fixes.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms.
+
 `kedge-lab sim --harsh --seeds 20391` failed at 9c6ed12, as one of two in 5,000 fresh seeds. A member is asked for balances at a past height, and
 its disk turns slow for good just afterwards. Its shard goes on making final blocks, and 15 s later the question has no answer.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms.
+
 `kedge-lab sim --harsh --seeds 22510` failed at 54207d8. Two replacements in one shard had yet to be seated, and the outlook that `kedge status` goes by
 said that the committee needed one of their disks. The simulator's operator stopped both, and demanded that the committee wait for them, also after a plain
 `switched-off`. It did not wait.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One archive file was cut short on a stopped member. It started and reported itself healthy, so the same was done to the next.
 After five, four blocks were in no archive. A flipped bit did the same.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 On the real index, the last of 300 sweeps of pruned rows took 1.1 seconds, and the first 33 ms. While each round of upkeep took
 that long, no block was archived. So setting a retention, which is the cure for a full disk, would in the end stop the shard.
 

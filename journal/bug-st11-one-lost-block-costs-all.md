@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One block was damaged on all five disks. A replacement then fetched nothing after it, and a member that built its index again
 could tell no later outcome or statement.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 On a ledger of four accounts, a member that was catching up took 512 MiB of junk as a checkpoint, or as one archived block, and asked for more.
 
 ## Cause

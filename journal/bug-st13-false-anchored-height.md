@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 This was found while reading the check of refilled blocks. In the simulator, a liar put the anchor from a later cut beside a true
 block. A member that refilled from it then said in its feed that the payment had become final at that later height.
 

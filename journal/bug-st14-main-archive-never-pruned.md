@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It was a known limit at 38db579.
+
 A retention applied to shards only. The main shard's archive grows by about 11 GB a day at 64 shards (calculated). When its disks
 are full, nothing more is anchored, and every shard refuses orders until they are enlarged. Nothing is lost, and no answer is
 wrong.

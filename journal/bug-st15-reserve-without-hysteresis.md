@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It was a known limit at 38db579.
+
 [The entry on the reserve](039-disk-reserve.md) admitted it. In the simulator, five members that were short of disk took new work again as soon as
 1,000 bytes more than the reserve were free. Nothing was lost, and no answer was wrong.
 

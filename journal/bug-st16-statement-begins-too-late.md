@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST11](bug-st11-one-lost-block-costs-all.md).
+
 An account's bucket arrived on a shard in blocks that only a dead member had. That member came back, and a colleague fetched the
 blocks. For up to a second, the colleague gave the account's statement from block 8 on, where the truth began at block 2, and
 did not say that anything was missing. An independent review of [ST11](bug-st11-one-lost-block-costs-all.md) found it.

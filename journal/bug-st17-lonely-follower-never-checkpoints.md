@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST2](bug-st2-one-disk-loses-blocks.md).
+
 In the simulator, one follower was cut off from the other three, and not from the leader. It went on taking every entry. In 30
 seconds the leader wrote twelve checkpoints, and the follower none. So its log grew without a limit, on the disk and in memory.
 An independent review of [ST2](bug-st2-one-disk-loses-blocks.md) found it, and that fix had caused it.

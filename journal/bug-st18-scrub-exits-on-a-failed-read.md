@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST8](bug-st8-scrub-never-came-round.md).
+
 In the simulator, the disks of a committee failed their reads for some seconds, and took writes as usual. A member exited when it
 was next due to read its log back. An independent review of [ST8](bug-st8-scrub-never-came-round.md) found it, and that fix had
 caused it.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST7](bug-st7-failed-read-erases.md).
+
 A read of an archived record failed with `EIO`. When the device worked again, the record's bytes were damaged, yet the archive
 had no hole. An independent review of [ST7](bug-st7-failed-read-erases.md) found it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 In the simulator, two members came back by checkpoint, two others crashed, and then the fifth disk was lost. Only that seat was
 ever damaged, yet no member had some final blocks, and none could tell the outcome of any later payment.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 It was found by reading, and a test then showed it. It needs a lost block that adopted the account's bucket, and an index that is built again during the question.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST14](bug-st14-main-archive-never-pruned.md).
+
 An independent review of [ST14](bug-st14-main-archive-never-pruned.md) found both, in the simulator. Each takes a main member that lies, and a retention or lost records.
 Neither gave a false cut.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST14](bug-st14-main-archive-never-pruned.md).
+
 In the simulator, a main member with a retention lost the oldest record that it kept. A colleague that lies supplied it, without an idle shard's header. The member was
 healthy, and refused the next 64 cuts, as it would until they were pruned. It gave no false cut, and its honest colleagues gave them all.
 

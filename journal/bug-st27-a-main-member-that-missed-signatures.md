@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review changed one bit of an entry in the log of a real main member, and made the checksums again, as a leader that lies could. The entry held the signatures of a main block.
 From then on that member certified nothing. It was still at main block 0 when the others were at 4,515, and no restart helped. It said that it was healthy and raised no alarm,
 though `kedge wait` failed for it. It archived nothing, and kept every later block in memory.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST27](bug-st27-a-main-member-that-missed-signatures.md).
+
 An independent review attacked the fix of [ST27](bug-st27-a-main-member-that-missed-signatures.md) in the simulator. The main shard's leader gave all its followers a false entry in the place of a block's signatures.
 
 - While that member kept the lead, the four left for 10 s, started again, and left again 10 s later. Nothing became final while they were away.

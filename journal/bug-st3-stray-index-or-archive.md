@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A data folder was emptied with `rm FOLDER/*`, which leaves `index/`, and used for a new ledger. The member gave a past balance of
 the old ledger. With an archive file from another shard, its feed showed that shard's payments.
 

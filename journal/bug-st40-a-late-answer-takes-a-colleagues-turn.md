@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [ST26](bug-st26-a-short-hole-filled-falsely.md).
+
 An independent review of [ST26](bug-st26-a-short-hole-filled-falsely.md)'s fix had a main member refill ten records from two liars and two honest colleagues, with the default settings.
 One liar held its answer back for just over a second. The member kept the liars' records, and refused cuts that it had given before. No cut was false.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 One member's archive was rewritten, with good checksums. A colleague with an empty disk refilled from it, became healthy, and gave
 a past balance of 777,777 where the truth was 998. In the main shard, false headers or pointers left a healthy member unable to
 give cuts.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A payment was corrupted on its way into one follower's log. That follower gave the payee's balance as 1000, after the leader had
 acknowledged 1001. It takes a lying leader or faulty memory, and neither is an assumed fault.
 

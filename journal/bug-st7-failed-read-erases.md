@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 Five members were restarted while one read of each log failed with `EIO`. On sound disks again, all five were empty, and a final
 payment was gone. A failed read likewise blanked an archived block, and removed an unfinished archive file or a checkpoint.
 

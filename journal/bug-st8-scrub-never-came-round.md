@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A bit was flipped in an early block of a shard that made two blocks a second. After 300 seconds the member had not noticed. Logs
 and checkpoints were never checked at all.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A shard had pruned 16 blocks, and its retention was turned off again. With one member down, two lost their index. Both waited for
 ever for the blocks that they had deleted themselves, and indexed none of those that they had.
 

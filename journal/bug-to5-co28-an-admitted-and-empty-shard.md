@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579, when its trial fixes were run together (TO5). Who found CO28 is not recorded.
+
 Power failed after `kedge admit` had made its amendment, and before it had started the shard. The main shard then waited for the empty
 shard, and `kedge admit` waited for the main shard, so nothing became final (TO5).
 

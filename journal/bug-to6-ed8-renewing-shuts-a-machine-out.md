@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579, when its trial fixes were run together (TO6). Who found ED8 is not recorded.
+
 With no node running, `kedge renew` from an old copy of the operator's folder certified generation 0 for a machine that had been replaced,
 and its peers turned it away (TO6). So it did with nodes running, if no leader had yet seated the new machine. A running node also took up
 such a certificate without a word (ED8).

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579, when its trial fixes were run together.
+
 The fixes that changed what a block's header covers were run on data folders from 38db579. Every shard member said that its first block
 differed from its committee's, and rebuilt again and again.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With default limits and no fault, a bucket of 66,000 accounts with far-apart numbers got 4,096 more while `kedge move` copied it. The bucket
 never arrived, and no payment from its source to its destination was credited again. The destination wrote the same parcels to its log
 without end.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 With the destination down, 200 receipts waited in a channel whose limit was 8, and no payment was declined as busy. One member of the
 destination had sent one pull before.
 

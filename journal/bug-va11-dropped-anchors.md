@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA11). Who found VA22 is not recorded.
+
 A main member took a checkpoint whose list of anchors had one left out, spoiled, or taken from a cut (VA11). It would pass that list on in
 its own checkpoints. A shard takes anchors only in order, so it would stop for good once no main member had the one that it lacked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A follower staged room for 41,943,040 accounts for a lying leader, and would have gone on. A liar in another shard kept room for 524,288
 staged, where `limits.staged_accounts` was 1,000.
 

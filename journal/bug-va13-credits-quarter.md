@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A receipt found no room in 30 s, while orders kept taking three quarters of each block. It needs `block_operations` below four times
 `bundle_receipts`, which the defaults are not.
 

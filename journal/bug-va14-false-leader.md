@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A follower of the source named itself leader, and answered every pull with nothing. After one hiccup on the link to the true leader, a
 receipt did not arrive in a minute.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A colleague sent one byte of a checkpoint every 400 ms. After ten minutes the member still waited for it, and had asked nobody else.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA16). Who found VA20 is not recorded.
+
 A member of a third shard kept filling the destination's room for staged accounts. An honest bucket did not arrive in a minute, and all was
 dropped 443 times (VA16). With the first fix, it still never arrived if it took over five seconds to fetch (VA20).
 

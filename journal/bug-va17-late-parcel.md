@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A member of the source offered a moving bucket under a false root, sent a parcel just before that offer ran out, and then sent the true
 bundle. The bucket and its channel then waited until the destination's leader changed, even with the liar switched off.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA18 and TO3). Who found VA23 is not recorded.
+
 The destination had been short of disk for 15 s when the order came. The bucket left its source, and its accounts could do nothing until
 somebody made room (VA18).
 

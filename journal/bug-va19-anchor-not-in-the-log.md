@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A leader kept one anchor out of the log, sent a colleague a true checkpoint of that block, handed it the lead, and was switched off. The
 other three members stayed at block 15 while the new leader went on, and after 32 blocks nothing more became final.
 

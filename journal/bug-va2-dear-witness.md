@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A full block over accounts with random numbers made a proof of 368 MB, and took 2,483 MB to prove, of a budget of 393. Any payer could make
 one, by paying accounts that do not exist, which costs nothing.
 

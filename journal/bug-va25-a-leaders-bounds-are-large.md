@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 A follower staged room for 33,554,432 accounts for a lying leader, which is four times `limits.staged_accounts`, and about 4 GB if they are
 dense. By reading, it also kept up to 256 unanchored blocks of 32 MiB each. The log repeats both at every start, so a machine with less
 memory than that would not come back.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA1](bug-va1-frozen-move.md).
+
 Two shards each handed a bucket to a third, over slow links. Either bucket fitted `limits.staged_accounts`, and both did not. After half an hour
 of simulated time neither had arrived, and the destination had dropped what was staged 21 times. An independent review of
 [VA1](bug-va1-frozen-move.md) found it.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA16](bug-va16-liar-fills-the-room.md).
+
 A liar in a third shard filled a destination's room for staged accounts for 2.5 s, and then stopped. A small bucket that had just left its source
 had not arrived ten seconds later. An independent review of [VA16](bug-va16-liar-fills-the-room.md) found it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** independent reviews of [VA1](bug-va1-frozen-move.md) and [VA12](bug-va12-staging-past-its-limit.md).
+
 In the case that first showed [VA1](bug-va1-frozen-move.md), the destination now drops the copy, and nothing moves. After 30 s `kedge move` said that
 buckets on their way arrive by themselves, that running it again goes on from there, and "the account is moving to another shard; try again".
 None of that helps, and the limit was not named. By reading, a bucket past [the bound on staging](bug-va12-staging-past-its-limit.md) got the same

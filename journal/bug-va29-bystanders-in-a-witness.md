@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 This is what was left of [VA2](bug-va2-dear-witness.md). A block of 32,768 payments over random account numbers was proved within its budget of 49 MB.
 Beside 500,000 more accounts that it did not touch, it took 71 MB. A full block beside four million took 590 MB, of a budget of 393.
 

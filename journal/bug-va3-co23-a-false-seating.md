@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA3). Who found CO23 is not recorded.
+
 A leader sent one entry: a seating in which every seat had a generation that no machine had. It was then switched off. Nobody could stand, and no answer to a
 roll call counted, even after all five had restarted (VA3).
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA18](bug-va18-move-to-a-full-disk.md).
+
 This is what is left of [VA18](bug-va18-move-to-a-full-disk.md). The destination had been short of disk for a second when the order came. The bucket
 left its source, and half a minute later its accounts could still not be read, though both shards were up.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA7](bug-va7-swelling-pieces.md).
+
 This was left over from [VA7](bug-va7-swelling-pieces.md). A proof with five segments, each nearly as large as a block may be, took 305 MB to decode,
 where one such segment took 61 MB. That is before any signature is checked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA31](bug-va31-five-full-segments.md).
+
 An independent review of [VA31](bug-va31-five-full-segments.md) built a proof of five segments with no pieces, each with as many absent accounts as a witness may have.
 It took 185 MB to decode, where one such segment took 50 MB. That is before any signature is checked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A follower sent one heartbeat of term 2^62 - 1, and was switched off. The term spread to all five disks. No election could follow it, and no command lowers a term.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded.
+
 It was found by reading, while [garbled Raft messages](055-garbled-raft-messages.md) were traced. The main shard restarted, and asked shard 0 for its newest anchor. One member of
 shard 0 told each colleague to read at the last index there is, and was switched off. The shard went on under a new leader, but the main shard waited for its answer
 without end, so nothing became final.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review found it by reading, and then in the simulator. A bucket left for a shard that had long been known to be short of disk, where it was frozen.
 By reading, a large bucket could leave in the same way without being copied ahead.
 

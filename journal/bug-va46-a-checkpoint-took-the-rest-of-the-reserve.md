@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA30](bug-va30-a-disk-that-has-just-filled.md).
+
 An independent review of [VA30](bug-va30-a-disk-that-has-just-filled.md) sent buckets of many sizes to a shard that was short of disk, with a reserve of 2 MiB. One of 18,485 accounts left three members 185 bytes,
 and an election took one of them down to 85. No run showed a member exit, but one does as soon as its log cannot be written.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** the simulator's harsh storms.
+
 `kedge-lab sim --harsh --seeds 71` failed on liveness shortly before the fix of PR8: an order to move a bucket was still refused after 90 s.
 The move was only a bystander. The shard had anchored nothing after block 24, and so refused all work. Nothing was lost.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. It showed while [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md) was traced.
+
 In the trace of [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md), a follower asked for a block's endorsements for 90 s. That raised the question of what happens if all followers are so placed.
 In the simulator, with every link between followers lost, the shard anchored nothing for as long as that lasted. Its leader went on committing, so nobody was elected. Nothing was lost.
 

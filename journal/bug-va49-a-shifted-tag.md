@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of [VA25](bug-va25-a-leaders-bounds-are-large.md).
+
 By reading. A follower lets entries that nobody waits for pile up, for half a second at most, and tells them by their tags. It did so with `Main`, which a reader of a cut waits for, and not with `Warranted`.
 No answer was wrong. The leader applies its own entries at once, so a cut was late only where the leader's word did not reach the main member.
 

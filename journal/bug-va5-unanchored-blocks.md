@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA5 and TO2). Who found VA24 is not recorded.
+
 A follower took 5,000 empty blocks from a lying leader, where `limits.unanchored_blocks` is 16. Each then needed a proof before any later
 payment could be final (VA5). With the first fix it still took any number, if each was closed by a piece that overflowed it, and not by a
 seal (VA24).

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** a test in the simulator, and an independent review of [VA25](bug-va25-a-leaders-bounds-are-large.md).
+
 `a_bucket_that_only_just_fits_the_reserve_leaves_some_of_it_for_the_log` failed when the fix of [PR10](bug-pr10-a-move-just-after-a-link-is-lost.md) shifted the simulator's draws.
 Without that fix, it failed with one of five other seeds. Each member had logged 4,096 accounts twice. That took the shard below half of its reserve, where the bucket had to wait for room. Nothing was lost.
 

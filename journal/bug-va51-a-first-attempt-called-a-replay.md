@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** whom is not recorded. An independent review of the fixes to moves wrote its tests.
+
 By reading, and then in the simulator. A batch had payers on two shards, and one's bucket was adopted while the batch was on its way into the log. That payer's order was paid, once, and answered
 `replayed: true`, which means that the ledger had it before.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579.
+
 A member said in its hello that a colleague's seat had gone to generation 7. The colleague dropped its links, and told the operator to switch it off.
 One connection to each of three colleagues stopped the committee.
 

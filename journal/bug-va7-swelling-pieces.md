@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review of 38db579 (VA7). Who found VA21 is not recorded.
+
 A proof of 61 MB took 1,464 MB to decode, before any signature was checked. A message may have 640 MiB, and any member of a shard can send
 one to all five main members (VA7). A block that a colleague sends to a member that refills its archive did the same (VA21).
 
