@@ -1,11 +1,27 @@
 //! One port for everything. The handshake tells HTTP/2, which gRPC needs, from HTTP/1.1.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
 
-use axum::Router;
-use futures_util::StreamExt;
+use axum::{
+    Router,
+    body::{Body, HttpBody},
+    http::{HeaderValue, header::CONNECTION},
+    response::Response,
+};
+use futures_util::{StreamExt, stream};
 use hyper::{
     Request,
+    body::Incoming,
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -109,7 +125,7 @@ impl Port {
         let service = TowerToHyperService::new(self.http_1.clone());
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(place.clone());
-            service.call(request)
+            answer_http_1(&service, request)
         });
         http1::Builder::new()
             .timer(TokioTimer::new())
@@ -119,4 +135,34 @@ impl Port {
             .await
             .map_err(io::Error::other)
     }
+}
+
+/// The next request would begin where this one's body ends. So an answer that comes before then is
+/// the connection's last, and says so. To wait for the rest would let a refused caller hold room.
+async fn answer_http_1(
+    service: &TowerToHyperService<Router>,
+    request: Request<Incoming>,
+) -> Result<Response, Infallible> {
+    let version = request.version();
+    let is_body_read = Arc::new(AtomicBool::new(request.body().is_end_stream()));
+    let note_end = stream::poll_fn({
+        let is_body_read = is_body_read.clone();
+        move |_| {
+            is_body_read.store(true, Relaxed);
+            Poll::Ready(None)
+        }
+    });
+    let request = request.map(|body| {
+        if body.is_end_stream() {
+            return Body::empty();
+        }
+        Body::from_stream(Body::new(body).into_data_stream().chain(note_end))
+    });
+    let mut response = service.call(request).await?;
+    if !is_body_read.load(Relaxed) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        // A caller of HTTP/1.0 would otherwise be told `keep-alive` as well.
+        *response.version_mut() = version;
+    }
+    Ok(response)
 }
