@@ -39,6 +39,6 @@ The commands, the console, the Python client, the shop and the review's readers 
 harnesses check the same pages as before.
 
 The refusal goes by the mark. So a feed's `next`, which was never promised to serve in a statement, is still taken there for a place in the first home. So is a place that was
-marked by hand with no epoch, and a restored ledger takes a record's place only with a mark.
+marked by hand with no epoch, and a restored ledger takes a record's place only with a mark. [CL81](bug-cl81-cursors-that-name-no-home.md) has since mended these, and the `Node` service.
 
 It also corrected the API's page, which still said that a member's cursors have no mark (RE9).

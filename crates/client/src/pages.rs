@@ -1,21 +1,21 @@
 //! Statements and feeds, a page at a time. Every cursor that they give names this ledger.
 
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Epoch, Record, ShardId};
+use kedge_ledger::{AccountId, Record, ShardId};
 use kedge_service::{Cursor, Line, Page, Query, Recorded, Refusal, Reply, Request};
 
 use crate::{Client, Member, access::Errand, network::Committee};
 
 impl Client {
     /// A cursor for a place that is known to be this ledger's, such as that of a record just read.
-    /// In a statement, a place with no epoch is taken to be in the account's first home.
+    /// With no epoch, it serves in a statement only until the account moves.
     pub fn cursor(&self, place: impl Into<Cursor>) -> Cursor {
         place.into().marked(self.genesis())
     }
 
     /// Up to `limit` lines of an account's statement, from `from` on. The lines of one page are all
-    /// from one of the account's homes. A record's place does not say which, so it is refused as a
-    /// cursor once the account has moved.
+    /// from one of the account's homes. A record's place does not say which, nor does a feed's
+    /// cursor, so both are refused once the account has moved.
     pub async fn statement(
         &self,
         account: AccountId,
@@ -24,15 +24,11 @@ impl Client {
     ) -> Result<Page<Line, Cursor>, Error> {
         let from = self.own(from.into())?;
         let remaining = self.countdown();
-        let is_bare = from.mark.is_none() && from.epoch == Epoch(0) && from != Cursor::default();
-        if is_bare && self.access.has_moved(account.bucket()).await? {
-            let why = format!(
-                "account {account} has moved, and {from} does not say in which of its homes it is; \
-                 go on from a page's `next`, or begin again at 0.0"
-            );
-            return Err(Malformed(why).into());
+        if !from.names_its_home(self.genesis()) && self.access.has_moved(account.bucket()).await? {
+            return Err(Malformed::homeless(account, from).into());
         }
-        self.mark(remaining().lines(account, from, limit).await)
+        let read = remaining().lines(account, from, limit).await;
+        mark(read, |it| it.marked_for_statement(self.genesis()))
     }
 
     /// Up to `limit` of a shard's records, from `from` on.
@@ -44,7 +40,8 @@ impl Client {
     ) -> Result<Page<Recorded, Cursor>, Error> {
         let from = self.cursor(self.own(from.into())?);
         let attempt = |member: Member| async move { member.feed(from, limit).await };
-        self.mark(self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await)
+        let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
+        mark(read, |it| self.cursor(it))
     }
 
     /// A caller's cursor, unless it could be another ledger's.
@@ -53,20 +50,6 @@ impl Client {
             return Err(Error::OtherLedger);
         }
         Ok(from)
-    }
-
-    /// Names this ledger in whichever cursor a read has ended with.
-    fn mark<T, C: Into<Cursor>>(
-        &self,
-        read: Result<Page<T, C>, Error>,
-    ) -> Result<Page<T, Cursor>, Error> {
-        match read {
-            Ok(page) => Ok(page.map_next(|next| self.cursor(next))),
-            Err(Error::Refused(Refusal::Pruned(kept))) => {
-                Err(Refusal::Pruned(self.cursor(kept)).into())
-            }
-            Err(error) => Err(error),
-        }
     }
 
     async fn lines(
@@ -79,7 +62,7 @@ impl Client {
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
         let read = async |from: Cursor| {
             let home = remaining().access.home_in(account.bucket(), from.epoch).await?;
-            let from = self.cursor(from);
+            let from = from.marked_for_statement(self.genesis());
             let request = Request::Query(Query::Statement { account, from, limit });
             remaining().access.read(Committee::Shard(home), request, accept).await
         };
@@ -100,5 +83,17 @@ impl Client {
             }
             _ => Ok(page),
         }
+    }
+}
+
+/// Names the ledger in whichever cursor a read has ended with.
+fn mark<T>(
+    read: Result<Page<T, Cursor>, Error>,
+    marked: impl Fn(Cursor) -> Cursor,
+) -> Result<Page<T, Cursor>, Error> {
+    match read {
+        Ok(page) => Ok(page.map_next(marked)),
+        Err(Error::Refused(Refusal::Pruned(kept))) => Err(Refusal::Pruned(marked(kept)).into()),
+        Err(error) => Err(error),
     }
 }

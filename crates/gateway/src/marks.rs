@@ -6,37 +6,43 @@ use kedge_api::{
     proto::{self, question, reply},
 };
 use kedge_ledger::Genesis;
-use kedge_service::{Cursor, Mark, Refusal};
+use kedge_service::{Cursor, Query, Refusal, Request};
 
-/// Takes the mark off a question's cursor, unless that could be another ledger's. Gives whether
-/// the question is for a page.
-pub(crate) fn unmark(question: &mut proto::Question, genesis: &Genesis) -> Result<bool, Error> {
+/// Takes the mark off a question's cursor, unless that could be another ledger's. Gives the cursor
+/// as it came, if the question is for a page.
+pub(crate) fn unmark(
+    question: &mut proto::Question,
+    genesis: &Genesis,
+) -> Result<Option<Cursor>, Error> {
     let from = match &mut question.kind {
         Some(question::Kind::Statement(it)) => it.from.get_or_insert_default(),
         Some(question::Kind::Feed(it)) => it.from.get_or_insert_default(),
-        _ => return Ok(false),
+        _ => return Ok(None),
     };
-    if !Cursor::from(*from).fits(genesis) {
+    let cursor = Cursor::from(*from);
+    if !cursor.fits(genesis) {
         return Err(Error::OtherLedger);
     }
     from.ledger = None;
-    Ok(true)
+    Ok(Some(cursor))
 }
 
 /// Names this ledger in a page's `next`.
 pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis) {
-    let next = match &mut reply.kind {
-        Some(reply::Kind::Statement(page)) => &mut page.next,
-        Some(reply::Kind::Feed(page)) => &mut page.next,
+    let (next, marked): (_, fn(Cursor, &Genesis) -> Cursor) = match &mut reply.kind {
+        Some(reply::Kind::Statement(page)) => (&mut page.next, Cursor::marked_for_statement),
+        Some(reply::Kind::Feed(page)) => (&mut page.next, Cursor::marked),
         _ => return,
     };
-    next.get_or_insert_default().ledger = Some(Mark::of(genesis).0);
+    *next = Some(marked(next.unwrap_or_default().into(), genesis).into());
 }
 
 /// Names this ledger in the cursor that a refused page is to go on from.
-pub(crate) fn mark_refusal(error: Error, genesis: &Genesis) -> Error {
-    match error {
-        Error::Refused(Refusal::Pruned(kept)) => Refusal::Pruned(kept.marked(genesis)).into(),
-        error => error,
-    }
+pub(crate) fn mark_refusal(error: Error, request: &Request, genesis: &Genesis) -> Error {
+    let Error::Refused(Refusal::Pruned(kept)) = error else { return error };
+    let kept = match request {
+        Request::Query(Query::Statement { .. }) => kept.marked_for_statement(genesis),
+        _ => kept.marked(genesis),
+    };
+    Refusal::Pruned(kept).into()
 }

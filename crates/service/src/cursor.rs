@@ -2,7 +2,7 @@
 
 use std::{fmt, num::ParseIntError, str::FromStr};
 
-use kedge_ledger::{Epoch, Genesis, Height, Place};
+use kedge_ledger::{Epoch, Genesis, Hash, Height, Place, Tag};
 
 /// A position in a feed, or in a statement, which runs through each home that the account has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,14 +16,27 @@ pub struct Cursor {
 }
 
 /// The first eight bytes of a ledger's id. Every ledger has a block 11, so a place alone does not
-/// tell a restored ledger from the one that was backed up.
+/// tell a restored ledger from the one that was backed up. In a statement's first home, it is a hash
+/// of that id and the place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(pub u64);
 
 impl Mark {
     /// The mark of the ledger that begins with `genesis`.
     pub fn of(genesis: &Genesis) -> Self {
-        let first = genesis.id().0.0.first_chunk().copied();
+        Self::abridging(genesis.id().0)
+    }
+
+    /// The mark of one place in a statement's first home. Epoch 0 is also what a cursor has that says
+    /// nothing of its home, so only a mark that fits no other place shows that it is meant.
+    fn of_first_home(genesis: &Genesis, place: Place) -> Self {
+        const TAG: Tag = Tag::new("kedge/first-home");
+        let (height, index) = (place.height.0.to_le_bytes(), place.index.to_le_bytes());
+        Self::abridging(TAG.hash(&[&genesis.id().0.0[..], &height, &index].concat()))
+    }
+
+    fn abridging(hash: Hash) -> Self {
+        let first = hash.0.first_chunk().copied();
         Self(u64::from_be_bytes(first.expect("a hash has 32 bytes")))
     }
 }
@@ -45,11 +58,28 @@ impl Cursor {
         Self { mark: Some(Mark::of(genesis)), ..self }
     }
 
+    /// The same position, as one in a statement of that ledger. Its epoch is known to be right.
+    #[must_use]
+    pub fn marked_for_statement(self, genesis: &Genesis) -> Self {
+        if self.epoch != Epoch(0) {
+            return self.marked(genesis);
+        }
+        Self { mark: Some(Mark::of_first_home(genesis, self.place)), ..self }
+    }
+
+    /// Whether it says which of an account's homes it is in. A record's place does not, nor does a
+    /// feed's cursor. The beginning needs no home.
+    pub fn names_its_home(self, genesis: &Genesis) -> bool {
+        self.epoch != Epoch(0)
+            || self.place == Place::default()
+            || self == self.marked_for_statement(genesis)
+    }
+
     /// Whether the ledger that begins with `genesis` may go on from here. A restored ledger takes
     /// no place without a mark but the beginning, since that could be from before the restore.
     pub fn fits(self, genesis: &Genesis) -> bool {
         match self.mark {
-            Some(mark) => mark == Mark::of(genesis),
+            Some(_) => self == self.marked(genesis) || self == self.marked_for_statement(genesis),
             None => self == Self::default() || !genesis.is_restored(),
         }
     }

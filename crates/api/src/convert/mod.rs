@@ -9,12 +9,23 @@ mod requests;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{Account, AccountId, BadNumber, DecodeError, at_most, formats};
+use kedge_service::Cursor;
 pub use replies::MaybeBalance;
 
 /// A message that follows the schema's syntax and not its rules.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Malformed(pub String);
+
+impl Malformed {
+    /// For a statement of an account that has moved, from a cursor that names none of its homes.
+    pub fn homeless(account: AccountId, from: Cursor) -> Self {
+        Self(format!(
+            "account {account} has moved, and {from} does not say in which of its homes it is; \
+             go on from the `next` of a page of its statement, or begin again at 0.0"
+        ))
+    }
+}
 
 impl From<DecodeError> for Malformed {
     fn from(error: DecodeError) -> Self {

@@ -77,7 +77,8 @@ async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
         (7, _) => (shard, Request::Query(Query::Feed { from: place, limit })),
         (8, _) => {
             let place = if home.shard == shard { place } else { Place::default() };
-            let from = session.client.cursor(Cursor::new(home.epoch, place));
+            let from =
+                Cursor::new(home.epoch, place).marked_for_statement(session.client.genesis());
             (home.shard, Request::Query(Query::Statement { account: id.payer, from, limit }))
         }
         (9, _) => (shard, Request::Query(Query::RecordEvidence(place))),
