@@ -1,6 +1,6 @@
-# PR30. `Describe` can give an old map while a shard is silent
+# PR30. `Describe` could give an old map while a shard is silent
 
-**This bug is open.** No money is at stake, since a payment follows its bucket whatever the caller believes.
+**Found by** the check of the promises. No money was at stake, since a payment follows its bucket whatever the caller believes.
 
 ## How it showed
 
@@ -24,20 +24,40 @@ The step took 4.3 s, which fits the command's 3 s and one second's wait for the 
 
 Both the system and the check have a part.
 
-- **The system.** `Describe` asks one shard, chosen at random, unless the node did so in the last half second. If that shard is silent for a second, the node gives the map that it had, however old, and does not say so (`Client::recent_map`).
-  [The API](../docs/api.md) says that an account lives on the shard that this map names, and gives no warning.
-- **The check** takes a difference between two nodes' maps for a move, and so blames promises that were kept. It can do so again. An old second map could also hide a move.
+- **The system.** `Describe` asked one shard, chosen at random, unless the node had done so in the last half second. If that shard was silent for a second, the node gave the map that it had, however old, and did not say so (`Client::recent_map`).
+  [The API](../docs/api.md) said that an account lives on the shard that this map names, and gave no warning.
+  Even with every shard up, a third shard may not have heard of a move yet, and the count of shards was the node's own.
+- **The check** takes a difference between two nodes' maps for a move, and so blames promises that were kept. It relies on the map being new.
 
 It was then seen directly, with a release build of 61dc8030 and three shards. Seven seconds after a `kedge move` from shard 0 to shard 1, all 15 nodes that were asked named the new home.
 After another such move, three members of shard 2 were paused. Eight seconds after that move, 7 of the 15 named the old home, each after 1.0 s.
 
 By reading, a caller that signs by an old map can have a batch split between shards, or its openings refused.
 
-## What was tried
+## Fix
 
-No fix has been tried, and the story is unchanged. A node could ask the other shards when one is silent. The story should compare the shards' own maps or feeds.
-If `growing` fails so again, look in the feeds for a hand-over to the new shard before concluding anything.
+`Describe` no longer reads the map by which the node routes, which is only a guess. `Client::survey` asks the main shard for the roster, and then every shard for its map, and begins from the genesis's.
+A finished move is in the maps of both its shards, so it stops when all but one have answered, and a stopped shard costs no wait.
+
+With two silent, nobody else need know of a move between them: the main shard has only their maps' roots. To refuse would let them stop callers who need only the ledger's id (P12).
+So after a second the answer names them, in the new field `silent_shards`. If no shard answers, the call fails. [The API](../docs/api.md#how-fresh-the-map-is) has the whole rule.
+
+The maps of the newest cut would need no second member. But they need the main shard, and lack a move whose source is silent until its adoption is anchored.
+
+`recent_map` is gone. Its other users were the refusal of openings ([PR32](bug-pr32-openings-refused-by-an-old-map.md)) and the last wait of `kedge rebalance`, and both now take a survey.
+The console's overview is also shared, for a second, or for eight when it says that the node is cut off. That was left.
+
+## Cost
+
+A call takes two reads of the main shard and two of each shard, where a node made one read in half a second. A token has one survey under way at a node, and its calls that come meanwhile share the next.
+A silent main shard adds a second to each survey, and so do two silent shards. With no shard answering, a caller cannot learn the ledger's id. The time of a call was not measured.
 
 ## Tests
 
-`test_no_node_gives_an_old_home_while_another_shard_is_silent`, in `tests/web/test_stale.py`, is expected to fail.
+In `tests/web/test_stale.py`. The first two fail without the fix, and the third defends P12.
+
+- `test_no_node_gives_an_old_home_while_another_shard_is_silent`, which now has three shards, and also silences the old home
+- `test_a_map_that_may_lack_a_move_names_the_silent_shards_and_none_is_given_if_all_are`
+- `test_the_map_is_new_while_the_main_shard_is_silent`
+
+The story `growing` is unchanged, and held in one run of a test build with the fix, with `--patience 3` on a very busy machine.

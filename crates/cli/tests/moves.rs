@@ -14,7 +14,7 @@ use kedge_ledger::{
     AccountId, Amount, Epoch, MainHeight, Move, Opening, Order, Orders, Record, Signed,
     testing::{account, shard, transfer},
 };
-use kedge_service::{Cursor, Opened, Recorded, Refusal};
+use kedge_service::{Cursor, Opened, Query, Recorded, Refusal, Reply, Request};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -126,6 +126,55 @@ fn a_records_place_does_not_repeat_the_statement_of_an_account_that_has_come_bac
     });
 }
 
+/// CL81. Each of these has epoch 0, and would give lines from before it again.
+#[test]
+fn no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_come_back() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, first) = (newcomer(&dev), pay(&dev, &[(2, 0, 4), (2, 1, 4)]).await);
+        let ask_member = async |from| loop {
+            let request = Request::Query(Query::Statement { account: account(2), from, limit: 1 });
+            match client.node("shard-0-0".parse().unwrap()).ask(request).await {
+                Ok(Reply::Statement(page)) => return Ok(page),
+                Ok(reply) => panic!("{reply:?}"),
+                Err(error) if error.retry_after().is_none() => return Err(error),
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        };
+        let saved = ask_member(first[0].place.into()).await.unwrap().next;
+        let in_feed = client.feed(shard(0), first[0].place, 1).await.unwrap().next;
+        assert!(client.statement(account(2), in_feed, 1).await.is_ok());
+
+        dev.ask("move 2 --to 1");
+        pay(&dev, &[(2, 2, 1)]).await;
+        dev.ask("move 2 --to 0");
+        let back = pay(&dev, &[(2, 3, 4)]).await[0].place;
+        let cursors = [
+            ("a bare place", back.into()),
+            ("a feed's next", client.feed(shard(0), back, 1).await.unwrap().next),
+            ("a place with the ledger's mark", client.cursor(back)),
+            ("a place with a statement's mark", Cursor { place: back, ..saved }),
+        ];
+        let mut taken = Vec::new();
+        for (what, from) in cursors {
+            let (door, member) =
+                (client.statement(account(2), from, 1).await, ask_member(from).await);
+            for (asked, page) in [("the client", door), ("a member", member)] {
+                let is_refused = matches!(page, Err(Error::Malformed(_) | Error::OtherLedger));
+                taken.extend((!is_refused).then(|| format!("{asked} takes {what}")));
+            }
+        }
+        assert_eq!(taken, [""; 0]);
+
+        let (door, member) =
+            (client.statement(account(2), saved, 1).await, ask_member(saved).await);
+        assert_eq!(
+            [door, member].map(|it| it.unwrap().items[0].recorded.place),
+            [first[1].place; 2]
+        );
+    });
+}
+
 #[test]
 fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
@@ -233,7 +282,9 @@ fn a_move_whose_copy_does_not_fit_names_the_limit_and_freezes_nothing() {
         assert_eq!(output.status.code(), Some(1));
         String::from_utf8_lossy(&output.stderr).contains("limits.staged_accounts").then_some(())
     });
-    assert_eq!(runtime.block_on(client.recent_map()).home(account(2).bucket()).shard, shard(0));
+    // The source is the first to know, so its own map is the one to ask for.
+    let source = runtime.block_on(client.holdings(shard(0))).unwrap();
+    assert_eq!(source.map.home(account(2).bucket()).shard, shard(0));
     succeed(&mut dev.command_line("pay 2 1 5"));
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_api::Error;
-use kedge_ledger::{Height, NodeId, Place, Record, ShardId};
+use kedge_ledger::{BucketMap, Height, NodeId, Place, Record, ShardId};
 use kedge_service::{Refusal, Reply};
 use parking_lot::Mutex;
 
@@ -28,6 +28,7 @@ enum Word {
     Record(Option<(ShardId, Place, Record)>),
     Departure(Option<(Height, ShardId)>),
     NoBalance,
+    Map(BucketMap),
     Refusal(Discriminant<Refusal>),
     Error(Discriminant<Error>),
 }
@@ -41,6 +42,15 @@ impl Hearsay {
             Reply::BalanceInclusion(None) => Word::NoBalance,
             _ => return Ok(()),
         };
+        self.ensure_seconded(member, word)
+    }
+
+    /// The same for a shard's present map, which no header vouches for yet.
+    pub(crate) fn weigh_map(&self, member: NodeId, map: &BucketMap) -> Result<(), Error> {
+        self.ensure_seconded(member, Word::Map(map.clone()))
+    }
+
+    fn ensure_seconded(&self, member: NodeId, word: Word) -> Result<(), Error> {
         if self.is_seconded(member, word) {
             return Ok(());
         }

@@ -31,6 +31,7 @@ mod pages;
 mod pipeline;
 mod race;
 mod roster;
+mod survey;
 mod trust;
 mod wallet;
 
@@ -43,5 +44,6 @@ pub use member::Member;
 pub use network::{ConnectError, Network, RELAY_WINDOW_BYTES};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
+pub use survey::Survey;
 pub use trust::{REVOKED, certified_generation};
 pub use wallet::{PayError, Payment, Wallet};
