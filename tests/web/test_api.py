@@ -1,5 +1,6 @@
 """The HTTP API keeps the promises of docs/api.md."""
 
+import hashlib
 import json
 import re
 import struct
@@ -7,6 +8,7 @@ import subprocess
 from functools import partial
 
 import requests
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ledger import PATIENCE, eventually
 
@@ -96,6 +98,49 @@ def test_a_batch_is_not_atomic(ledger):
     near.pay(0, far.number, 1)
     answers = ledger.settle("/v1/payments", {**batch, "wait_for": "credited"})["payments"]
     assert [it["state"] for it in answers] == ["conflict", "credited", "declined"]
+
+
+class HedgedKey:
+    """An Ed25519 key whose signatures are valid, and never the same twice."""
+
+    ORDER = 2**252 + 27742317777372353535851937790883648493
+
+    def __init__(self, key):
+        self.key, self.public_key = key, key.public_key
+
+    def sign(self, message):
+        def scalar(key):
+            digest = hashlib.sha512(key.private_bytes_raw()).digest()
+            return int.from_bytes(digest[:32], "little") & (2**254 - 8) | 2**254
+
+        fresh = Ed25519PrivateKey.generate()
+        point, signer = (it.public_key().public_bytes_raw() for it in (fresh, self.key))
+        challenge = int.from_bytes(hashlib.sha512(point + signer + message).digest(), "little")
+        response = (scalar(fresh) + challenge * scalar(self.key)) % self.ORDER
+        return point + response.to_bytes(32, "little")
+
+
+def salted(ledger, payer, key, nonces, salt):
+    """A transfer of 5 to account 2 for each nonce, each with `salt` behind it."""
+    terms = [(2, 5, bytes(16)), (payer.number, 1, salt)]
+    rows = [(nonce, *it) for nonce in nonces for it in terms]
+    orders = [payer.orders([nonce], *rest)["orders"][0] for nonce, *rest in rows]
+    items = [struct.pack("<B4Q16s", 0, payer.number, *row) for row in rows]
+    return {"orders": orders, **ledger.sign(key, b"orders", items)}
+
+
+def test_a_salted_transfer_that_is_signed_again_is_still_the_callers_own(ledger):
+    payer = ledger.open(0, funds=10)
+    batches = [salted(ledger, payer, HedgedKey(payer.key), [0], it * 16) for it in (b"a", b"a", b"b")]
+    answers = [ledger.settle("/v1/payments", it)["payments"][0] for it in batches]
+    assert [it["state"] for it in answers] == ["credited", "credited", "conflict"]
+
+
+def test_a_batch_whose_salts_would_not_count_is_refused(ledger):
+    payer = ledger.open(0, funds=10)
+    answer = ledger.post("/v1/payments", salted(ledger, payer, payer.key, [0, 1], b"a" * 16))
+    assert answer.status_code == 400
+    assert (problem(answer), payer.balance()) == ((400, "refused", "malformed"), "10")
 
 
 def test_a_payment_that_may_have_been_taken_is_unknown_and_never_refused(ledger):

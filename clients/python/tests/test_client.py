@@ -111,6 +111,17 @@ def test_whichever_of_a_payment_and_its_cancellation_comes_first_wins(bank):
     assert bank.balances(payer) == [7]
 
 
+def test_a_batch_of_cancellations_that_comes_too_late_does_not_say_unpaid(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    bank.wallet(payer).pay(2, 3)
+    for nonces in [0], [0, 1]:
+        orders = [kedge.Cancellation(payer=payer, nonce=it) for it in nonces]
+        with pytest.raises(kedge.KedgeError) as caught:
+            client.submit(client.sign(bank.key, *orders))
+        assert not isinstance(caught.value, kedge.NotPaid | kedge.PartlyPaid)
+        assert isinstance(caught.value, kedge.TooLate)
+
+
 def test_statements_and_the_feed_resume_from_a_cursor(bank):
     client, payer, payee = bank.client, bank.open(0, funds=99), bank.open(1)
     batch = [kedge.Transfer(payer=payer, nonce=it, payee=payee, amount=1) for it in range(9)]

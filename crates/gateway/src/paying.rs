@@ -11,7 +11,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use kedge_api::{
-    Error, Scope, Stage,
+    Error, Malformed, Scope, Stage,
     proto::{self, payment::State},
     required,
 };
@@ -45,6 +45,10 @@ pub(crate) fn start_payment(
     let orders: Signed<Orders> = required(request.orders, "orders")?;
     if orders.body.0.is_empty() {
         return Err(Refusal::Flawed(Flaw::BatchSize).into());
+    }
+    if orders.body.has_stray_salt() {
+        let why = "only a batch of one transfer can be salted; sign each transfer by itself";
+        return Err(Malformed(why.into()).into());
     }
     let lease = caller.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
     stakes.push(lease.stake());

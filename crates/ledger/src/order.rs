@@ -1,5 +1,7 @@
 //! What owners and the operator sign.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
@@ -94,8 +96,23 @@ impl Orders {
 
     /// Whether [`salted`](Self::salted) could have made this batch.
     pub fn is_salted(&self) -> bool {
-        matches!(self.0[..], [Order::Pay(transfer), Order::Pay(salt)]
-            if *self == Self::salted(transfer, salt.reference.0))
+        self.salt().is_some()
+    }
+
+    /// The bytes with which [`salted`](Self::salted) could have made this batch.
+    pub fn salt(&self) -> Option<[u8; 16]> {
+        let [Order::Pay(transfer), Order::Pay(salt)] = self.0[..] else { return None };
+        (*self == Self::salted(transfer, salt.reference.0)).then_some(salt.reference.0)
+    }
+
+    /// Whether an order has the form of a salt for an earlier one, in a batch that is not salted.
+    pub fn has_stray_salt(&self) -> bool {
+        let has_form = |order: &Order| matches!(order, Order::Pay(it) if (it.payee, it.amount) == (it.payer, Amount(1)));
+        if self.is_salted() || !self.0.iter().any(has_form) {
+            return false;
+        }
+        let mut seen = BTreeSet::new();
+        self.0.iter().any(|order| !seen.insert(order.id()) && has_form(order))
     }
 }
 

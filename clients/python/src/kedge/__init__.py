@@ -15,6 +15,7 @@ from .errors import (
     ReadFailed,
     Refused,
     Returned,
+    TooLate,
     Unknown,
 )
 from .model import (
@@ -65,6 +66,7 @@ __all__ = [
     "Stage",
     "StatementPage",
     "Submission",
+    "TooLate",
     "Transfer",
     "Unknown",
     "Wallet",

@@ -25,6 +25,7 @@ from .errors import (
     ReadFailed,
     Refused,
     Returned,
+    TooLate,
     Unknown,
 )
 from .model import Cancellation, Opening, Order, Payment, Stage, Transfer
@@ -90,6 +91,9 @@ class Submission:
         if "lookalike" in failed:
             detail = "an identical transfer with no salt took the nonce, and may be your own"
             raise Lookalike("lookalike", detail, self)
+        ends = zip(self.orders, states, strict=True)
+        if any(isinstance(order, Cancellation) and state == "conflict" for order, state in ends):
+            raise TooLate("too_late", "a payment has taken the nonce of a cancellation", self)
         if len(failed) < len(states):
             detail = f"{len(failed)} of {len(states)} orders failed, and the others stand"
             raise PartlyPaid("partly_paid", detail, self)
@@ -155,7 +159,8 @@ class Client:
         """Sends orders until all reach the stage. It returns only if none has failed.
 
         It raises `Refused`, `Unknown` or `Pending` if it cannot get that far, and `NotPaid`,
-        `PartlyPaid`, `Lookalike` or `NotKept` for any other outcome. A batch is not atomic.
+        `PartlyPaid`, `TooLate`, `Lookalike` or `NotKept` for any other outcome. A batch is not
+        atomic.
 
         Repeating it is always safe. If the same orders may have been sent in some other way, as
         before a restart, then `Refused` says nothing of that.

@@ -59,7 +59,14 @@ class Returned(NotPaid):
 
 
 class Conflict(NotPaid):
-    """Another order took the nonce. The record of `payment` is that order's."""
+    """Another order took a transfer's nonce. The record of `payment` is that order's."""
+
+
+class TooLate(KedgeError):
+    """A payment has taken the nonce of a cancellation, and may have been made. Do not pay again.
+
+    `submission.payments` has the state of each order, and the record of each such payment.
+    """
 
 
 class Lookalike(KedgeError):

@@ -134,7 +134,7 @@ impl Following {
     /// elsewhere.
     pub(super) fn start(&mut self, job: Job, answers: Vec<Answer>, at: Instant, out: &mut Reports) {
         let Job { submission, sink, .. } = &job;
-        let salted = submission.orders.body.is_salted().then_some(submission.orders.signature);
+        let salt = submission.orders.body.salt();
         for (index, &order) in job.open() {
             let followed = Followed {
                 sink,
@@ -152,12 +152,12 @@ impl Following {
                 Answer::Recorded(it) | Answer::Conflict(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
                 }
-                Answer::Replayed(it) if salted.is_none() => {
+                Answer::Replayed(it) if salt.is_none() => {
                     self.taken(self.next_id, followed, Answer::to_repeat(&order, it), at, out);
                 }
                 Answer::Replayed(_) | Answer::Used => {
                     let (id, deadline) = (self.next_id, followed.deadline);
-                    self.lookups.push(Lookup { id, order, salted, deadline });
+                    self.lookups.push(Lookup { id, order, salt, deadline });
                     self.keep(self.next_id, followed);
                 }
             }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use kedge_api::Error;
-use kedge_ledger::{Order, Signature};
+use kedge_ledger::Order;
 use kedge_service::{Answer, Query, Refusal, Reply, Request};
 use tokio::{sync::Semaphore, time::sleep};
 
@@ -15,8 +15,8 @@ pub(super) struct Lookup {
     /// The id by which its route follows it.
     pub(super) id: u64,
     pub(super) order: Order,
-    /// The signature of its batch, if that is salted.
-    pub(super) salted: Option<Signature>,
+    /// The salt of its batch, if that has one.
+    pub(super) salt: Option<[u8; 16]>,
     pub(super) deadline: Instant,
 }
 
@@ -44,17 +44,18 @@ impl Lookup {
         let order = self.order.id();
         let Some(recorded) = access.order(order).await? else { return Ok(None) };
         let answer = Answer::to_repeat(&self.order, recorded);
-        let (Answer::Replayed(_), Some(signature)) = (answer, self.salted) else {
+        let (Answer::Replayed(_), Some(_)) = (answer, self.salt) else {
             return Ok(Some(Message::LookedUp(self.id, answer)));
         };
-        let holds = async |query| {
+        // One batch can have many valid signatures, so only the salt tells whose it is.
+        let holds = async |salt| {
+            let query = Query::Salted { height: recorded.place.height, order, salt };
             let accept = |reply| if let Reply::Included(it) = reply { Some(it) } else { None };
             access.read(Committee::Shard(recorded.shard), Request::Query(query), accept).await
         };
-        let height = recorded.place.height;
-        Ok(Some(if holds(Query::Included { height, signature }).await? {
+        Ok(Some(if holds(self.salt).await? {
             Message::LookedUp(self.id, answer)
-        } else if holds(Query::Salted { height, order, salt: None }).await? {
+        } else if holds(None).await? {
             Message::LookedUp(self.id, Answer::Conflict(recorded))
         } else {
             Message::Lookalike(self.id, recorded)

@@ -301,9 +301,12 @@ impl World {
                     pieces.flat_map(Piece::salted_batches).any(|it| it.signature == signature),
                 )
             }
-            Query::Salted { height, order, salt: None } => {
+            Query::Salted { height, order, salt } => {
                 let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
-                Reply::Included(pieces.flat_map(Piece::salted_batches).any(|it| it.order == order))
+                let mut batches = pieces.flat_map(Piece::salted_batches);
+                Reply::Included(
+                    batches.any(|it| it.order == order && salt.is_none_or(|salt| salt == it.salt)),
+                )
             }
             Query::BalanceInclusion { height, account } => {
                 Reply::BalanceInclusion(at(height).prove_balance(account).map(Box::new))
