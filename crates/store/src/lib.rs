@@ -34,11 +34,11 @@ pub use archive::{Archive, Heights, MAX_PART_BYTES, Part, Scrubbed, Spot};
 pub use checkpoints::{Checkpoints, Chunk};
 #[cfg(any(test, feature = "simulation"))]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, FORMAT_VERSION, FolderDisk};
+pub use disk::{Disk, DiskFile, FORMAT_VERSION, FileId, FolderDisk};
 pub use error::{Result, StoreError};
 #[cfg(any(test, feature = "simulation"))]
 pub use index::MemoryIndex;
 pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
 pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
-pub use note::{read_note, write_note};
+pub use note::{KeptNotes, mend_notes, read_note, write_note};
 pub use settings::Settings;

@@ -1,6 +1,8 @@
 //! A small file that is read and replaced whole.
 
-use std::io;
+use std::{collections::BTreeMap, io};
+
+use parking_lot::Mutex;
 
 use crate::{
     Disk, Result,
@@ -8,6 +10,17 @@ use crate::{
     error::About,
     frame::{self, Frame},
 };
+
+/// The bytes of each small file, as this process wrote it or first found it. Only a start reads
+/// most of them, so nothing else would show that one is lost.
+#[derive(Debug, Default)]
+pub struct KeptNotes(Mutex<BTreeMap<String, Vec<u8>>>);
+
+impl KeptNotes {
+    pub(crate) fn remember(&self, name: &str, bytes: &[u8]) {
+        self.0.lock().entry(name.to_owned()).or_insert_with(|| bytes.to_vec());
+    }
+}
 
 /// What the file `name` holds, unless it is missing or damaged. A read that fails is an error,
 /// because the note may well be there, and a caller that went on without it would overwrite it.
@@ -17,20 +30,69 @@ pub fn read_note(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
         file => file.about(name)?,
     };
     let bytes = file.read_up_to(0, u32::MAX.into()).about(name)?;
-    Ok(Frame::read(&bytes, 0).map(|frame| frame.payload.to_vec()))
+    let Some(frame) = Frame::read(&bytes, 0) else { return Ok(None) };
+    if let Some(kept) = disk.kept_notes() {
+        kept.remember(name, &bytes);
+    }
+    Ok(Some(frame.payload.to_vec()))
 }
 
 /// Replaces the file `name` durably. A loss of power leaves either the old content or the new.
 pub fn write_note(disk: &dyn Disk, name: &str, content: &[u8]) -> Result<()> {
     let mut bytes = Vec::new();
     frame::write(&mut bytes, 0, |out| out.extend(content));
+    let mut kept = disk.kept_notes().map(|it| it.0.lock());
+    if let Some(kept) = &mut kept {
+        // Even a write that fails may have replaced the file, which must not be put back then.
+        kept.insert(name.to_owned(), bytes.clone());
+    }
     replace(disk, name, &bytes).about(name)
+}
+
+/// Writes each small file again that is missing, damaged or old, and names those.
+pub fn mend_notes(disk: &dyn Disk) -> Result<Vec<String>> {
+    let Some(kept) = disk.kept_notes() else { return Ok(Vec::new()) };
+    let mut mended = Vec::new();
+    for (name, bytes) in &*kept.0.lock() {
+        let found = disk.open(name).and_then(|file| {
+            file.release_cache(0..bytes.len() as u64);
+            file.read_up_to(0, bytes.len() as u64 + 1)
+        });
+        if !found.is_ok_and(|found| found == *bytes) {
+            replace(disk, name, bytes).about(name)?;
+            mended.push(name.clone());
+        }
+    }
+    Ok(mended)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MemoryDisk;
+    use crate::{FolderDisk, MemoryDisk};
+
+    #[test]
+    fn small_files_that_are_lost_or_go_back_under_a_running_member_are_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || FolderDisk::open(&folder, "test").unwrap();
+        write_note(&open(), "found", b"at the start").unwrap();
+        let disk = open();
+        read_note(&disk, "found").unwrap();
+        write_note(&disk, "written", b"old").unwrap();
+        disk.rename("written", "copy").unwrap();
+        write_note(&disk, "written", b"new").unwrap();
+        disk.create("log-000001").unwrap();
+        assert_eq!(mend_notes(&disk).unwrap(), [""; 0]);
+
+        disk.rename("copy", "written").unwrap();
+        disk.remove("found").unwrap();
+        disk.remove("identity").unwrap();
+        assert_eq!(mend_notes(&disk).unwrap(), ["found", "identity", "written"]);
+        drop(disk);
+        let disk = open();
+        assert_eq!(read_note(&disk, "found").unwrap().unwrap(), b"at the start");
+        assert_eq!(read_note(&disk, "written").unwrap().unwrap(), b"new");
+    }
 
     #[test]
     fn a_note_that_cannot_be_read_is_not_taken_for_missing() {

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment, Write};
 use kedge_ledger::{SEATS, Seat};
-use kedge_store::{Log, Result, StoreError};
+use kedge_store::{Disk, Log, Result, StoreError, mend_notes};
 use parking_lot::Mutex;
 
 use super::DiskOutcome;
@@ -19,6 +19,7 @@ const SCRUB_RETRY: Duration = Duration::from_secs(30);
 /// One sync is under way at a time. All that piles up meanwhile shares the next.
 pub(super) struct Writer {
     log: Arc<Mutex<Log>>,
+    disk: Arc<dyn Disk>,
     writes: Vec<Write>,
     discard_through: Option<LogIndex>,
     busy_since: Option<Moment>,
@@ -36,7 +37,12 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn new(log: Log, scrub_interval: Duration, seat: Seat, now: Moment) -> Self {
+    pub(super) fn new(
+        (log, disk): (Log, Arc<dyn Disk>),
+        scrub_interval: Duration,
+        seat: Seat,
+        now: Moment,
+    ) -> Self {
         let turn = (seat.index() as u32).saturating_add(1);
         Self {
             // Seats take turns, so that those who stop do not stop together.
@@ -44,6 +50,7 @@ impl Writer {
             scrub_interval,
             is_unreadable: false,
             log: Arc::new(Mutex::new(log)),
+            disk,
             writes: Vec::new(),
             discard_through: None,
             busy_since: None,
@@ -112,7 +119,7 @@ impl Writer {
             self.scrub_at = outlet.now.moment + self.scrub_interval;
         }
         let (writes, discard) = (std::mem::take(&mut self.writes), self.discard_through.take());
-        let log = self.log.clone();
+        let (log, disk) = (self.log.clone(), self.disk.clone());
         let write = move || {
             let mut log = log.lock();
             if !writes.is_empty() {
@@ -121,21 +128,28 @@ impl Writer {
                 log.probe()?;
             }
             discard.map_or(Ok(()), |index| log.discard_through(index))?;
-            let was_read = wants_scrub.then(|| scrub(&log)).transpose()?;
+            let was_read = wants_scrub.then(|| scrub(&log, &*disk)).transpose()?;
             Ok((writes.last().map(|write| write.id), was_read))
         };
         outlet.run(Lane::Log, move |_| DiskOutcome::Written(write()).into());
     }
 }
 
-/// Tells whether the log could be read. If not, the node must go on: it has the log in memory, and
-/// could not start again while the device fails.
-fn scrub(log: &Log) -> Result<bool> {
+/// Tells whether the log could be read, and the small files mended. If not, the node must go
+/// on: it has them in memory, and could not start again while the device fails.
+fn scrub(log: &Log, disk: &dyn Disk) -> Result<bool> {
+    // This comes first, since a node that stops for its log needs the small files to start again.
+    let mended = mend_notes(disk);
+    match &mended {
+        Ok(files) if files.is_empty() => {}
+        Ok(files) => tracing::warn!(?files, "wrote lost or damaged files again"),
+        Err(error) => tracing::error!(%error, "cannot write a lost or damaged file again"),
+    }
     match log.scrub() {
         Err(StoreError::Io { file, source }) if source.kind() != io::ErrorKind::NotFound => {
             tracing::error!(file, %source, "cannot read the log back");
             Ok(false)
         }
-        result => result.map(|()| true),
+        result => result.map(|()| mended.is_ok()),
     }
 }

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::testing::{at, contents, each_flip, lose_power_at_every_operation, noise, plant};
-use crate::{FolderDisk, MemoryDisk};
+use crate::{FileId, FolderDisk, MemoryDisk};
 
 fn settings() -> Settings {
     Settings { checkpoint_chunk_bytes: 16, sync_step_bytes: 40, ..Settings::tiny() }
@@ -191,6 +191,10 @@ impl Disk for Modest {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.0.sync_folder()
+    }
+
+    fn id_of(&self, name: &str) -> io::Result<Option<FileId>> {
+        self.0.id_of(name)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

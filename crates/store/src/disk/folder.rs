@@ -5,13 +5,13 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileId};
 use crate::error::About;
-use crate::{Result, StoreError, archive, checkpoints, frame, log};
+use crate::{KeptNotes, Result, StoreError, archive, checkpoints, frame, log};
 
 /// The version of every format in a data folder.
 pub const FORMAT_VERSION: u32 = 6;
@@ -26,6 +26,7 @@ pub struct FolderDisk {
     path: PathBuf,
     folder: File,
     is_writable: bool,
+    notes: KeptNotes,
 }
 
 impl FolderDisk {
@@ -39,7 +40,7 @@ impl FolderDisk {
         let path = path.as_ref().to_owned();
         let shown = path.display().to_string();
         let folder = lock_folder(&path)?;
-        let disk = Self { path, folder, is_writable: true };
+        let disk = Self { path, folder, is_writable: true, notes: KeptNotes::default() };
         let found = disk.read_identity().about(&shown)?;
         disk.check_identity(&found, owner)?;
         let line = identity_line(FORMAT_VERSION, owner);
@@ -47,6 +48,7 @@ impl FolderDisk {
         if found != wanted.as_bytes() {
             super::replace(&disk, IDENTITY, wanted.as_bytes()).about(&shown)?;
         }
+        disk.notes.remember(IDENTITY, wanted.as_bytes());
         Ok(disk)
     }
 
@@ -54,7 +56,8 @@ impl FolderDisk {
     pub(crate) fn open_as_found(path: &Path) -> Result<(Self, String)> {
         let shown = path.display().to_string();
         fs::metadata(path.join(IDENTITY)).about(&format!("{shown}/{IDENTITY}"))?;
-        let disk = Self { path: path.to_owned(), folder: lock_folder(path)?, is_writable: false };
+        let (folder, notes) = (lock_folder(path)?, KeptNotes::default());
+        let disk = Self { path: path.to_owned(), folder, is_writable: false, notes };
         let identity = disk.read_identity().about(&shown)?;
         let (first, second) = identity.split_at(identity.len() / 2);
         let (version, owner) =
@@ -175,6 +178,17 @@ impl Disk for FolderDisk {
         self.folder.sync_all()
     }
 
+    fn id_of(&self, name: &str) -> io::Result<Option<FileId>> {
+        match fs::metadata(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            found => found.map(|it| Some(FileId(it.dev(), it.ino()))),
+        }
+    }
+
+    fn kept_notes(&self) -> Option<&KeptNotes> {
+        Some(&self.notes)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         let volume = rustix::fs::fstatvfs(&self.folder)?;
         Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
@@ -184,6 +198,10 @@ impl Disk for FolderDisk {
 struct FolderFile(File);
 
 impl DiskFile for FolderFile {
+    fn id(&self) -> io::Result<FileId> {
+        self.0.metadata().map(|it| FileId(it.dev(), it.ino()))
+    }
+
     fn size_bytes(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
     }

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileId};
 
 /// A simulated disk. A clone is another handle to the same disk; [`fork`](Self::fork) is a copy.
 ///
@@ -250,6 +250,10 @@ impl Change {
     }
 }
 
+fn id_of(inode: &Inode) -> FileId {
+    FileId(0, Arc::as_ptr(inode).addr() as u64)
+}
+
 fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     let end = offset + bytes.len();
     file.resize(file.len().max(end), 0);
@@ -301,6 +305,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn id_of(&self, name: &str) -> io::Result<Option<FileId>> {
+        Ok(self.0.lock().names.get(name).map(id_of))
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.operate()?.free_bytes())
     }
@@ -312,6 +320,10 @@ struct MemoryFile {
 }
 
 impl DiskFile for MemoryFile {
+    fn id(&self) -> io::Result<FileId> {
+        Ok(id_of(&self.inode))
+    }
+
     fn size_bytes(&self) -> io::Result<u64> {
         let _folder = self.disk.operate()?;
         Ok(self.inode.lock().size_bytes())

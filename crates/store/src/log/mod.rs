@@ -155,7 +155,8 @@ impl Log {
         Ok(())
     }
 
-    /// Reads the log back from the device, and fails unless a start would find all of it.
+    /// Reads the log back from the device, and fails unless a start would find all of it, and all
+    /// that is appended next.
     pub fn scrub(&self) -> Result<()> {
         self.check()?;
         let names = Vec::from_iter(self.segments.iter().map(|segment| segment.name.clone()));
@@ -165,8 +166,12 @@ impl Log {
         }
         let replay = Replay::run(&*self.disk, &names, self.tip.last)?;
         let is_whole = replay.segments.len() == names.len() && replay.tip == self.tip;
+        let newest = &self.newest().name;
+        let named = self.disk.id_of(newest).about(newest)?;
+        let is_in_place = named == Some(self.file.id().about(newest)?);
         let detail = match replay.damage.first() {
-            None if is_whole => return Ok(()),
+            None if is_whole && is_in_place => return Ok(()),
+            None if is_whole => format!("{newest} has been replaced with a copy"),
             None => "a part of it is missing".to_owned(),
             Some(damage) => damage.to_string(),
         };

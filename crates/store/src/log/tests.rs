@@ -313,3 +313,32 @@ proptest! {
         prop_assert_eq!(open(&disk, GENESIS).1, durable);
     }
 }
+
+#[test]
+fn a_scrub_notices_a_segment_that_is_lost_or_goes_back() {
+    for (name, _) in four_segments().sizes() {
+        for is_replaced in [false, true] {
+            let disk = four_segments();
+            let (log, ..) = open(&disk, GENESIS);
+            let older = contents(&disk, &name)[..150].to_vec();
+            log.scrub().unwrap();
+            disk.remove(&name).unwrap();
+            if is_replaced {
+                plant(&disk, &name, &older);
+            }
+            assert!(log.scrub().is_err(), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_scrub_notices_that_appends_would_go_to_a_file_without_a_name() {
+    let folder = tempfile::tempdir().unwrap();
+    for disk in [Arc::new(FolderDisk::open(&folder, "test").unwrap()), MemoryDisk::new().shared()] {
+        let (log, ..) = Log::open(disk.clone(), &settings(), GENESIS).unwrap();
+        log.scrub().unwrap();
+        plant(&*disk, "copy", &contents(&*disk, "log-000001"));
+        disk.rename("copy", "log-000001").unwrap();
+        assert!(matches!(log.scrub(), Err(StoreError::Damaged { .. })));
+    }
+}

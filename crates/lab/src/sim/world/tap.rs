@@ -6,7 +6,7 @@
 use std::{io, sync::Arc};
 
 use kedge_committee::{Ballot, Entry, Position};
-use kedge_store::{Disk, DiskFile, MemoryDisk};
+use kedge_store::{Disk, DiskFile, FileId, MemoryDisk};
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -87,12 +87,20 @@ impl Disk for TappedDisk {
         self.disk.sync_folder()
     }
 
+    fn id_of(&self, name: &str) -> io::Result<Option<FileId>> {
+        self.disk.id_of(name)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }
 }
 
 impl DiskFile for TappedFile {
+    fn id(&self) -> io::Result<FileId> {
+        self.file.id()
+    }
+
     fn size_bytes(&self) -> io::Result<u64> {
         self.file.size_bytes()
     }
