@@ -35,6 +35,8 @@ Each runs on a real folder and a simulated one, with the file removed and with i
 - `a_sync_does_not_count_records_as_durable_in_a_file_that_has_no_name`
 - `a_record_that_is_put_after_its_file_was_lost_or_went_back_can_be_read`
 
+The tester's script was run again on real processes, with files of 16 blocks. Each of the five seats fetched the file again, and the feed began with the first payment after the crash.
+
 ## The other files
 
 The log is [ST51](bug-st51-appends-to-a-replaced-log-file.md), and the small files are [ST52](bug-st52-small-files-were-never-checked.md).
