@@ -25,6 +25,8 @@ None of the options below was built and measured: each was settled by what could
 A block stays while the outbox has anything that it sent. Delivery and moves would do without it, since
 checkpoints hold the receipts and the departed accounts. But an audit or a backup reads both from the archive.
 
+A member also keeps a block while its copy is one of the three that colleagues with a longer retention rely on ([ST41](bug-st41-records-that-no-member-supplies.md)).
+
 **A replacement** stops waiting for blocks that three colleagues say are pruned. One colleague's word would
 let a single mistyped setting spread. All four would leave two replacements waiting for each other. It gives
 up only a hole at the very start of its archive, so the rule never deletes a block.

@@ -111,6 +111,12 @@ impl History {
         }
     }
 
+    /// How far no member has the records from `first` on, if none has the first.
+    pub(crate) fn lost_through(&self, first: u64) -> Option<u64> {
+        let next = self.holes.lock().lost.first_absent_from(first);
+        (next > first).then(|| next.saturating_sub(1))
+    }
+
     pub(super) fn is_lost(&self, height: Height) -> bool {
         self.holes.lock().lost.contains(height.0)
     }

@@ -59,6 +59,8 @@ pub(crate) enum Kind {
     Lacks,
     WantSecured,
     Secured,
+    WantKept,
+    Kept,
     WantLogged,
     Logged,
     LaterEdition,
@@ -143,6 +145,8 @@ impl Kind {
             CatchUp::Lacks { .. } => Self::Lacks,
             CatchUp::WantSecured => Self::WantSecured,
             CatchUp::Secured(_) => Self::Secured,
+            CatchUp::WantKept { .. } => Self::WantKept,
+            CatchUp::Kept(..) => Self::Kept,
         }
     }
 }

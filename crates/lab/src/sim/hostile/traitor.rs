@@ -201,6 +201,13 @@ impl<'a> Traitor<'a> {
             Kind::Lacks => CatchUp::Lacks { first: number, last: height.0 }.into(),
             Kind::WantSecured => CatchUp::WantSecured.into(),
             Kind::Secured => CatchUp::Secured(number).into(),
+            Kind::WantKept => {
+                CatchUp::WantKept { asker: BootId(0), first: number, last: height.0 }.into()
+            }
+            Kind::Kept => {
+                let kept = kedge_wire::Kept { expired: number, synced: height.0 };
+                CatchUp::Kept(BootId(0), kept).into()
+            }
         })
     }
 

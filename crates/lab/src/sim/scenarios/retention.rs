@@ -1,5 +1,6 @@
 //! Members that prune their archives. A file holds four blocks here.
 
+mod copies;
 mod main_shard;
 
 use kedge_ledger::{
