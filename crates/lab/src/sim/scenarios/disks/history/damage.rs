@@ -72,6 +72,38 @@ fn damage_to_a_quiet_members_log_or_checkpoint_is_mended_within_the_time_that_is
     run.finish()
 }
 
+#[test]
+fn only_a_bit_flipped_in_its_log_since_its_start_excuses_a_stop_over_a_damaged_log() -> Check {
+    for (noted, restarts, is_excused) in
+        [("log-", false, true), ("archive-", false, false), ("log-", true, false)]
+    {
+        let mut run = Run::started(forgetful(1000))?;
+        make_blocks(&mut run, 2)?;
+        let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+        run.world.machine(node).note_flip(noted);
+        if restarts {
+            run.world.stop(node, crate::sim::world::Stop::Crash)?;
+            run.world.start(node)?;
+            run.calm()?;
+        }
+        let machine = run.world.machine(node);
+        let logs = machine.disk.list().unwrap().into_iter().filter(|it| it.starts_with("log-"));
+        logs.for_each(|name| machine.disk.flip_bit_at(&name, 0));
+        machine.soundness = Soundness::Rotting;
+        machine.clock.jump(seconds(8 * 24 * 3600));
+
+        let verdict = run.run_for(seconds(2));
+        if is_excused {
+            verdict?;
+            assert_eq!(run.seen(Path::HaltsOnDisk), 1);
+            run.finish()?;
+        } else {
+            assert!(verdict.expect_err("it has no excuse").what.contains("stops on a good disk"));
+        }
+    }
+    Ok(())
+}
+
 /// All five disks fail together, as the volumes of one storage system can.
 #[test]
 fn blocks_that_no_disk_could_read_for_a_while_come_back_without_a_restart() -> Check {
