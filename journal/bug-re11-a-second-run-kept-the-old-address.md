@@ -30,4 +30,4 @@ None.
 An independent review killed `kedge replace --address` on a running ledger at each of its syncs, ran it again, and started the new machine. Each time it had its address and zone, and joined:
 `a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins`.
 
-A move that is interrupted must be run again, and not given up: `node.toml` may already have the new address and zone, though the topology has the old. That is [RE14](bug-re14-a-move-that-was-given-up.md).
+A move that was interrupted and given up could leave `node.toml` with the new address and zone, though the topology had the old. That was [RE14](bug-re14-a-move-that-was-given-up.md).

@@ -356,9 +356,7 @@ fn only_the_same_preparation_is_taken_for_one_that_is_run_again() {
     }
 }
 
-/// Open bug RE14.
 #[test]
-#[should_panic(expected = "the settings have the address that was given up")]
 fn a_move_that_is_killed_can_be_taken_back() {
     let machine = Machine::new();
     machine.init("--dir ledger");
@@ -368,6 +366,29 @@ fn a_move_that_is_killed_can_be_taken_back() {
     for sync in (1..).take_while(|&it| machine.kill_at(it, to("127.0.1.1:31"))) {
         succeed(&mut to("127.0.0.2:23"));
         assert!(listen() == first, "sync {sync}: the settings have the address that was given up");
+    }
+}
+
+#[test]
+fn a_move_that_is_given_up_leaves_no_zone_behind_and_takes_nothing_that_the_operator_chose() {
+    let machine = Machine::new();
+    machine.init("--dir ledger");
+    let ledger = machine.disk.path().join("ledger");
+    let to = |node: &str, address: &str| {
+        machine.kedge(&format!("relocate --files-only --node {node} --address {address}"))
+    };
+    let file = ledger.join("nodes/shard-0-1/node.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.0.0.2", "0.0.0.0")).unwrap();
+    let topology = || fs::read_to_string(ledger.join("operator/topology.toml")).unwrap();
+    let chosen = settings(&ledger, "shard-0-1");
+    for sync in 1.. {
+        assert!(machine.kill_at(sync, to("shard-0-1", "127.0.0.2:23@far")));
+        if topology().contains("@far") {
+            break;
+        }
+        succeed(&mut to("main-0", "127.0.0.1:21"));
+        assert_eq!(settings(&ledger, "shard-0-1"), chosen, "killed at sync {sync}");
+        assert!(!ledger.join("operator/moving").exists());
     }
 }
 

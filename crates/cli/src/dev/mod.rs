@@ -163,6 +163,7 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
         ledger.topology.nodes().try_for_each(|(node, _)| ledger.update_settings(node, &before))?;
         ledger.write_addresses()?;
     }
+    ledger.end_moves()?;
     Ok((ledger, ports, fleet))
 }
 

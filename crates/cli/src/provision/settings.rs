@@ -1,6 +1,9 @@
 //! A node's `node.toml`. It begins as the topology says, and from then on it is the operator's.
+//!
+//! So a command writes into it only what differs from the topology. That would miss a move which got as
+//! far as this file and was then given up, so each move is noted until the topology has been written.
 
-use std::{fs, io::ErrorKind};
+use std::{collections::BTreeSet, fs, io::ErrorKind};
 
 use anyhow::{Context, Result};
 use kedge_ledger::NodeId;
@@ -8,7 +11,14 @@ use kedge_node::{Assignment, NodeFile, file};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, Item, TableLike};
 
-use super::{Ledger, PUBLIC, Topology, create_private_folder, write_file};
+use super::{Ledger, OPERATOR, PUBLIC, Topology, create_private_folder, sync, write_file};
+
+/// The settings that a move may have taken ahead of the topology: a node and a key on each line.
+const MOVING: &str = "operator/moving";
+const LISTEN: &str = "listen";
+const ZONE: &str = "zone";
+const PRIORITY: &str = "priority";
+const LEADERSHIP: &str = "leadership";
 
 impl Ledger {
     /// Writes the file afresh, from the topology.
@@ -22,6 +32,7 @@ impl Ledger {
     /// All else stays as the operator left it, comments included.
     pub(crate) fn update_settings(&self, node: NodeId, before: &Topology) -> Result<()> {
         let path = self.node_folder(node).join(file::SETTINGS);
+        let moved = self.note_move(node, before)?;
         let text = match fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return self.write_settings(node),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
@@ -29,14 +40,62 @@ impl Ledger {
         let mut document: DocumentMut =
             text.parse().with_context(|| format!("mend {}, and run this again", path.display()))?;
         let mut old = Table::try_from(node_file(before, node)?)?;
-        // An interface that the operator chose belongs to the machine that the node has left.
-        if before.address(node)?.peers() != self.topology.address(node)?.peers() {
-            old.remove("listen");
-        }
         let new = Table::try_from(node_file(&self.topology, node)?)?;
+        for key in moved {
+            let path: &[&str] = if key == PRIORITY { &[LEADERSHIP, key] } else { &[key] };
+            // Even an interface that the operator chose belongs to the machine that the node has left.
+            forget(document.as_table_mut(), Some(&mut old), Some(&new), path);
+        }
         merge(document.as_table_mut(), Some(&old), &new)?;
+        if document.to_string() == text {
+            // A command that was killed may have replaced the file, and not synced its name.
+            return Ok(sync(&self.node_folder(node))?);
+        }
         write_file(&path, document.to_string(), PUBLIC)
     }
+
+    /// Brings the settings of every node that has been moving into line with the topology, which
+    /// must be the one on disk.
+    pub(crate) fn end_moves(&self) -> Result<()> {
+        let notes = self.read_or_nothing(MOVING)?;
+        if notes.is_empty() {
+            return Ok(());
+        }
+        for (node, _) in self.topology.nodes() {
+            if !noted_keys(&notes, node).is_empty() && self.node_folder(node).exists() {
+                self.update_settings(node, &self.topology)?;
+            }
+        }
+        let path = self.folder.join(MOVING);
+        let removed = fs::remove_file(&path).and_then(|()| sync(&self.folder.join(OPERATOR)));
+        removed.with_context(|| format!("cannot remove {}", path.display()))
+    }
+
+    /// Notes which keys `node`'s move since `before` changes. Gives those, and any that were noted already.
+    fn note_move(&self, node: NodeId, before: &Topology) -> Result<BTreeSet<&'static str>> {
+        let (old, new) = (before.address(node)?, self.topology.address(node)?);
+        let mut notes = self.read_or_nothing(MOVING)?;
+        let mut keys = noted_keys(&notes, node);
+        let changes = [
+            (LISTEN, old.peers() != new.peers()),
+            (ZONE, old.zone != new.zone),
+            (PRIORITY, before.priority(node) != self.topology.priority(node)),
+        ];
+        for (key, is_changed) in changes {
+            if is_changed && keys.insert(key) {
+                notes += &format!("{node} {key}\n");
+            }
+        }
+        if changes.iter().any(|&(_, is_changed)| is_changed) {
+            write_file(&self.folder.join(MOVING), notes, PUBLIC)?;
+        }
+        Ok(keys)
+    }
+}
+
+fn noted_keys(notes: &str, node: NodeId) -> BTreeSet<&'static str> {
+    let is_noted = |key: &&str| notes.lines().any(|line| line == format!("{node} {key}"));
+    [LISTEN, ZONE, PRIORITY].into_iter().filter(is_noted).collect()
 }
 
 fn node_file(topology: &Topology, node: NodeId) -> Result<NodeFile> {
@@ -46,6 +105,26 @@ fn node_file(topology: &Topology, node: NodeId) -> Result<NodeFile> {
     }
     let (zone, listen) = (address.zone.clone(), address.listen());
     Ok(NodeFile { node, zone, data: "data".into(), listen, settings })
+}
+
+/// Has [`merge`] write the key at `path` whatever the file says, or takes it out if `new` lacks it.
+fn forget(file: &mut dyn TableLike, old: Option<&mut Table>, new: Option<&Table>, path: &[&str]) {
+    let Some((&key, rest)) = path.split_first() else { return };
+    let new = new.and_then(|new| new.get(key));
+    if rest.is_empty() {
+        if let Some(old) = old {
+            old.remove(key);
+        }
+        if new.is_none() {
+            file.remove(key);
+        }
+    } else if let Some(inner) = file.get_mut(key).and_then(Item::as_table_like_mut) {
+        let old = old.and_then(|old| old.get_mut(key)?.as_table_mut());
+        forget(inner, old, new.and_then(Value::as_table), rest);
+        if inner.is_empty() {
+            file.remove(key);
+        }
+    }
 }
 
 fn merge(file: &mut dyn TableLike, old: Option<&Table>, new: &Table) -> Result<()> {

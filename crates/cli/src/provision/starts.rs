@@ -68,7 +68,7 @@ impl Ledger {
         Ok(format!("{} {}\n", folder.ino(), born.unwrap_or_default().as_nanos()))
     }
 
-    fn read_or_nothing(&self, name: &str) -> Result<String> {
+    pub(super) fn read_or_nothing(&self, name: &str) -> Result<String> {
         let path = self.folder.join(name);
         match fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
