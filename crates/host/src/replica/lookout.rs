@@ -9,6 +9,9 @@
 //!
 //! All five are measured against the same nodes, so the lead never goes round in a circle. Nothing
 //! is sent while nothing is in doubt.
+//!
+//! A shard whose leader hears no main member makes nothing final. So to hear one counts for more than
+//! any number of other links, and for more than [room on the disk](super::lifeline).
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
@@ -17,10 +20,7 @@ use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Reach};
 
-use super::{
-    tell,
-    transfer::{self, Reason},
-};
+use super::{lifeline::Lifeline, tell};
 use crate::effect::Outlet;
 
 /// The time between two rounds of pings. A survey counts rounds, so a pause does not shorten it.
@@ -40,6 +40,7 @@ const FORBEARANCE: Duration = Duration::from_secs(10);
 pub(crate) struct Lookout {
     seat: Seat,
     pub(crate) roster: Arc<Roster>,
+    pub(super) lifeline: Lifeline,
     doubts: BTreeSet<NodeId>,
     survey: Option<Survey>,
     /// The time of the next round, or the earliest for the next survey.
@@ -58,7 +59,15 @@ struct Survey {
 impl Lookout {
     pub(super) fn new(seat: Seat, roster: Arc<Roster>) -> Self {
         let (doubts, survey, due_at, impatient_until) = Default::default();
-        Self { seat, roster, doubts, survey, due_at, impatient_until }
+        Self {
+            seat,
+            roster,
+            lifeline: Lifeline::default(),
+            doubts,
+            survey,
+            due_at,
+            impatient_until,
+        }
     }
 
     /// The leader may not be hearing `node`, or its colleagues. Trouble that lasts is reported again.
@@ -95,6 +104,7 @@ impl Lookout {
                 known.for_each(|node| outlet.send(node, Reach::Ping));
             }
             (Some(seat), Reach::Heard(node)) => {
+                self.lifeline.handle_heard(outlet.now.moment, seat, node);
                 let Some(survey) = &mut self.survey else { return };
                 survey.unheard[seat.index()].remove(&node);
                 if seat == self.seat {
@@ -166,11 +176,21 @@ impl Lookout {
         let is_better = |heir: &Seat| {
             if is_impatient { missed(heir) < own } else { 2 * missed(heir) + MANY <= own }
         };
-        let Some(heir) = committee.successors(now).min_by_key(missed).filter(is_better) else {
-            return self.forbear(now);
+        let is_cut_off = |seat: Seat| {
+            Seat::ALL.iter().all(|&it| survey.unheard[seat.index()].contains(&NodeId::Main(it)))
         };
+        let hears_main = |seat: &Seat| !is_cut_off(*seat);
+        let best = committee.successors(now).filter(hears_main).min_by_key(missed);
+        let heir = if is_cut_off(self.seat) {
+            best.or_else(|| committee.followers_in_step(now).filter(hears_main).min_by_key(missed))
+                .or_else(|| committee.successors(now).min_by_key(missed).filter(is_better))
+        } else {
+            best.filter(is_better)
+        };
+        let Some(heir) = heir else { return self.forbear(now) };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));
-        transfer::begin(outlet, committee, Reason::LostLinks, &[heir]);
+        outlet.counters.count(Counter::LeadsPassedForLinks);
+        committee.hand_over_to(now, heir);
     }
 
     fn forbear(&mut self, now: Moment) {

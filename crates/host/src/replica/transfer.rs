@@ -35,8 +35,12 @@ pub(super) enum Reason {
 impl Replica {
     /// Tells whether the role has just been given a transfer to make.
     pub(super) fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
-        if self.full_disk_timer.is_due(self.now, &self.committee) {
-            self.transfer(outlet, Reason::FullDisk);
+        let vet = |heirs| self.lookout.lifeline.vet(outlet, heirs);
+        if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, vet) {
+            let mut heirs = self.succession.favourites(self.now, &self.committee);
+            heirs.retain(|it| roomy.contains(it));
+            let heirs = if heirs.is_empty() { roomy } else { heirs };
+            begin(outlet, &mut self.committee, Reason::FullDisk, &heirs);
         }
         let is_serving = self.is_serving();
         let Self { committee, lookout, succession, writer, .. } = self;
@@ -63,12 +67,7 @@ impl Replica {
 }
 
 /// Begins a leadership transfer, if this member leads and has a successor. It prefers `heirs`.
-pub(super) fn begin(
-    outlet: &mut Outlet,
-    committee: &mut Committee,
-    reason: Reason,
-    heirs: &[Seat],
-) {
+fn begin(outlet: &mut Outlet, committee: &mut Committee, reason: Reason, heirs: &[Seat]) {
     match reason {
         Reason::Operator => {}
         Reason::FullDisk => outlet.counters.count(Counter::LeadsPassedForDisk),
@@ -100,29 +99,38 @@ impl FullDiskTimer {
         Self { delay, headroom: Headroom::Ample, due_at, makeshift_at, pause: FIRST_PAUSE }
     }
 
-    /// Whether to transfer now. Such a leader admits nothing new, so it can wait for its last
-    /// entries to commit, and no client is left with an unknown outcome.
-    pub(super) fn is_due(&mut self, now: Moment, committee: &Committee) -> bool {
+    /// If it is to transfer now, the followers with room that `vet` allows. The list is empty if all are short.
+    /// Such a leader admits nothing new, so it can wait for its last entries to commit, and no client
+    /// is left with an unknown outcome.
+    pub(super) fn due(
+        &mut self,
+        now: Moment,
+        committee: &Committee,
+        vet: impl FnOnce(Vec<Seat>) -> Vec<Seat>,
+    ) -> Option<Vec<Seat>> {
         if std::mem::replace(&mut self.headroom, committee.headroom()) < self.headroom {
             self.due_at = now + self.delay;
         }
         if !committee.is_short_of_disk() {
             (self.makeshift_at, self.pause) = (now, FIRST_PAUSE);
-            return false;
+            return None;
         }
         let is_ready = now >= self.due_at
             && committee.committed_as_leader() == Some(committee.last())
             && !committee.is_handing_over();
         if !is_ready {
-            return false;
+            return None;
         }
-        if committee.followers_with_room(now).next().is_none() {
+        let mut roomy = Vec::from_iter(committee.followers_with_room(now));
+        if roomy.is_empty() {
             if now < self.makeshift_at || !committee.alone_lacks_reserve(now) {
-                return false;
+                return None;
             }
             (self.makeshift_at, self.pause) = (now + self.pause, self.pause * 2);
+        } else {
+            roomy = Some(vet(roomy)).filter(|it| !it.is_empty())?;
         }
         self.due_at = now + RETRY;
-        true
+        Some(roomy)
     }
 }

@@ -56,13 +56,46 @@ fn the_lead_neither_stays_with_short_members_that_are_cut_off_nor_keeps_going_ba
     Ok(())
 }
 
-/// A known issue. The lead goes to the one member with room, which passes it to none that is short.
 #[test]
-#[should_panic(expected = "the payment has not arrived")]
-fn the_lead_does_not_stay_with_the_only_member_that_has_room_if_that_is_cut_off() {
-    let (mut run, _, sent) = room_without_links(1, RESERVE_BYTES - 1).unwrap();
-    run.run_for(seconds(60)).unwrap();
-    assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
+fn the_lead_does_not_stay_with_the_only_member_that_has_room_if_that_is_cut_off() -> Check {
+    let (mut run, _, sent) = room_without_links(1, RESERVE_BYTES - 1)?;
+    run.run_for(seconds(60))?;
+    assert!(run.has_arrived(sent)?, "the payment has not arrived");
+    Ok(())
+}
+
+#[test]
+fn a_leader_with_room_that_is_cut_off_makes_way_for_a_short_one_until_its_links_are_back() -> Check
+{
+    for count in 1..=3 {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let (leader, followers) = run.leader_and_followers(committee(1))?;
+        let roomy = [&[leader], &followers[..count - 1]].concat();
+        run.world.network.separate(&roomy, &Committee::Main.members(), Time::MAX);
+        let sent = ticket(run.pay(1, 0)?);
+        leave_room(&mut run, &followers[count - 1..], RESERVE_BYTES - 1);
+        let terms = run.count(Counter::TermsLed);
+        run.run_for(seconds(20))?;
+        assert!(run.has_arrived(sent)?, "the payment has not arrived");
+        run.run_for(seconds(100))?;
+        assert_eq!(run.count(Counter::TermsLed), terms + 1, "the lead goes to and fro");
+
+        run.world.network.heal();
+        run.run_for(seconds(5))?;
+        assert!(roomy.contains(&run.leader(committee(1))?), "a short member keeps the lead");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_short_leader_makes_way_for_one_with_room_while_the_main_shard_is_down() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let leader = run.leader(committee(0))?;
+    run.cut_power(&Committee::Main.members())?;
+    leave_room(&mut run, &[leader], RESERVE_BYTES - 1);
+    run.run_for(seconds(3))?;
+    assert_ne!(run.leader(committee(0))?, leader);
+    Ok(())
 }
 
 /// Whoever leads sinks below half of its reserve, and recovers once it follows.
@@ -79,5 +112,23 @@ fn disks_that_hover_at_half_of_the_reserve_move_the_lead_ever_more_rarely() -> C
     }
     let (early, late) = (counts[99], counts[199] - counts[99]);
     assert!(2 * late <= early, "the lead has moved {early} times, and then {late}");
+    Ok(())
+}
+
+/// Its priority brings the lead back to it, but ever more rarely.
+#[test]
+fn a_preferred_leader_that_is_cut_off_and_alone_has_room_does_not_keep_taking_the_lead() -> Check {
+    let mut run = Run::started(Plan { priorities: [1, 0, 0, 0, 0], ..Plan::quiet(2) })?;
+    run.run_for(seconds(20))?;
+    let (leader, followers) = run.leader_and_followers(committee(1))?;
+    assert_eq!(leader, committee(1).members()[0]);
+    run.world.network.separate(&[leader], &Committee::Main.members(), Time::MAX);
+    let sent = ticket(run.pay(1, 0)?);
+    leave_room(&mut run, &followers, RESERVE_BYTES - 1);
+    let terms = run.count(Counter::TermsLed);
+    run.run_for(seconds(200))?;
+    assert!(run.has_arrived(sent)?, "the payment has not arrived");
+    let transfers = run.count(Counter::TermsLed) - terms;
+    assert!(transfers <= 5, "the lead has moved {transfers} times");
     Ok(())
 }
