@@ -24,7 +24,7 @@ If three lack the signatures, they are gathered again as soon as one of those th
 ## Cost
 
 Where the member stays, an operator may have to move the lead, as the alarm says. While it lasts, the member archives nothing, and keeps later main blocks in memory.
-If the leader itself lacks the signatures, and only one colleague does too, and a third member is down, nothing becomes final until the lead is moved or that member is back. That is [ST29](bug-st29-a-leader-that-lacks-signatures.md).
+If the leader itself lacks the signatures, and only one colleague does too, and a third member is down, nothing became final until the lead was moved or that member was back. That was [ST29](bug-st29-a-leader-that-lacks-signatures.md).
 
 A liar can claim to have the block, and so make two members leave. That is no more than it can do with any other false entry (ST6).
 

@@ -24,6 +24,8 @@ use crate::{
 
 /// How often a member whose machine is slow asks provers to pass it over as a verifier.
 const PASS_OVER_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a leader tries to gather signatures that are overdue, before it makes way for a member that has them.
+const GATHERING_TIME: Duration = Duration::from_secs(5);
 
 /// A question that must see every main block.
 enum Read {
@@ -38,6 +40,8 @@ pub(crate) struct MainRole {
     queries: Queries,
     next_pass_over: Moment,
     retention_blocks: u64,
+    /// The main block whose overdue signatures it is gathering as the leader, and since when.
+    gathering: Option<(MainHeight, Moment)>,
 }
 
 impl MainRole {
@@ -63,6 +67,7 @@ impl MainRole {
             reads: Reads::default(),
             next_pass_over: Moment::default(),
             retention_blocks: settings.disk.retention_blocks,
+            gathering: None,
         })
     }
 
@@ -125,6 +130,27 @@ impl MainRole {
             && self.replica.checkpointer.can_others_make_one(outlet, height.next().0)
         {
             self.perform(outlet, Action::Diverged(height));
+        }
+    }
+
+    /// Only a leader that lacks signatures gathers them again, and only members that lack them sign again.
+    /// If those are too few, it can certify nothing. A successor that has archived the block can.
+    fn make_way_if_overdue(&mut self, now: Moment) {
+        let overdue = self.member.overdue().filter(|_| self.member.is_leading());
+        self.gathering.take_if(|it| Some(it.0) != overdue);
+        let Some(height) = overdue else { return };
+        let (_, since) = *self.gathering.get_or_insert((height, now));
+        let Replica { checkpointer, committee, succession, .. } = &mut self.replica;
+        if now.since(since) < GATHERING_TIME || committee.is_handing_over() {
+            return;
+        }
+        let has_block = |seat: &Seat| checkpointer.has_archived(*seat, height.next().0);
+        let heirs = Vec::from_iter(committee.successors(now).filter(has_block));
+        if !heirs.is_empty() {
+            tracing::warn!(?heirs, "it lacks the signatures of main block {height}, and makes way");
+            self.gathering = None;
+            succession.back_off(now);
+            committee.hand_over_among(now, &heirs);
         }
     }
 
@@ -220,6 +246,7 @@ impl Role for MainRole {
         if outlet.successor.is_some() {
             return true;
         }
+        self.make_way_if_overdue(outlet.now.moment);
         self.queries.advance(outlet, || None);
         self.ask_to_be_passed_over(outlet);
         self.replica.advance(outlet, self.member.chain())

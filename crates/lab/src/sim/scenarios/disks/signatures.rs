@@ -1,7 +1,7 @@
 //! A main member whose log has a false entry where the others have a main block's signatures.
 
 use kedge_ledger::{Clause, MainHeight, NodeId, testing::location};
-use kedge_service::{Reply, Request};
+use kedge_service::{Counter, Reply, Request};
 
 use crate::sim::{
     agenda::seconds,
@@ -166,20 +166,25 @@ fn a_main_member_that_has_missed_signatures_stays_while_its_committee_needs_it()
     run.finish()
 }
 
-/// Open bug ST29. The two that have those signatures do not sign again, and are too few for a checkpoint.
+/// The two that have those signatures do not sign again, and are too few for a checkpoint.
 #[test]
-#[should_panic(expected = "nothing becomes final")]
-fn a_main_leader_that_has_missed_signatures_does_not_hold_up_three_running_colleagues() {
-    let mut run = led_by_one_of_two_that_missed_signatures().unwrap().0;
-    let height = newest_certified(&run);
-    run.run_loaded(seconds(2)).and_then(|()| run.run_for(seconds(60))).unwrap();
+fn a_main_leader_that_has_missed_signatures_does_not_hold_up_three_running_colleagues() -> Check {
+    let mut run = led_by_one_of_two_that_missed_signatures()?.0;
+    run.run_for(seconds(15))?;
+    let (height, terms) = (newest_certified(&run), run.count(Counter::TermsLed));
+    run.run_loaded(seconds(2))?;
+    run.run_for(seconds(60))?;
     assert!(newest_certified(&run) > height, "nothing becomes final");
+    assert!(run.count(Counter::TermsLed) <= terms + 1, "the lead goes to and fro");
+    Ok(())
 }
 
 #[test]
 fn the_lead_can_be_taken_from_a_main_member_that_has_missed_signatures_as_its_alarm_says() -> Check
 {
     let (mut run, sound) = led_by_one_of_two_that_missed_signatures()?;
+    // The alarm is on by then, and the leader has yet to make way by itself.
+    run.run_for(seconds(10))?;
     let (leader, height) = (run.leader(Committee::Main)?, newest_certified(&run));
     assert!(run.world.status(leader).is_some_and(|it| it.alarms[0].contains("has skipped")));
     run.insist(sound, Request::TakeLead)?;
@@ -192,7 +197,6 @@ fn led_by_one_of_two_that_missed_signatures() -> Check<(Run, NodeId)> {
     let (liar, [first, _, sound, _]) = spoil_logs(&mut run, PLACES[1], 2)?;
     run.world.stop(liar, Stop::Crash)?;
     run.insist(first, Request::TakeLead)?;
-    run.run_for(seconds(15))?;
     Ok((run, sound))
 }
 
