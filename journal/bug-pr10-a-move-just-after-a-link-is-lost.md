@@ -23,7 +23,7 @@ The source could instead have asked the destination before each move. That would
 While a shard is short of disk, eight messages every 2 s for each other shard. Nothing otherwise, and no format changes.
 Two colleagues that lie together can have moves refused for as long as they lie. Any one member of the destination always could.
 
-If fewer than two of the source's followers hear the destination's leader, the warning still waits until the source notices the loss. That is [PR16](bug-pr16-a-warning-that-is-not-heard.md).
+If fewer than two of the source's followers hear the destination's leader, the warning still waited until the source noticed the loss. That is [PR16](bug-pr16-a-warning-that-is-not-heard.md).
 
 ## Tests
 

@@ -46,7 +46,10 @@ impl Departures {
             context.fail(id, Refusal::TooLarge);
         } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {
             context.fail(id, overloaded(context, Overload::Disk));
-        } else if has_work && channels.is_yet_to_hear(context, order.signed.body.destination) {
+        } else if has_work
+            && (channels.is_yet_to_hear(context, order.signed.body.destination)
+                || channels.checks_rumour(context, order.signed.body.destination))
+        {
             context.fail(id, Refusal::Moving);
         } else if self.is_copying(context, chain, &order.signed.body) {
             context.tell_shard(order.signed.body.destination, &Moving::Order(order.clone()));
@@ -78,6 +81,9 @@ impl Departures {
                 Err(refusal) => context.fail(id, refusal),
                 Ok(buckets) if buckets.is_empty() => context.reply(id, Reply::Done),
                 Ok(_) if lacks_disk => context.fail(id, overloaded(context, Overload::Disk)),
+                Ok(_) if channels.checks_rumour(context, order.signed.body.destination) => {
+                    context.fail(id, Refusal::Moving);
+                }
                 Ok(_) => match log.propose_piece(Vec::new(), vec![input]) {
                     Ok(index) => {
                         room.add_credits(size);

@@ -138,20 +138,31 @@ fn no_bucket_leaves_for_full_disks_just_after_the_leaders_have_lost_their_link()
     assert_eq!(run.home_by(0).unwrap().shard, shard(0), "the bucket has left");
 }
 
-/// A known issue. The source's leader hears the warning from one colleague, who may be a liar.
+/// The source's leader hears the warning from one colleague, who may be a liar.
+#[test]
+fn no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_four_links_to_the_source() {
+    move_to_full_disks_after_losing(4).unwrap();
+}
+
+/// A known issue (PR16). To the source, the destination might as well be down.
 #[test]
 #[should_panic(expected = "the bucket has left")]
-fn no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_four_links_to_the_source() {
-    let mut run = Run::started(Plan::quiet(2)).unwrap();
-    run.run_for(seconds(15)).unwrap();
-    let (source, [_, a, b, c]) = run.leader_and_followers(committee(0)).unwrap();
-    let destination = run.leader(committee(1)).unwrap();
-    run.world.network.separate(&[destination], &[source, a, b, c], Time::MAX);
+fn no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_every_link_to_the_source() {
+    move_to_full_disks_after_losing(5).unwrap();
+}
+
+fn move_to_full_disks_after_losing(links: usize) -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.run_for(seconds(15))?;
+    let (source, [last, a, b, c]) = run.leader_and_followers(committee(0))?;
+    let destination = run.leader(committee(1))?;
+    run.world.network.separate(&[destination], &[source, a, b, c, last][..links], Time::MAX);
     leave_room(&mut run, &committee(1).members(), RESERVE_BYTES / 2 - 1);
-    run.run_for(seconds(1)).unwrap();
+    run.run_for(seconds(1))?;
     run.begin_move(1);
-    run.run_for(seconds(30)).unwrap();
-    assert_eq!(run.home_by(0).unwrap().shard, shard(0), "the bucket has left");
+    run.run_for(seconds(30))?;
+    assert_eq!(run.home_by(0)?.shard, shard(0), "the bucket has left");
+    Ok(())
 }
 
 fn false_shortage() -> Errand {
