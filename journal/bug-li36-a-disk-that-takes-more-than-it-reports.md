@@ -9,13 +9,19 @@ and so can one with blocks kept for root. There a checkpoint is put off that wou
 
 It needs less free space than `disk.reserve_bytes`, and less than one checkpoint. The alarm "the disk is nearly full" is on by then, and nothing is lost.
 
+**Found by** an independent review.
+
 ## Cause
 
 Nothing tells what a file will take on such a disk, but writing it.
 
 ## What was tried
 
-Nothing was built. Writing the checkpoint to find out is LI23. Writing it until little is left was weighed: on every other disk that takes the reserve from the log twice a second,
+A sample was built, and taken out. Where the checkpoint did not seem to fit, `has_room_for` wrote and synced a quarter of the free space, saw how far the reported free space fell, removed the sample, and scaled the checkpoint's size by that ratio.
+The test below then passed. But on a simulated disk that does not compress, another file of an eighth of the checkpoint's size was removed meanwhile, as the log's and the archive's are. The sample seemed to have shrunk, a checkpoint that
+did not fit was begun, and it filled the disk. That is LI23 again, which is worse. By reading, no sample shows blocks that are kept for root either.
+
+Writing the checkpoint to find out is LI23. Writing it until little is left was weighed: on every other disk that takes the reserve from the log twice a second,
 and a write to the log that finds no room stops the member. That is worse than waiting for the operator, who has been called already.
 
 ## Cost
