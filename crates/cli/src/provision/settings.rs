@@ -12,6 +12,7 @@ use toml::{Table, Value};
 use toml_edit::{DocumentMut, Item, TableLike};
 
 use super::{Ledger, OPERATOR, PUBLIC, Topology, create_private_folder, sync, write_file};
+use crate::output;
 
 /// The settings that a move may have taken ahead of the topology: a node and a key on each line.
 const MOVING: &str = "operator/moving";
@@ -19,6 +20,8 @@ const LISTEN: &str = "listen";
 const ZONE: &str = "zone";
 const PRIORITY: &str = "priority";
 const LEADERSHIP: &str = "leadership";
+/// The keys that no node starts without.
+const REQUIRED: [&[&str]; 4] = [&["node"], &["data"], &[LISTEN, "peers"], &[LISTEN, "clients"]];
 
 impl Ledger {
     /// Writes the file afresh, from the topology.
@@ -28,13 +31,13 @@ impl Ledger {
         write_file(&self.node_folder(node).join(file::SETTINGS), text, PUBLIC)
     }
 
-    /// Writes into the file what the topology has changed since `before`, and what the file lacks.
-    /// All else stays as the operator left it, comments included.
+    /// Writes into the file what the topology has changed since `before`, and any required key that
+    /// it lacks. All else stays as the operator left it, comments included, and what was taken out stays out.
     pub(crate) fn update_settings(&self, node: NodeId, before: &Topology) -> Result<()> {
         let path = self.node_folder(node).join(file::SETTINGS);
         let moved = self.note_move(node, before)?;
         let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return self.write_settings(node),
+            Err(error) if error.kind() == ErrorKind::NotFound => return self.remake_settings(node),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let mut document: DocumentMut =
@@ -44,7 +47,13 @@ impl Ledger {
         for key in moved {
             let path: &[&str] = if key == PRIORITY { &[LEADERSHIP, key] } else { &[key] };
             // Even an interface that the operator chose belongs to the machine that the node has left.
-            forget(document.as_table_mut(), Some(&mut old), Some(&new), path);
+            forget(&mut old, path);
+            take_out(document.as_table_mut(), Some(&new), path);
+        }
+        for path in REQUIRED {
+            if path.iter().try_fold(document.as_item(), |item, key| item.get(key)).is_none() {
+                forget(&mut old, path);
+            }
         }
         merge(document.as_table_mut(), Some(&old), &new)?;
         if document.to_string() == text {
@@ -52,6 +61,17 @@ impl Ledger {
             return Ok(sync(&self.node_folder(node))?);
         }
         write_file(&path, document.to_string(), PUBLIC)
+    }
+
+    /// The topology may have settings that the operator has since taken out of every node's file.
+    fn remake_settings(&self, node: NodeId) -> Result<()> {
+        output::remark!(
+            "WARNING: this folder has no node.toml for {node}, so it gets one with the topology's \
+             settings. Compare them with those of a running node before you use it, since a \
+             `retention_blocks` deletes history for good.\n{}",
+            self.topology.settings
+        );
+        self.write_settings(node)
     }
 
     /// Brings the settings of every node that has been moving into line with the topology, which
@@ -107,34 +127,47 @@ fn node_file(topology: &Topology, node: NodeId) -> Result<NodeFile> {
     Ok(NodeFile { node, zone, data: "data".into(), listen, settings })
 }
 
-/// Has [`merge`] write the key at `path` whatever the file says, or takes it out if `new` lacks it.
-fn forget(file: &mut dyn TableLike, old: Option<&mut Table>, new: Option<&Table>, path: &[&str]) {
+/// Takes the key at `path` out of `file`, if `new` lacks it.
+fn take_out(file: &mut dyn TableLike, new: Option<&Table>, path: &[&str]) {
     let Some((&key, rest)) = path.split_first() else { return };
     let new = new.and_then(|new| new.get(key));
     if rest.is_empty() {
-        if let Some(old) = old {
-            old.remove(key);
-        }
         if new.is_none() {
             file.remove(key);
         }
     } else if let Some(inner) = file.get_mut(key).and_then(Item::as_table_like_mut) {
-        let old = old.and_then(|old| old.get_mut(key)?.as_table_mut());
-        forget(inner, old, new.and_then(Value::as_table), rest);
+        take_out(inner, new.and_then(Value::as_table), rest);
         if inner.is_empty() {
             file.remove(key);
         }
     }
 }
 
+/// Has [`merge`] write the key at `path`, whatever the file says.
+fn forget(old: &mut Table, path: &[&str]) {
+    match path {
+        [] => {}
+        [key] => drop(old.remove(*key)),
+        [key, rest @ ..] => {
+            if let Some(Value::Table(inner)) = old.get_mut(*key) {
+                forget(inner, rest);
+            }
+        }
+    }
+}
+
+/// Writes into `file` each value in which `new` differs from `old`.
 fn merge(file: &mut dyn TableLike, old: Option<&Table>, new: &Table) -> Result<()> {
     for (key, value) in new {
         let was = old.and_then(|old| old.get(key));
+        if was == Some(value) {
+            continue;
+        }
         if let Value::Table(new) = value {
             let inner = file.entry(key).or_insert_with(toml_edit::table).as_table_like_mut();
             let inner = inner.with_context(|| format!("`{key}` in node.toml is not a table"))?;
             merge(inner, was.and_then(Value::as_table), new)?;
-        } else if was != Some(value) || !file.contains_key(key) {
+        } else {
             *file.entry(key).or_insert(Item::None) = Item::Value(value.to_string().parse()?);
         }
     }
