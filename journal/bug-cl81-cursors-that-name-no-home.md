@@ -30,3 +30,5 @@ A cursor that names no home costs a member one more question of its own history.
 `no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_come_back` tries four such cursors on the client and on a member. Without the fix, seven of the eight are taken.
 
 The lab's reader makes its own cursors, with an epoch that it knows, and now gives them a statement's mark. A test of a restored ledger now expects that mark on a member's `next`.
+
+An independent tester went on from every `next` of a statement through five stays, over HTTP. No line was missed or repeated.

@@ -23,3 +23,5 @@ Two reads for each such line, when `--wait` is not `credited`. A line whose arri
 ## Tests
 
 `a_file_does_not_succeed_with_a_line_whose_money_is_on_its_way_back`, in `crates/cli/tests/resends.rs`, fails without the fix.
+
+An independent tester saw the first case exit 3 in three runs of three. A file of 1,500 paid lines took 0.6 s to run again with `--wait acknowledged`, where it had taken 0.1 s.

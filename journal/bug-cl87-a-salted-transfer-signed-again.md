@@ -21,3 +21,5 @@ None.
 ## Tests
 
 `test_a_salted_transfer_that_is_signed_again_is_still_the_callers_own`, in `tests/web/test_api.py`, fails without the fix.
+
+An independent tester raced three salts, each signed twice, for each of 40 nonces, while the payer moved. Each nonce paid once, and no salt was told two outcomes, or shared a credit.

@@ -44,3 +44,5 @@ In `tests/web/test_stale.py`:
 - `test_a_refusal_that_comes_after_the_body_keeps_the_connection` shows that no other connection is closed.
 
 The story `unknown_fields` is unchanged, and held in one run of a test build with the fix, with `--patience 3` on a very busy machine.
+
+An independent tester sent 150 early refusals, with short, long and late bodies, each followed by a read. All the reads were answered, and 5 were without the fix.

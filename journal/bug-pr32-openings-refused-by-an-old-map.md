@@ -12,7 +12,7 @@ If its own map parted the accounts, the node called `recent_map`, and then belie
 
 ## Fix
 
-It takes a survey, as `Describe` does. If the survey parts the accounts and puts one on a shard that it names as silent, the error is `unreachable`, which says to try again. That last case has no test.
+It takes a survey, as `Describe` does. If the survey parts the accounts and puts one on a shard that it names as silent, the error is `unreachable`, which says to try again.
 
 ## Cost
 
@@ -21,3 +21,5 @@ A batch that really is of several shards costs a survey before it is refused.
 ## Tests
 
 `test_openings_that_a_move_has_brought_together_are_not_refused_by_an_old_map`, in `tests/web/test_stale.py`, fails without the fix.
+
+So does `test_openings_are_not_refused_for_good_while_both_shards_of_a_move_are_silent`, which an independent tester added.

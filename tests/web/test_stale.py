@@ -118,3 +118,15 @@ def test_openings_that_a_move_has_brought_together_are_not_refused_by_an_old_map
     with ledger.paused(*silent):
         for node in ledger.nodes.keys() - silent:
             assert ledger.settle("/v1/accounts", body, node=node)["results"] == ["open", "open"]
+
+
+def test_openings_are_not_refused_for_good_while_both_shards_of_a_move_are_silent(ledger):
+    """PR32. Buckets 1021 and 1023 begin on shards 1 and 0."""
+    accounts, owner = [1021, 1023], ledger.operator.public_key().public_bytes_raw()
+    body = ledger.sign(
+        ledger.operator, b"openings", [struct.pack("<Q", it) + owner for it in accounts]
+    )
+    body["openings"] = [{"account": it, "owner": owner.hex()} for it in accounts]
+    with ledger.paused(*members(ledger, 0, 1)):
+        refusal = ledger.post("/v1/accounts", body)
+        assert refusal.status_code == 503 and "retry_after_ms" in refusal.json()
