@@ -24,3 +24,4 @@ Two reads of each shard, and more if its map changes between them.
 
 `a_false_map_does_not_stop_an_honest_front_door_once_the_liar_has_gone` is unchanged, but it misled its door through `Describe`, which no longer works.
 So the new `a_false_map_does_not_stop_a_client_that_has_believed_it_once_the_liar_has_gone` defends the recovery from a false map. It passes with the fix and without.
+An independent tester gave it the older test's limits on time, and saw it fail once a shard's word no longer outweighed an epoch. The older test still passed then.
