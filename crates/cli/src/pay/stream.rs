@@ -105,10 +105,9 @@ impl FromStr for Request {
                  or only commas between them"
             ),
         };
-        let (units, decimals) = reference.split_once('.').unwrap_or((reference, ""));
-        let is_thousands = amount.len() <= 3
-            && units.len() == 3
-            && units.bytes().chain(decimals.bytes()).all(|it| it.is_ascii_digit());
+        let units = reference.split(['.', ' ']).next().unwrap_or_default();
+        let is_thousands =
+            amount.len() <= 3 && units.len() == 3 && units.bytes().all(|it| it.is_ascii_digit());
         ensure!(
             separator == Some('\t') || !is_thousands,
             "`{amount}` and `{reference}` could be one amount, or an amount and a reference; leave \
