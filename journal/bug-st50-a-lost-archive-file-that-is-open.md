@@ -37,6 +37,9 @@ Each runs on a real folder and a simulated one, with the file removed and with i
 
 The tester's script was run again on real processes, with files of 16 blocks. Each of the five seats fetched the file again, and the feed began with the first payment after the crash.
 
+An independent tester repeated that with files of 16 and of 4,096 blocks, and then removed, cut, copied or put back 205 files of running shard and main members under load.
+After a crash of all ten, none found damage or fetched a record. In 49 crashes, stops, pauses and empty disks under a retention, no member reported damage.
+
 ## The other files
 
 The log is [ST51](bug-st51-appends-to-a-replaced-log-file.md), and the small files are [ST52](bug-st52-small-files-were-never-checked.md).

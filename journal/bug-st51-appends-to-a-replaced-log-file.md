@@ -26,3 +26,5 @@ Two `stat` calls in each pass. A file that is replaced with an exact copy costs 
 
 - `a_scrub_notices_that_appends_would_go_to_a_file_without_a_name`
 - `a_scrub_notices_a_segment_that_is_lost_or_goes_back`, which passed before the fix too
+
+An independent tester removed a running member's log files, and replaced them with exact copies. Each time the node stopped, and was healthy after a start.

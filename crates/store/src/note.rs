@@ -41,24 +41,25 @@ pub fn read_note(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
 pub fn write_note(disk: &dyn Disk, name: &str, content: &[u8]) -> Result<()> {
     let mut bytes = Vec::new();
     frame::write(&mut bytes, 0, |out| out.extend(content));
-    let mut kept = disk.kept_notes().map(|it| it.0.lock());
-    if let Some(kept) = &mut kept {
+    let kept = disk.kept_notes().map(|it| it.0.lock());
+    let written = replace(disk, name, &bytes).about(name);
+    if let Some(mut kept) = kept {
         // Even a write that fails may have replaced the file, which must not be put back then.
-        kept.insert(name.to_owned(), bytes.clone());
+        if written.is_ok() || kept.get(name).is_some_and(|old| !holds(disk, name, old)) {
+            kept.insert(name.to_owned(), bytes);
+        }
     }
-    replace(disk, name, &bytes).about(name)
+    written
 }
 
-/// Writes each small file again that is missing, damaged or old, and names those.
+/// Writes each small file again that is missing, damaged or old, and names those. A folder that has
+/// become another's is refused and left as it is, so that a start refuses it too.
 pub fn mend_notes(disk: &dyn Disk) -> Result<Vec<String>> {
     let Some(kept) = disk.kept_notes() else { return Ok(Vec::new()) };
+    disk.check_owner()?;
     let mut mended = Vec::new();
     for (name, bytes) in &*kept.0.lock() {
-        let found = disk.open(name).and_then(|file| {
-            file.release_cache(0..bytes.len() as u64);
-            file.read_up_to(0, bytes.len() as u64 + 1)
-        });
-        if !found.is_ok_and(|found| found == *bytes) {
+        if !holds(disk, name, bytes) {
             replace(disk, name, bytes).about(name)?;
             mended.push(name.clone());
         }
@@ -66,10 +67,19 @@ pub fn mend_notes(disk: &dyn Disk) -> Result<Vec<String>> {
     Ok(mended)
 }
 
+/// Whether the device delivers exactly `bytes` for the file `name`.
+fn holds(disk: &dyn Disk, name: &str, bytes: &[u8]) -> bool {
+    let found = disk.open(name).and_then(|file| {
+        file.release_cache(0..bytes.len() as u64);
+        file.read_up_to(0, bytes.len() as u64 + 1)
+    });
+    found.is_ok_and(|found| found == bytes)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{FolderDisk, MemoryDisk};
+    use crate::{FolderDisk, MemoryDisk, StoreError};
 
     #[test]
     fn small_files_that_are_lost_or_go_back_under_a_running_member_are_written_again() {
@@ -92,6 +102,34 @@ mod tests {
         let disk = open();
         assert_eq!(read_note(&disk, "found").unwrap().unwrap(), b"at the start");
         assert_eq!(read_note(&disk, "written").unwrap().unwrap(), b"new");
+    }
+
+    #[test]
+    fn a_folder_with_another_owner_is_not_mended() {
+        let parent = tempfile::tempdir().unwrap();
+        let [own, other, aside] = ["own", "other", "aside"].map(|it| parent.path().join(it));
+        write_note(&FolderDisk::open(&other, "other").unwrap(), "note", b"theirs").unwrap();
+        let disk = FolderDisk::open(&own, "own").unwrap();
+        write_note(&disk, "note", b"ours").unwrap();
+        std::fs::rename(&own, aside).unwrap();
+        std::fs::rename(other, &own).unwrap();
+
+        assert!(matches!(mend_notes(&disk), Err(StoreError::WrongOwner { .. })));
+        let found = FolderDisk::open(&own, "other").unwrap();
+        assert_eq!(read_note(&found, "note").unwrap().unwrap(), b"theirs");
+    }
+
+    #[test]
+    fn a_note_that_could_not_be_replaced_is_not_taken_for_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(&folder, "test").unwrap();
+        write_note(&disk, "note", b"old").unwrap();
+        for name in ["note", "first"] {
+            // No draft can be made, as on a full disk.
+            std::fs::create_dir(folder.path().join(format!("{name}.draft"))).unwrap();
+            write_note(&disk, name, b"new").unwrap_err();
+        }
+        assert_eq!(mend_notes(&disk).unwrap(), [""; 0]);
     }
 
     #[test]

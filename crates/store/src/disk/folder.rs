@@ -26,6 +26,8 @@ pub struct FolderDisk {
     path: PathBuf,
     folder: File,
     is_writable: bool,
+    /// Whom it was opened for. Empty if it is only read.
+    owner: String,
     notes: KeptNotes,
 }
 
@@ -40,7 +42,8 @@ impl FolderDisk {
         let path = path.as_ref().to_owned();
         let shown = path.display().to_string();
         let folder = lock_folder(&path)?;
-        let disk = Self { path, folder, is_writable: true, notes: KeptNotes::default() };
+        let notes = KeptNotes::default();
+        let disk = Self { path, folder, is_writable: true, owner: owner.to_owned(), notes };
         let found = disk.read_identity().about(&shown)?;
         disk.check_identity(&found, owner)?;
         let line = identity_line(FORMAT_VERSION, owner);
@@ -57,7 +60,8 @@ impl FolderDisk {
         let shown = path.display().to_string();
         fs::metadata(path.join(IDENTITY)).about(&format!("{shown}/{IDENTITY}"))?;
         let (folder, notes) = (lock_folder(path)?, KeptNotes::default());
-        let disk = Self { path: path.to_owned(), folder, is_writable: false, notes };
+        let disk =
+            Self { path: path.to_owned(), folder, is_writable: false, owner: String::new(), notes };
         let identity = disk.read_identity().about(&shown)?;
         let (first, second) = identity.split_at(identity.len() / 2);
         let (version, owner) =
@@ -187,6 +191,13 @@ impl Disk for FolderDisk {
 
     fn kept_notes(&self) -> Option<&KeptNotes> {
         Some(&self.notes)
+    }
+
+    fn check_owner(&self) -> Result<()> {
+        match self.check_identity(&self.read_identity().unwrap_or_default(), &self.owner) {
+            Err(StoreError::Unidentified { .. }) => Ok(()),
+            checked => checked,
+        }
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
