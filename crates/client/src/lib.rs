@@ -23,6 +23,7 @@ mod allowance;
 mod anchored;
 mod client;
 mod cluster;
+mod detour;
 mod hearsay;
 mod homes;
 mod member;

@@ -1,10 +1,22 @@
 //! Statements and feeds, a page at a time. Every cursor that they give names this ledger.
 
+use std::pin::pin;
+
+use futures_util::FutureExt;
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Record, ShardId};
+use kedge_ledger::{AccountId, Epoch, Height, Home, Record, ShardId};
 use kedge_service::{Cursor, Line, Page, Query, Recorded, Refusal, Reply, Request};
 
-use crate::{Client, Member, access::Errand, network::Committee};
+use crate::{
+    Client, Member,
+    access::Errand,
+    detour::{settled, with_detour},
+    homes::SILENCE,
+    network::Committee,
+};
+
+/// A page of a statement, or why there is none.
+type Lines = Result<Page<Line, Cursor>, Error>;
 
 impl Client {
     /// A cursor for a place that is known to be this ledger's, such as that of a record just read.
@@ -52,38 +64,92 @@ impl Client {
         Ok(from)
     }
 
-    async fn lines(
-        &self,
-        account: AccountId,
-        mut from: Cursor,
-        limit: u32,
-    ) -> Result<Page<Line, Cursor>, Error> {
-        let (remaining, mut pruned) = (self.countdown(), None);
-        let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
-        let read = async |from: Cursor| {
-            let home = remaining().access.home_in(account.bucket(), from.epoch).await?;
-            let from = from.marked_for_statement(self.genesis());
-            let request = Request::Query(Query::Statement { account, from, limit });
-            remaining().access.read(Committee::Shard(home), request, accept).await
+    async fn lines(&self, account: AccountId, from: Cursor, limit: u32) -> Lines {
+        let remaining = self.countdown();
+        let mut in_order = pin!(self.lines_in_order(account, from, limit));
+        tokio::select! {
+            biased;
+            lines = &mut in_order => return lines,
+            () = self.access.hear_of_epoch_after(account.bucket(), from.epoch) => {}
+        }
+        let first_lines = |shard| {
+            let client = remaining();
+            async move { client.first_lines(account, shard, from.epoch, limit).await }
         };
+        let detour = async { remaining().access.canvass(first_lines).await };
+        with_detour(in_order.map(settled), SILENCE, detour).await?
+    }
+
+    /// Goes from home to home, past those that have no lines.
+    async fn lines_in_order(&self, account: AccountId, mut from: Cursor, limit: u32) -> Lines {
+        let (remaining, mut pruned, mut last) = (self.countdown(), None, None);
         let page = loop {
-            from = match read(from).await {
-                Ok(page) if page.items.is_empty() && page.next.epoch > from.epoch => page.next,
+            let read = match remaining().access.home_in(account.bucket(), from.epoch, last).await {
+                Ok(home) => {
+                    last = Some(home);
+                    remaining().lines_at(home.shard, account, from, limit).await
+                }
+                Err(error) => Err(error),
+            };
+            // An empty page lets the caller keep what has been passed, which a timeout would not.
+            let goes_on = pruned.is_some() || remaining().access.timeout > self.access.timeout / 2;
+            from = match read {
+                Ok(page) if goes_on && is_empty_stay(&page, from.epoch) => page.next,
                 Err(Error::Refused(Refusal::Pruned(kept))) if kept.epoch > from.epoch => {
                     *pruned.insert(kept)
                 }
                 page => break page?,
             };
         };
-        // An account has lost nothing with homes that its bucket left before it was opened.
-        let is_opening = |line: &Line| matches!(line.recorded.record, Record::Opened(_));
         match pruned {
-            Some(kept) if !page.items.first().is_some_and(is_opening) => {
-                Err(Refusal::Pruned(kept).into())
-            }
+            Some(kept) if !begins_with_opening(&page) => Err(Refusal::Pruned(kept).into()),
             _ => Ok(page),
         }
     }
+
+    /// How the whole statement begins, if `shard` can show that `account` was not open by the end of
+    /// `epoch`. The homes up to then have no lines of it, and so need not be up.
+    async fn first_lines(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+        mut epoch: Epoch,
+        limit: u32,
+    ) -> Result<Option<Lines>, Error> {
+        let remaining = self.countdown();
+        loop {
+            epoch = epoch.next();
+            let (home, from) = (Home { shard, epoch }, Cursor::at(epoch, Height(0)));
+            match remaining().access.confirm_stay(account.bucket(), home).await {
+                Err(Error::Refused(Refusal::Earlier | Refusal::Pruned(_))) => continue,
+                stay => stay?,
+            }
+            match remaining().lines_at(shard, account, from, limit).await {
+                Ok(page) if is_empty_stay(&page, epoch) => {}
+                Ok(page) => return Ok(begins_with_opening(&page).then_some(Ok(page))),
+                Err(Error::Refused(Refusal::Pruned(_))) => {}
+                absent @ Err(Error::Refused(Refusal::NoSuchAccount(_))) => return Ok(Some(absent)),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn lines_at(&self, home: ShardId, account: AccountId, from: Cursor, limit: u32) -> Lines {
+        let from = from.marked_for_statement(self.genesis());
+        let request = Request::Query(Query::Statement { account, from, limit });
+        let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
+        self.access.read(Committee::Shard(home), request, accept).await
+    }
+}
+
+/// Whether `page` only says to go on at a later home than that of `epoch`.
+fn is_empty_stay(page: &Page<Line, Cursor>, epoch: Epoch) -> bool {
+    page.items.is_empty() && page.next.epoch > epoch
+}
+
+/// An account has no lines in the homes that its bucket left before it was opened.
+fn begins_with_opening(page: &Page<Line, Cursor>) -> bool {
+    page.items.first().is_some_and(|line| matches!(line.recorded.record, Record::Opened(_)))
 }
 
 /// Names the ledger in whichever cursor a read has ended with.

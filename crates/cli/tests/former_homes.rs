@@ -1,0 +1,216 @@
+//! A call needs the shard that its account was on at the time asked about, and no other home.
+
+mod common;
+mod proxy;
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+
+use common::{BALANCE, Dev, PATIENCE};
+use kedge_client::{Client, Error, Fate, Stage};
+use kedge_ledger::{
+    AccountId, Epoch, Height, NodeId, Opening, Order, Orders, Record, Signed,
+    testing::{account, shard, transfer},
+};
+use kedge_service::{Cursor, Opened, Query, Refusal, Request};
+use proxy::Proxy;
+use tokio::{join, runtime::Runtime};
+
+/// It knows only the genesis map.
+fn newcomer(dev: &Dev) -> Client {
+    Client::connect(&dev.cluster()).unwrap().with_timeout(PATIENCE).with_patience(PATIENCE)
+}
+
+fn stop_shard(dev: &Dev, number: u64) {
+    dev.nodes().iter().filter(|node| node.shard == number).for_each(|node| node.kill());
+}
+
+fn is_of(node: NodeId, number: usize) -> bool {
+    matches!(node, NodeId::Shard(it, _) if it.index() == number)
+}
+
+fn silence() -> Error {
+    Error::Unreachable("it is down".into())
+}
+
+/// The shard and the balance of each line, from the beginning of `epoch` to the end.
+async fn statement(client: Client, id: AccountId, epoch: u64) -> Result<Vec<(u64, u64)>, Error> {
+    let (mut lines, mut from) = (Vec::new(), Cursor::at(Epoch(epoch), Height(0)));
+    loop {
+        let page = client.statement(id, from, 1).await?;
+        lines.extend(page.items.iter().map(|it| (it.recorded.shard.get(), it.balance.0)));
+        if !page.more {
+            return Ok(lines);
+        }
+        from = page.next;
+    }
+}
+
+/// LI65.
+#[test]
+fn a_stopped_first_home_blocks_no_call_about_the_present() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    dev.ask("move 3 --to 1");
+    dev.ask("pay 3 4 5 --wait final");
+    stop_shard(&dev, 0);
+    Runtime::new().unwrap().block_on(async {
+        let [opener, door, reader, witness] = [(); 4].map(|()| newcomer(&dev));
+        let operator = dev.cluster().operator.unwrap();
+        let opening = |id| vec![Opening { account: account(id), owner: operator.public() }];
+        let (own, signed) = (opening(4099), kedge_ledger::Openings(opening(8195)));
+        let cut = reader.cut(None).await.unwrap();
+        let accounts = [account(3)];
+        let (opened, submitted, standings, evidence, lines) = join!(
+            opener.open_accounts(&operator, &own),
+            door.submit_openings(Signed::new(door.genesis().id(), signed, &operator)),
+            reader.accounts_at(&cut, &accounts),
+            witness.balance_evidence(account(3)),
+            statement(newcomer(&dev), account(3), 1),
+        );
+        let opened = [opened, submitted.map(|it| it.0)];
+        let balances = [
+            standings.map(|it| it[0].unwrap().balance.0),
+            evidence.map(|it| it.claim.account.balance.0),
+        ];
+        assert_eq!(
+            (opened, balances, lines),
+            (
+                [Ok(vec![Opened::Open]), Ok(vec![Opened::Open])],
+                [Ok(BALANCE - 5), Ok(BALANCE - 5)],
+                Ok(vec![(1, BALANCE - 5)])
+            )
+        );
+    });
+}
+
+/// LI65.
+#[test]
+fn a_stopped_first_home_blocks_no_call_about_the_second() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    let (cluster, paid) = (dev.cluster(), transfer(3, 0, 4, 5));
+    let key = cluster.trial.as_ref().unwrap().key(account(3));
+    let orders = Signed::new(cluster.genesis.id(), Orders(vec![Order::Pay(paid)]), &key);
+    Runtime::new().unwrap().block_on(async {
+        dev.ask("move 3 --to 1");
+        newcomer(&dev).submit(orders.clone(), Stage::Final).await;
+        let cut = newcomer(&dev).cut(None).await.unwrap();
+        dev.ask("move 3 --to 2");
+        dev.ask("pay 3 5 2");
+        stop_shard(&dev, 0);
+
+        let ([sender, witness, reader], accounts) =
+            ([(); 3].map(|()| newcomer(&dev)), [account(3)]);
+        let (fates, evidence, standings, lines) = join!(
+            sender.submit(orders, Stage::Acknowledged),
+            witness.payment_evidence(paid.id()),
+            reader.accounts_at(&cut, &accounts),
+            statement(newcomer(&dev), account(3), 1),
+        );
+        let is_replayed = matches!(&fates[..], [Fate::Acknowledged(it)] if it.replayed);
+        let balance = standings.map(|it| it[0].unwrap().balance.0);
+        assert_eq!(
+            (is_replayed, evidence.map(|it| it.claim), balance, lines),
+            (
+                true,
+                Ok(Record::Paid(paid)),
+                Ok(BALANCE - 5),
+                Ok(vec![(1, BALANCE - 5), (2, BALANCE - 7)])
+            )
+        );
+    });
+}
+
+/// LI65.
+#[test]
+fn a_statement_passes_over_a_stopped_home_only_if_the_account_was_opened_later() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    dev.ask("pay 3 6 1");
+    dev.ask("move 3 --to 1");
+    dev.ask("open 4099");
+    dev.ask("pay 3 4099 5");
+    dev.ask("move 3 --to 2");
+    dev.ask("pay 3 4099 2");
+    stop_shard(&dev, 0);
+    Runtime::new().unwrap().block_on(async {
+        let hasty = newcomer(&dev).with_timeout(Duration::from_secs(10));
+        let (later, never, earlier) = join!(
+            statement(newcomer(&dev), account(4099), 0),
+            statement(newcomer(&dev), account(8195), 0),
+            statement(hasty, account(3), 0),
+        );
+        assert_eq!(later, Ok(vec![(1, 0), (1, 5), (2, 7)]));
+        assert_eq!(never, Err(Refusal::NoSuchAccount(account(8195)).into()));
+        assert!(matches!(earlier, Err(Error::Unreachable(_))), "{earlier:?}");
+    });
+}
+
+/// LI65. The true home is silent until the liar has been heard, and a colleague of the liar's asked.
+#[test]
+fn one_member_cannot_claim_a_stay_for_a_shard_that_never_had_the_bucket() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    dev.ask("move 3 --to 1");
+    dev.ask("pay 3 4 5");
+    let (proxy, liar) = (Proxy::start(&dev), Arc::new(OnceLock::new()));
+    let (chosen, is_doubted) = (liar.clone(), AtomicBool::new(false));
+    proxy.fail(move |node, request| {
+        let is_departure = matches!(request, Request::Query(Query::Departure(..)));
+        if is_departure && is_of(node, 2) && *chosen.get_or_init(|| node) != node {
+            is_doubted.store(true, SeqCst);
+        }
+        (is_of(node, 0) || is_of(node, 1) && !is_doubted.load(SeqCst)).then(silence)
+    });
+    proxy.edit(move |node, request| {
+        if liar.get() == Some(&node) && matches!(request, Request::Query(Query::Departure(..))) {
+            *request = Request::Query(Query::Departure(account(2).bucket(), Epoch(0)));
+        }
+    });
+    let client = proxy.client().with_timeout(PATIENCE);
+    let lines = proxy.runtime.block_on(statement(client.clone(), account(3), 1));
+    assert_eq!((lines, client.shard_of(account(3))), (Ok(vec![(1, BALANCE - 5)]), shard(1)));
+}
+
+/// LI66. Once the second home has been asked for lines, the way to it is refused for good.
+#[test]
+fn a_statement_does_not_go_back_to_the_first_home_for_each_empty_stay() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    for to in [0, 1, 0] {
+        dev.ask(&format!("move 3 --to {to}"));
+    }
+    dev.ask("pay 3 4 5");
+    let (proxy, is_passed) = (Proxy::start(&dev), AtomicBool::new(false));
+    proxy.fail(move |_, request| match (request, is_passed.load(SeqCst)) {
+        (Request::Query(Query::Statement { from, .. }), _) if from.epoch == Epoch(1) => {
+            is_passed.store(true, SeqCst);
+            None
+        }
+        (Request::Query(Query::Departure(_, Epoch(0))), true) => Some(Refusal::TooOld.into()),
+        (Request::Query(Query::Departure(_, Epoch(1..))), false) => Some(silence()),
+        _ => None,
+    });
+    let client = proxy.client().with_timeout(PATIENCE);
+    proxy.runtime.block_on(client.account(account(3))).unwrap();
+    let lines = proxy.runtime.block_on(statement(client, account(3), 0));
+    assert_eq!(lines, Ok(vec![(0, BALANCE - 5)]));
+}
+
+/// LI66. The first home answers after more than half the time, and the second never.
+#[test]
+fn a_statement_that_runs_short_of_time_gives_a_cursor_for_the_stays_that_it_has_passed() {
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("move 3 --to 0");
+    let (proxy, first_asked) = (Proxy::start(&dev), OnceLock::new());
+    proxy.fail(move |_, request| {
+        let Request::Query(Query::Statement { from, .. }) = request else { return None };
+        let is_early = first_asked.get_or_init(Instant::now).elapsed() <= TIMEOUT / 2;
+        (is_early || from.epoch > Epoch(0)).then(silence)
+    });
+    let client = proxy.client().with_timeout(TIMEOUT);
+    let page = proxy.runtime.block_on(client.statement(account(3), Cursor::default(), 1)).unwrap();
+    assert_eq!((page.items.len(), page.next.epoch, page.more), (0, Epoch(1), true));
+}
