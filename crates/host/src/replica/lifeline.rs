@@ -14,7 +14,7 @@ use crate::effect::Outlet;
 
 /// The time between two rounds of pings.
 const ROUND: Duration = Duration::from_millis(500);
-/// How long the leader waits for an answer of its own. With none, it is no better placed than any follower.
+/// How long the leader waits for answers. With none of its own, it is no better placed than any follower.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For how long an answer counts.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
@@ -48,7 +48,11 @@ impl Lifeline {
         let has_waited = now.since(*self.asking_since.get_or_insert(now)) >= PATIENCE;
         let hears =
             |seat: &Seat| self.heard_at[seat.index()].is_some_and(|at| now.since(at) < ANSWER_LIFE);
-        if !has_waited || hears(&own) || heirs.iter().any(hears) {
+        // Otherwise the first to be answered would get the lead, though it is drained or of no priority.
+        if !has_waited && !heirs.iter().all(hears) {
+            return Vec::new();
+        }
+        if hears(&own) || heirs.iter().any(hears) {
             heirs.retain(hears);
         }
         heirs

@@ -20,7 +20,7 @@ use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Reach};
 
-use super::{lifeline::Lifeline, tell};
+use super::{lifeline::Lifeline, succession::Succession, tell};
 use crate::effect::Outlet;
 
 /// The time between two rounds of pings. A survey counts rounds, so a pause does not shorten it.
@@ -119,7 +119,12 @@ impl Lookout {
         (self.survey.is_some() || !self.doubts.is_empty()).then_some(self.due_at)
     }
 
-    pub(super) fn advance(&mut self, outlet: &mut Outlet, committee: &mut Committee) {
+    pub(super) fn advance(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        succession: &Succession,
+    ) {
         let now = outlet.now.moment;
         if self.deadline().is_none_or(|due_at| now < due_at) {
             return;
@@ -133,13 +138,19 @@ impl Lookout {
                 suspects: doubts,
                 round: 0,
             };
-            self.carry_on(outlet, committee, survey.unwrap_or_else(begin));
+            self.carry_on(outlet, committee, succession, survey.unwrap_or_else(begin));
         } else if let Some(leader) = committee.leader().filter(|_| !doubts.is_empty()) {
             tell(outlet, leader, Reach::Doubts(doubts.into_iter().collect()));
         }
     }
 
-    fn carry_on(&mut self, outlet: &mut Outlet, committee: &mut Committee, mut survey: Survey) {
+    fn carry_on(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        succession: &Succession,
+        mut survey: Survey,
+    ) {
         let (now, own) = (outlet.now.moment, outlet.node);
         let Survey { suspects, unheard, round } = &mut survey;
         if *round == WIDEN {
@@ -156,7 +167,7 @@ impl Lookout {
                     |node: &NodeId| node.colleague(self.seat).is_some_and(|it| it != own);
                 unheard.fill(self.roster.nodes().filter(is_outsider).collect());
             }
-            DECIDE => return self.decide(outlet, committee, &survey),
+            DECIDE => return self.decide(outlet, committee, succession, &survey),
             _ => {}
         }
         for seat in
@@ -169,7 +180,13 @@ impl Lookout {
         (self.survey, self.due_at) = (Some(survey), now + ROUND);
     }
 
-    fn decide(&mut self, outlet: &mut Outlet, committee: &mut Committee, survey: &Survey) {
+    fn decide(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        succession: &Succession,
+        survey: &Survey,
+    ) {
         let now = outlet.now.moment;
         let missed = |seat: &Seat| survey.unheard[seat.index()].len();
         let (own, is_impatient) = (missed(&self.seat), now < self.impatient_until);
@@ -182,7 +199,10 @@ impl Lookout {
         let hears_main = |seat: &Seat| !is_cut_off(*seat);
         let best = committee.successors(now).filter(hears_main).min_by_key(missed);
         let heir = if is_cut_off(self.seat) {
-            best.or_else(|| committee.followers_in_step(now).filter(hears_main).min_by_key(missed))
+            // One that is drained would pass the lead straight back to a member with room.
+            let rank = |seat: &Seat| (succession.is_unwilling(now, *seat), missed(seat));
+            let hearers = || committee.followers_in_step(now).filter(hears_main);
+            best.or_else(|| hearers().min_by_key(rank))
                 .or_else(|| committee.successors(now).min_by_key(missed).filter(is_better))
         } else {
             best.filter(is_better)

@@ -45,7 +45,7 @@ impl Replica {
         let is_serving = self.is_serving();
         let Self { committee, lookout, succession, writer, .. } = self;
         let was_transferring = committee.is_handing_over();
-        lookout.advance(outlet, committee);
+        lookout.advance(outlet, committee, succession);
         let heirs = committee.better_connected(self.now);
         if !heirs.is_empty() && !committee.is_handing_over() {
             tracing::warn!(?heirs, "it cannot commit, and followers hear seats that it does not");

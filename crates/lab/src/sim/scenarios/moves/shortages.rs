@@ -1,7 +1,7 @@
 //! Who leads, and what a new leader knows, while a shard is short of disk.
 
 use kedge_ledger::{NodeId, Ticket, testing::shard};
-use kedge_service::Counter;
+use kedge_service::{Counter, Request};
 
 use super::{Check, Committee, Plan, Run, committee, millis, seconds, ticket};
 use crate::sim::{agenda::Time, plan::RESERVE_BYTES, scenarios::disks::leave_room};
@@ -130,5 +130,40 @@ fn a_preferred_leader_that_is_cut_off_and_alone_has_room_does_not_keep_taking_th
     assert!(run.has_arrived(sent)?, "the payment has not arrived");
     let transfers = run.count(Counter::TermsLed) - terms;
     assert!(transfers <= 5, "the lead has moved {transfers} times");
+    Ok(())
+}
+
+#[test]
+fn a_short_leader_passes_over_drained_followers_whoever_hears_the_main_shard_first() -> Check {
+    for willing in 0..4 {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        for node in followers.into_iter().filter(|&it| it != followers[willing]) {
+            run.call(node, Request::Drain(true))?;
+        }
+        let terms = run.count(Counter::TermsLed);
+        leave_room(&mut run, &[leader], RESERVE_BYTES - 1);
+        run.run_for(seconds(5))?;
+        assert_eq!(run.leader(committee(0))?, followers[willing]);
+        assert_eq!(run.count(Counter::TermsLed), terms + 1, "a drained member was given the lead");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_is_cut_off_passes_over_a_short_follower_that_is_drained() -> Check {
+    for drained in 2..4 {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let (leader, followers @ [first, second, ..]) = run.leader_and_followers(committee(1))?;
+        run.call(followers[drained], Request::Drain(true))?;
+        let roomy = [leader, first, second];
+        run.world.network.separate(&roomy, &Committee::Main.members(), Time::MAX);
+        let sent = ticket(run.pay(1, 0)?);
+        leave_room(&mut run, &followers[2..], RESERVE_BYTES - 1);
+        let terms = run.count(Counter::TermsLed);
+        run.run_for(seconds(60))?;
+        assert_eq!(run.count(Counter::TermsLed), terms + 1, "the lead goes to and fro");
+        assert!(run.has_arrived(sent)?, "the payment has not arrived");
+    }
     Ok(())
 }
