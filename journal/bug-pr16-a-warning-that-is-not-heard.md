@@ -35,4 +35,5 @@ A follower that lies can put off each move until the destination's next pull, an
 
 ## Review
 
-An independent review of PR10 wrote the first test. The fix has not been reviewed, nor run with real processes.
+An independent review of PR10 wrote the first test. An independent tester cut four such links between real processes. The bucket left before the fix, and with it stayed in use, and moved once there was room.
+A move also finished after a destination had warned one follower, gone down, and come back with room. A liar was not run there.

@@ -28,7 +28,7 @@ and it and each member with room ping five nodes twice a second. A priority stil
 
 ## Tests
 
-In `sim/scenarios/moves/shortages.rs`. The first two fail without the fix, and the first was an expected failure.
+In `sim/scenarios/moves/shortages.rs`. The first three fail without the fix, and the first was an expected failure.
 
 - `the_lead_does_not_stay_with_the_only_member_that_has_room_if_that_is_cut_off`
 - `a_leader_with_room_that_is_cut_off_makes_way_for_a_short_one_until_its_links_are_back`, in which the lead moves once in two minutes.
@@ -37,8 +37,10 @@ In `sim/scenarios/moves/shortages.rs`. The first two fail without the fix, and t
 
 The first form of the fix began to ping as soon as the leader was short, before a transfer was due. With that, `a_bucket_that_does_not_fit_half_of_the_reserve_takes_no_member_down` failed: a member had 122,420 bytes left, where
 the test asks for 512 KiB. That test depends on the dice. Without the fix, its story left a member 340,455 bytes in one of ten runs whose latency differed by microseconds.
-The likely cause is a checkpoint, as in the cost of [VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md), but that was not traced.
+An independent tester traced it to the last seat's first checkpoint, which falls due during the story. In 23 of 24 such runs that took 42,605 bytes. In the other it took about 690,000, and left 120,053, with or without the fix.
+That is more than the eighth which [VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md) keeps, and no member stopped. With no checkpoint due, all 24 passed. So the test asks for more than the code ensures. It is unchanged.
 
 ## Review
 
-An independent review of PR11 wrote the first test. The fix has not been reviewed, nor run with real processes.
+An independent review of PR11 wrote the first test. An independent tester ran real processes on small disks. Before the fix nothing became final for a minute, and with it the lead moved once, also when links were cut one way.
+With the main shard paused or killed, a short leader made way once. With two preferred members cut off, the lead moved seven times in 100 s. The fix gave the lead to drained members, which is [PR47](bug-pr47-a-drained-member-was-given-the-lead.md).

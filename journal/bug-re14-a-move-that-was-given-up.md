@@ -30,4 +30,4 @@ A slip in that node's `node.toml` makes the next command that writes the topolog
 
 ## Review
 
-An independent review of RE11 found this, and another wrote the first test. The fix has not been reviewed.
+An independent review of RE11 found this, and another wrote the first test. An independent tester read the fix, and saw both tests fail with the program from before it.

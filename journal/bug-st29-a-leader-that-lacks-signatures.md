@@ -26,7 +26,8 @@ A liar can claim to have the block, and so be given the lead, which it could win
 
 - `a_main_leader_that_has_missed_signatures_does_not_hold_up_three_running_colleagues`, which was an expected failure. It now also counts the transfers.
 - `the_lead_can_be_taken_from_a_main_member_that_has_missed_signatures_as_its_alarm_says`. It now takes the lead after 10 s and not 15, since by then the leader has made way by itself.
+  With that change alone it passed even if nobody took the lead. So it also asks that the named member leads a second later, before the leader would make way.
 
 ## Review
 
-An independent review of ST28 wrote the tests. The fix has not been reviewed, nor run with real processes.
+An independent review of ST28 wrote the tests. An independent tester read the fix, saw the first test fail without it, and made the second as strict as it had been. It has not been run with real processes, which cannot be made to lie.

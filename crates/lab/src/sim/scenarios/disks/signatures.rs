@@ -188,6 +188,8 @@ fn the_lead_can_be_taken_from_a_main_member_that_has_missed_signatures_as_its_al
     let (leader, height) = (run.leader(Committee::Main)?, newest_certified(&run));
     assert!(run.world.status(leader).is_some_and(|it| it.alarms[0].contains("has skipped")));
     run.insist(sound, Request::TakeLead)?;
+    run.run_for(seconds(1))?;
+    assert_eq!(run.leader(Committee::Main)?, sound, "the operator's order has moved nothing");
     assert_they_go_on(&mut run, &[sound], height)
 }
 
