@@ -20,7 +20,7 @@ A short leader waits until every follower with room has been answered, or for a 
 
 A transfer for disk begins a second later if a follower with room hears no main member. No format changes.
 
-If every member that hears the main shard is both short and drained, the lead still goes to one of them and back every few seconds. That is what makes payments final there: before PR18's fix none became so.
+If every member that hears the main shard is drained, nothing becomes final, as before ([PR48](bug-pr48-only-drained-members-reach-the-main-shard.md)).
 
 ## Tests
 
@@ -31,4 +31,4 @@ Both are in `sim/scenarios/moves/shortages.rs`, and fail without the fix.
 
 ## Review
 
-The fix is the tester's own, and nobody else has reviewed it.
+With the fix, real processes gave a drained member the lead in none of eight tries, and the second case moved the lead once. The fix is the tester's own, and nobody else has reviewed it.

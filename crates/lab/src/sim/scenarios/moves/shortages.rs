@@ -167,3 +167,34 @@ fn a_leader_that_is_cut_off_passes_over_a_short_follower_that_is_drained() -> Ch
     }
     Ok(())
 }
+
+/// Open bug PR48.
+#[test]
+#[should_panic(expected = "the payment has not arrived")]
+fn payments_go_on_while_only_drained_members_reach_the_main_shard() {
+    let (mut run, _, sent) = only_drained_members_reach_the_main_shard().unwrap();
+    assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
+}
+
+#[test]
+fn payments_go_on_once_a_member_that_reaches_the_main_shard_is_no_longer_drained() -> Check {
+    let (mut run, drained, sent) = only_drained_members_reach_the_main_shard()?;
+    run.call(drained, Request::Drain(false))?;
+    run.run_for(seconds(30))?;
+    assert!(run.has_arrived(sent)?, "the payment has not arrived");
+    Ok(())
+}
+
+/// Gives one of those members, and a payment that is a minute old.
+fn only_drained_members_reach_the_main_shard() -> Check<(Run, NodeId, Ticket)> {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, [first, second, drained @ ..]) = run.leader_and_followers(committee(1))?;
+    for node in drained {
+        run.call(node, Request::Drain(true))?;
+    }
+    run.run_for(seconds(2))?;
+    run.world.network.separate(&[leader, first, second], &Committee::Main.members(), Time::MAX);
+    let sent = ticket(run.pay(1, 0)?);
+    run.run_for(seconds(60))?;
+    Ok((run, drained[0], sent))
+}
