@@ -7,9 +7,9 @@ use std::{fs, io};
 
 use common::{BALANCE, Dev, eventually, kedge, succeed};
 use kedge_client::{Client, Error};
-use kedge_ledger::testing::account;
-use kedge_service::{Cursor, Refusal};
-use proxy::{Ending, balance, run};
+use kedge_ledger::testing::{account, transfer};
+use kedge_service::{Cursor, Query, Refusal, Request};
+use proxy::{Ending, Proxy, balance, run};
 
 const JUNE: &str = "payer,payee,amount,reference\n1,2,7000,june\n";
 
@@ -174,4 +174,41 @@ fn a_resend_does_not_call_a_payment_unpaid_if_later_orders_are_pruned() {
 
     let (hidden, whole) = (say(&dev, &resend(0)), say(&dev, &resend(2).replace(&mark, "5f5f5f5f")));
     assert_eq!((hidden.code, whole.code), (9, 4), "{hidden}{whole}");
+}
+
+/// PR42. The block is pruned between the question for a record and that for its evidence or its salt.
+#[test]
+fn an_outcome_that_is_pruned_in_the_middle_of_a_call_is_refused_as_not_kept() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 1 2 1 --wait final");
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|_, request| {
+        matches!(request, Request::Query(Query::RecordEvidence(_) | Query::Salted { .. }))
+            .then(|| Refusal::Pruned(Cursor::default()).into())
+    });
+    let (client, id) = (proxy.client().with_timeout(common::PATIENCE), transfer(1, 0, 2, 1).id());
+    let evidence = proxy.runtime.block_on(client.payment_evidence(id)).err();
+    let salt = proxy.runtime.block_on(client.was_salted_with(id, [0; 16])).err();
+    let command = run(&mut proxy.kedge("evidence payment 1 0 --out paid --timeout 60"));
+
+    let not_kept = Error::from(Refusal::NotKept);
+    let says_so = command.said.contains(&not_kept.to_string()) && !command.said.contains("final");
+    let expected = (Some(not_kept.clone()), Some(not_kept), true);
+    assert_eq!((evidence, salt, says_so), expected, "{command}");
+}
+
+/// CL96. No later run can learn more of that line.
+#[test]
+fn a_payout_whose_arrival_is_pruned_is_not_paid_again_and_no_rerun_is_advised_for_it() {
+    let dev = pruning();
+    succeed(kedge(["dev-grow", "--shards", "2", "--dir"]).arg(dev.path()));
+    dev.ask("move 1 --to 1");
+    fs::write(dev.path().join("june.csv"), JUNE).unwrap();
+    let pay = "pay --file june.csv --wait credited";
+    succeed(&mut dev.command_line(pay));
+    forget_shard_0_so_far(&dev);
+
+    let again = say(&dev, pay);
+    assert_eq!((again.code, balance(&dev, 1)), (7, BALANCE - 7000), "{again}");
+    assert!(again.said.contains("no run can tell"), "{again}");
 }

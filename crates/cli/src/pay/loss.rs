@@ -32,7 +32,7 @@ pub(super) async fn doubt(
     match client.was_salted_with(id, salt).await {
         Ok(true) => Some(Doubt::OtherTerms),
         Ok(false) => salt::is_outdated(salt, client.genesis()).then_some(Doubt::EarlierVersion),
-        Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => Some(Doubt::NotKept),
+        Err(Error::Refused(Refusal::NotKept)) => Some(Doubt::NotKept),
         Err(_) => Some(Doubt::Unanswered),
     }
 }
