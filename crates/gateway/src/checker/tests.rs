@@ -1,5 +1,8 @@
 use kedge_api::{MODEST_WINDOW, Scope};
-use kedge_ledger::testing::{Fixture, Setup, transfer};
+use kedge_ledger::{
+    Order, Orders, Signed,
+    testing::{Fixture, Setup, account, transfer},
+};
 use kedge_service::{Failure, Finality, Reply};
 use tokio::sync::{mpsc, watch};
 
@@ -8,17 +11,46 @@ use crate::Answered;
 
 const BUSY: Refusal = Refusal::Overloaded { cause: Overload::Unanchored, retry_after: ECHO };
 
-/// Keeps what it is asked, and has room for so many calls in all, if it says.
+/// Keeps what it is asked, and has room for so many orders in all, if it says.
 #[derive(Default)]
 struct Shard(Mutex<Vec<Call>>, Mutex<Option<usize>>);
 
+impl Shard {
+    fn orders(&self) -> u64 {
+        self.0.lock().iter().map(orders_of).sum()
+    }
+
+    /// Like a leader, it lets only the first in a block go beyond the limit.
+    fn takes(&self, ahead: u64, orders: u64) -> bool {
+        let Some(most) = *self.1.lock() else { return true };
+        let before = self.orders() + ahead;
+        before == 0 || before + orders <= most as u64
+    }
+}
+
+fn orders_of(call: &Call) -> u64 {
+    let Request::Submit(checked) = &call.request else { unreachable!() };
+    let Ok(Input::Orders(signed)) = checked.sound() else { unreachable!() };
+    signed.body.0.len() as u64
+}
+
 impl Backend for Shard {
     fn ask(&self, calls: Vec<Call>) {
-        self.0.lock().extend(calls);
+        for call in calls {
+            if self.takes(0, orders_of(&call)) {
+                self.0.lock().push(call);
+            } else {
+                call.responder.answer(Err(CROWDED.into()));
+            }
+        }
+    }
+
+    fn fits(&self, ahead: u64, orders: u64) -> bool {
+        self.takes(ahead, orders)
     }
 
     fn room(&self) -> u64 {
-        self.1.lock().map_or(u64::MAX, |most| (most - self.0.lock().len()) as u64)
+        self.1.lock().map_or(u64::MAX, |most| (most as u64).saturating_sub(self.orders()))
     }
 
     fn finality(&self) -> watch::Receiver<Finality> {
@@ -56,6 +88,17 @@ impl Rig {
             unreachable!()
         };
         signed.signature.0[32] ^= u8::from(is_forged);
+        self.queue_copies(token, count, &signed);
+    }
+
+    fn queue_batches(&mut self, token: u64, count: usize, orders: u64) {
+        let orders =
+            Orders((0..orders).map(|nonce| Order::Pay(transfer(0, nonce, 1, 1))).collect());
+        let signed = self.ledger.sign(orders, &self.ledger.keys.owner(account(0)));
+        self.queue_copies(token, count, &signed);
+    }
+
+    fn queue_copies(&mut self, token: u64, count: usize, signed: &Signed<Orders>) {
         let submission =
             |_| (Input::Orders(signed.clone()), Responder::new(token, self.way_back.clone()));
         let conduct = self.conducts[token as usize].clone();
@@ -114,6 +157,43 @@ fn a_token_that_backs_off_is_admitted_more_than_any_that_does_not_and_none_is_st
     let sends = |token, waiting| if token == 0 { MODEST_WINDOW - waiting } else { 1024 };
     let [polite, rude @ ..] = Rig::new().storm(sends);
     assert!(rude.iter().all(|&it| (polite / 4..polite / 2).contains(&it)), "{polite} and {rude:?}");
+}
+
+/// PR43. The last is larger than a block.
+#[test]
+fn tokens_share_a_full_shard_equally_however_they_batch() {
+    for (block, large) in [(500, 128), (500, 256), (2500, 2048), (500, 512)] {
+        let (mut rig, sizes, mut admitted) = (Rig::new(), [32, large], [0; 2]);
+        *rig.shard.1.lock() = Some(block);
+        for _ in 0..40 {
+            for token in 0..2 {
+                let size = sizes[token as usize];
+                rig.queue_batches(token, 4096 / size as usize - rig.waiting(token), size);
+            }
+            (0..8).for_each(|_| rig.round());
+            for call in rig.shard.0.lock().drain(..) {
+                admitted[usize::from(orders_of(&call) == large)] += orders_of(&call);
+            }
+        }
+        assert!(admitted[0].abs_diff(admitted[1]) <= large + CREDIT, "{large}: {admitted:?}");
+        assert!(admitted[0] + admitted[1] >= 40 * (block as u64 - 32), "{large}: {admitted:?}");
+    }
+}
+
+#[test]
+fn a_batch_that_does_not_fit_holds_up_no_other_token_and_is_refused_after_a_second() {
+    let mut rig = Rig::new();
+    *rig.shard.1.lock() = Some(100);
+    rig.queue(2, 1, false);
+    rig.round();
+    rig.queue_batches(1, 1, 100);
+    rig.queue(2, 10, false);
+    rig.round();
+    assert_eq!((rig.waiting(1), rig.shard.orders()), (1, 11));
+    assert_eq!(rig.desk.idle_time(), ROOM_POLL);
+    rig.time += 2 * STALE;
+    rig.round();
+    assert!(matches!(rig.answers.try_recv(), Ok((1, Err(Failure::Refused(CROWDED))))));
 }
 
 #[test]
