@@ -317,3 +317,32 @@ fn no_payment_fails_while_buckets_move_and_a_rebalance_goes_on_where_it_was_stop
     succeed(&mut dev.command_line("reconcile --before before.csv outcomes.csv"));
     Runtime::new().unwrap().block_on(audit_every_height(&dev));
 }
+
+/// PR44, P12. Both resends are looked up, but only the first needs the shard that has stopped.
+#[test]
+fn resends_that_wait_for_a_stopped_former_home_hold_up_no_other() {
+    let dev = Dev::start(&["--shards", "2"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, trial) = (newcomer(&dev), dev.cluster().trial.unwrap());
+        let sign =
+            |orders, payer| Signed::new(client.genesis().id(), orders, &trial.key(account(payer)));
+        let old =
+            sign(Orders((0..64).map(|nonce| Order::Pay(transfer(4, nonce, 6, 1))).collect()), 4);
+        let salted = sign(Orders::salted(transfer(1, 0, 3, 1), [7; 16]), 1);
+        for orders in [&old, &salted] {
+            let fates = client.submit(orders.clone(), Stage::Final).await;
+            assert!(matches!(fates[0], Fate::Acknowledged(_)), "{fates:?}");
+        }
+        dev.ask("move 4 --to 1");
+        client.account(account(4)).await.unwrap();
+        (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
+
+        let patient = client.with_timeout(10 * common::PATIENCE);
+        let _waiting = patient.submit(old, Stage::Acknowledged);
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let fates = client.submit(salted.clone(), Stage::Acknowledged).await;
+            assert!(matches!(fates[0], Fate::Acknowledged(_)), "{fates:?}");
+        }
+    });
+}

@@ -34,6 +34,7 @@ mod race;
 mod roster;
 mod survey;
 mod trust;
+mod turns;
 mod wallet;
 
 pub use anchored::{Attested, BadEvidence, Cut};

@@ -1,14 +1,14 @@
 //! Finding out what took an order's nonce, when the leader's answer does not say enough.
 
-use std::{sync::Arc, time::Instant};
+use std::time::Instant;
 
 use kedge_api::Error;
 use kedge_ledger::Order;
 use kedge_service::{Answer, Query, Refusal, Reply, Request};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::time::sleep;
 
 use super::route::{Message, TICK};
-use crate::{access::Access, network::Committee};
+use crate::{access::Access, network::Committee, turns::Turns};
 
 /// An order whose nonce was taken before the attempt that was answered.
 pub(super) struct Lookup {
@@ -20,12 +20,21 @@ pub(super) struct Lookup {
     pub(super) deadline: Instant,
 }
 
+/// The turns of one route's lookups.
+#[derive(Clone, Default)]
+pub(super) struct LookupTurns {
+    records: Turns,
+    /// These have their own, so that a lookup which is half done does not wait behind all the rest.
+    salts: Turns,
+}
+
 impl Lookup {
     /// Asks for as long as asking may help.
-    pub(super) async fn run(self, access: Access, turns: Arc<Semaphore>) -> Message {
-        let _turn = turns.acquire().await;
+    pub(super) async fn run(self, access: Access, turns: LookupTurns) -> Message {
+        // With a shorter timeout, it would lose its place in a long line.
+        let access = access.within(self.deadline.saturating_duration_since(Instant::now()));
         loop {
-            match self.ask(&access).await {
+            match self.ask(&access, &turns).await {
                 Ok(Some(message)) => return message,
                 Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
                     return Message::NotKept(self.id);
@@ -40,13 +49,16 @@ impl Lookup {
 
     /// A leader puts a batch in its log only if the batch will take a nonce. So of all the salted
     /// batches for one nonce, the record's block holds only the one that took it, if any did.
-    async fn ask(&self, access: &Access) -> Result<Option<Message>, Error> {
+    async fn ask(&self, access: &Access, turns: &LookupTurns) -> Result<Option<Message>, Error> {
         let order = self.order.id();
-        let Some(recorded) = access.order(order).await? else { return Ok(None) };
+        let Some(recorded) = access.taking(&turns.records).order(order).await? else {
+            return Ok(None);
+        };
         let answer = Answer::to_repeat(&self.order, recorded);
         let (Answer::Replayed(_), Some(_)) = (answer, self.salt) else {
             return Ok(Some(Message::LookedUp(self.id, answer)));
         };
+        let access = access.taking(&turns.salts);
         // One batch can have many valid signatures, so only the salt tells whose it is.
         let holds = async |salt| {
             let query = Query::Salted { height: recorded.place.height, order, salt };

@@ -1,0 +1,24 @@
+//! Taking turns at asking, with a line for each committee, so that a stopped one holds up no other.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::network::Committee;
+
+/// The most questions that one committee is asked at a time.
+const AT_ONCE: usize = 16;
+
+/// Clones share their lines.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Turns(Arc<Mutex<BTreeMap<Committee, Arc<Semaphore>>>>);
+
+impl Turns {
+    /// Waits behind those who came earlier. The turn lasts until the result is dropped.
+    pub(crate) async fn take(&self, committee: Committee) -> OwnedSemaphorePermit {
+        let new = || Arc::new(Semaphore::new(AT_ONCE));
+        let line = self.0.lock().entry(committee).or_insert_with(new).clone();
+        line.acquire_owned().await.expect("no line is ever closed")
+    }
+}
