@@ -28,3 +28,7 @@ None. An old copy of the folder still has the settings of its day, and cannot kn
 - `the_operator_is_shown_the_settings_of_a_file_that_had_to_be_made_afresh`
 
 Both failed without the fix.
+
+## Review
+
+An independent tester reran the first case with `relocate` and with `replace`, and all history was kept.

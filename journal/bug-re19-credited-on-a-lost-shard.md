@@ -24,3 +24,8 @@ A payment that the old ledger would have returned, and of which nobody has heard
 ## Tests
 
 `the_runbook_finds_a_payment_that_only_a_lost_shard_credited_and_the_restore_returned` follows the rule on real processes. It failed with the old page, on which its only hold is that two phrases are there.
+
+## Review
+
+An independent tester followed the steps as an operator and as owners, with six `returned` lines, of which five had been credited on the lost shard. Each was paid once.
+Two older gaps in the steps showed: [RE29](bug-re29-cancelled-and-signed-again.md) and [RE30](bug-re30-signed-again-too-early.md).

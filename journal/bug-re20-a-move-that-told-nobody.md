@@ -22,3 +22,7 @@ A command that is run again uses one more of a ledger's 8,192 amendments.
 ## Tests
 
 `a_node_that_was_moved_by_files_is_found_again_at_the_address_that_the_roster_had` failed without the fix.
+
+## Review
+
+An independent tester reran the first case, relocated each running node to its own address twice under load, and repeated a move while the only shard was down. All held.

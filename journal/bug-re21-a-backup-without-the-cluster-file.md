@@ -21,3 +21,7 @@ None. If token 0 has been revoked, the operator must put another in the file.
 ## Tests
 
 `a_backup_of_only_the_operators_secrets_renews_and_replaces` failed without the fix.
+
+## Review
+
+An independent tester replaced a member and renewed every certificate from an old copy of `operator/` alone, whose token 0 was revoked. It took a new token, as the command says, and nothing else.
