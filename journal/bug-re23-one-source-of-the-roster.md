@@ -21,3 +21,7 @@ Up to five more requests, and two more seconds, when the first node fails. If al
 ## Tests
 
 `one_member_that_withholds_the_roster_hides_no_added_shard_from_an_old_cluster_file` failed without the fix.
+
+## Review
+
+An independent tester saw that test fail without the fix. With an old cluster file, `kedge status` still listed a dead added shard while the main shard had no majority and the first shard was down.
