@@ -49,3 +49,8 @@ These fail without the fix, with the same alarm:
 - `a_member_finds_all_of_its_history_after_a_harsh_storm`, which plays the seed. The new messages shift its draws, so its passing shows little.
 
 `three_members_with_a_retention_prune_while_the_other_two_are_down` passed before too. `the_copy_of_a_colleague_that_has_given_it_up_too_does_not_count` and `answers_to_an_earlier_process_do_not_count` test the new rule alone.
+
+An independent tester showed the loss on real processes with the programs of 898926de, in a shard and in the main shard, and not with the fix. With the fix no block was lost in 59 rounds of changed retentions, stopped members
+and an emptied disk. The old programs lost blocks in their fourth round. Pruning went on with two members down, an old disk, a hole in all five archives, disks with no byte free, and a proxy that falsified one colleague's `Kept`.
+
+The simulator's traitor sends both messages, but no member prunes in its storms, and its `Kept` names no real process. So no test in CI has a false `Kept` that counts.
