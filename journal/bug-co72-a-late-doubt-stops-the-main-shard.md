@@ -29,3 +29,7 @@ A new boot hears of an open doubt up to one round trip later.
 
 - `a_late_letter_between_two_dead_boots_opens_no_doubt`, in `crates/committee/tests/committee/rejoining.rs`, fails without the fix.
 - `a_stopped_shard_stops_no_other_after_a_storm_that_repeats_old_messages` plays the seed.
+
+An independent tester saw both fail without the fix, and read all that a member still takes from a message to another boot. That includes whether its sender is ready and serves, but a member that serves
+has settled every doubt that it had heard by its last step, and a read's index comes with the doubts. On real processes, three old disks beside two members that stayed up served nobody and then halted,
+in a shard and in the main shard, also while the three kept restarting and the two slept through it. No message was repeated in those runs.
