@@ -38,6 +38,8 @@ class Judge(Books):
     def run(self):
         for it in self.calls["expect"]:
             self.need(it["ids"], it["holds"], it["what"], it, it.get("got"))
+        for it in self.calls["overtaken"]:
+            self.was_due_for_pruning(it)
         if self.calls["closed"]:
             self.supply = self.calls["closed"][0]["supply"]
             self.replay()
@@ -87,6 +89,15 @@ class Judge(Books):
         if entry["call"] == "balances":
             settings = settings + self.calls["main_retention"]
         return any(it["ended"] < entry["ended"] for it in settings)
+
+    def was_due_for_pruning(self, entry):
+        """Records that the scribe had yet to save are gone. Only a retention excuses that."""
+        shard, retentions = entry["miss"]["shard"], self.calls["retention"]
+        first = next(it for it in self.calls["unsaved"]
+                     if it["shard"] == shard and (it["reply"] or {}).get("reason") == "pruned")  # fmt: skip
+        kept = (entry["newest"] or 0) - place(entry["miss"]["reply"]["from"])[1] + 1
+        is_due = self.is_pruning(first) and kept >= retentions[0]["blocks"]
+        self.need("D17 B19", is_due, "blocks are gone that no retention had passed", entry)
 
     def refusals(self):
         for entry in self.attempts:

@@ -52,18 +52,25 @@ def watch_the_machine(record, over):
 
 
 def close_books(stories):
-    ledger, scribe, api = stories.ledger, stories.scribe, stories.api
+    ledger, scribe, api, last = stories.ledger, stories.scribe, stories.api, {}
 
     def is_at_rest():
         done = ledger.cli("audit", "--json")
-        return done.stdout and not json.loads(done.stdout)["in_flight"] and scribe.catch_up()
+        last["audit"] = done.stdout or done.stderr
+        last["has_landed"] = done.stdout and not json.loads(done.stdout)["in_flight"]
+        return last["has_landed"] and scribe.catch_up()
 
     is_closed = stories.within(
         HEALS_S, lambda: is_at_rest() and time.sleep(1) is None and is_at_rest()
     )
-    if stories.expect(
-        "B15 B17", is_closed, "money was still in flight at the end", stories.report()
-    ):
+    got = f"{last['audit']}\n{stories.report()}"
+    if not is_closed and last["has_landed"] and scribe.overtaken:
+        # Lost blocks are refused as pruned too. The judge tells which these were.
+        for shard, miss in scribe.overtaken.items():
+            api.record.write("overtaken", miss=miss, newest=ledger.status()[shard]["anchored"])
+    elif not is_closed and last["has_landed"]:
+        stories.expect("B15 B17", False, "the feeds could not be read to a final end", got)
+    elif stories.expect("B15 B17", is_closed, "money was still in flight at the end", got):
         rows = [list(map(int, it.split(",")[:3])) for it in ledger.insist("export").split()[1:]]
         api.record.write("export", rows=rows)
         scribe.save_books(compare=True)

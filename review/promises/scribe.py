@@ -13,6 +13,8 @@ class Scribe:
 
     def __init__(self, api, wait_for):
         self.wait_for = wait_for
+        #: For each shard whose feed has been refused as pruned since its last page, the latest refusal.
+        self.overtaken = {}
         self.api, self.cursors, self.pen = api, dict.fromkeys(SHARDS, "0.0"), threading.Lock()
 
     def run(self, over):
@@ -43,6 +45,7 @@ class Scribe:
 
     def save(self, shard):
         while (entry := self.page(shard, self.cursors[shard], timeout=2))["outcome"] == "answered":
+            self.overtaken.pop(shard, None)
             page = entry["reply"]
             final = [it for it in page["records"] if it.get("anchored_height")]
             self.api.record.write("feed", shard=shard, records=final)
@@ -52,6 +55,11 @@ class Scribe:
             self.cursors[shard] = page["next"]
             if not page["more"]:
                 return True
+        miss = self.api.record.write("unsaved", shard=shard, cursor=self.cursors[shard], node=entry["node"],
+                                     began=entry["began"], result=entry["outcome"], reply=entry["reply"])  # fmt: skip
+        if (entry["reply"] or {}).get("reason") == "pruned":
+            self.overtaken[shard] = miss
+        return False
 
     def copy(self, shard, node):
         """A digest of the feed as this member tells it, as far as it has been saved."""

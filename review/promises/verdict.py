@@ -87,6 +87,10 @@ def pronounce(flags):
                             for what, story, got in found]  # fmt: skip
         for it in calls["flaw"][:2]:
             print(f"THE DRIVER FAILED, {len(calls['flaw'])} times:", it["text"])
+        for it in calls["overtaken"]:
+            miss = it["miss"]
+            print(f"NO ANSWER WAS JUDGED: the copy of shard {miss['shard']}'s feed ends at {miss['cursor']},",
+                  f"and it keeps only {miss['reply']['from']} to block {it['newest']}")  # fmt: skip
         is_fit &= bool(calls["closed"]) and not calls["flaw"]
         if late := Counter(f"{it['limit']} s in {judge.story(it)['name']}" for it in calls["late"]):
             print("OVER THE LIMIT, so no promise about time is shown:", dict(late))
