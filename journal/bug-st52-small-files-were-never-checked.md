@@ -13,7 +13,7 @@ The scrub covered the archive, the log and the checkpoint, and nothing else.
 
 ## Fix
 
-A data folder remembers the bytes of each small file that it has read or written. Whenever a member reads its log back, it first compares those files, and writes
+A data folder remembers the bytes of each small file that it has read or written. Whenever a member has read its log back, it compares those files, and writes
 again any that differ. If it cannot, it raises an alarm and tries again within 30 seconds. A verifier has no scrub, and no data that it needs for a start.
 
 The simulator's disk does not remember its small files, so the simulator does not run this.
@@ -27,4 +27,4 @@ A copy of each small file in memory, and a read of each in each pass. A file tha
 - `small_files_that_are_lost_or_go_back_under_a_running_member_are_written_again`
 
 An independent tester cut `identity` short under each of five running members in turn. Each wrote it again, and all five started after a crash.
-That tester also found [ST56](bug-st56-another-folder-was-given-our-identity.md) and [ST57](bug-st57-a-full-disk-was-taken-for-damage.md) in this fix.
+That tester also found [ST56](bug-st56-another-folder-was-given-our-identity.md) and [ST57](bug-st57-a-full-disk-was-taken-for-damage.md) in this fix, and another found [ST58](bug-st58-a-true-disk-was-marked-as-old.md).

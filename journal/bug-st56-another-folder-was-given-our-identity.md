@@ -27,3 +27,4 @@ One more read of `identity` in each pass. If only that file is replaced with ano
 - `a_folder_with_another_owner_is_not_mended`
 
 The case was run again on real processes. The folder kept its `identity`, the member was refused it, and the colleague started.
+A second independent tester found that this was not enough: see [ST58](bug-st58-a-true-disk-was-marked-as-old.md).

@@ -138,18 +138,51 @@ impl Writer {
 /// Tells whether the log could be read, and the small files mended. If not, the node must go
 /// on: it has them in memory, and could not start again while the device fails.
 fn scrub(log: &Log, disk: &dyn Disk) -> Result<bool> {
-    // This comes first, since a node that stops for its log needs the small files to start again.
+    match log.scrub() {
+        Err(StoreError::Io { file, source }) if source.kind() != io::ErrorKind::NotFound => {
+            tracing::error!(file, %source, "cannot read the log back");
+            return Ok(false);
+        }
+        result => result?,
+    }
+    // Only the log shows that the folder is still the one which the small files describe.
     let mended = mend_notes(disk);
     match &mended {
         Ok(files) if files.is_empty() => {}
         Ok(files) => tracing::warn!(?files, "wrote lost or damaged files again"),
         Err(error) => tracing::error!(%error, "cannot write a lost or damaged file again"),
     }
-    match log.scrub() {
-        Err(StoreError::Io { file, source }) if source.kind() != io::ErrorKind::NotFound => {
-            tracing::error!(file, %source, "cannot read the log back");
-            Ok(false)
-        }
-        result => result.map(|()| mended.is_ok()),
+    Ok(mended.is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use kedge_committee::Position;
+    use kedge_store::{FolderDisk, Settings, read_note, write_note};
+
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "only a real folder remembers its small files")]
+    fn small_files_are_mended_only_beside_the_log_that_is_in_use() {
+        let parent = tempfile::tempdir().unwrap();
+        let [used, other, aside] = ["used", "other", "aside"].map(|it| parent.path().join(it));
+        let open = |path| {
+            let disk = Arc::new(FolderDisk::open(path, "one owner").unwrap());
+            (Log::open(disk.clone(), &Settings::default(), Position::default()).unwrap().0, disk)
+        };
+        drop(open(&other));
+        let (log, disk) = open(&used);
+        write_note(&*disk, "note", b"this disk is old").unwrap();
+        fs::remove_file(used.join("note")).unwrap();
+        assert!(scrub(&log, &*disk).unwrap());
+        assert!(read_note(&*disk, "note").unwrap().is_some());
+
+        fs::rename(&used, aside).unwrap();
+        fs::rename(&other, &used).unwrap();
+        scrub(&log, &*disk).unwrap_err();
+        assert_eq!(read_note(&*disk, "note").unwrap(), None);
     }
 }
