@@ -23,7 +23,7 @@ pub enum StoreError {
     UnknownVersion { folder: PathBuf, found: u32 },
 
     /// The folder holds data, but nothing legible says whose.
-    #[error("{} holds data but no legible identity file; empty it, and the node will catch up from its peers", folder.display())]
+    #[error("{} holds data but no legible identity file. Delete nothing, since this may be the last copy. If `kedge status` shows a leader and three healthy members in its committee, start the node on a new, empty folder. If not, see \"A folder without its identity\" in the runbook", folder.display())]
     Unidentified { folder: PathBuf },
 
     /// There is no room left.
