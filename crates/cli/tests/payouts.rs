@@ -134,6 +134,15 @@ fn a_reference_that_was_declined_or_returned_is_still_to_be_paid() {
 }
 
 #[test]
+fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    succeed(&mut dev.kedge(&["pay", "1", "11", "1", "--reference", " run-1 ", "--timeout", "100"]));
+    let text = format!("{HEADER}\n1,11,1,\" run-1 \"\n");
+    refuse(&mut pay(&dev, "payouts.csv", &text), "1/0 has paid this reference");
+    assert_paid_once(&dev, 1);
+}
+
+#[test]
 fn payments_into_the_account_are_not_taken_for_its_own() {
     let dev = Dev::start(&[]);
     // Accounts 1 and 3 share a shard, so one record is in both statements, with the nonce of 3.
