@@ -23,3 +23,8 @@ None.
 ## Tests
 
 `the_runbook_passes_over_payments_that_never_got_their_nonce` pays twice with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+An independent tester followed the steps after eight random loads of payments, cancellations, conflicts, declines, returns, openings, files and moves, with one or two of three shards lost.
+No payment that had lost its nonce was paid twice. But the new words could be read to strike out the winner too, which is [RE31](bug-re31-the-winner-struck-out.md).

@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `the_runbook_makes_a_lost_payment_whose_funds_another_lost_payment_brings` leaves the payee unpaid with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+An independent tester found that signing anew is not enough without an order ([RE32](bug-re32-signed-again-out-of-order.md)), and that the words on the flag invited a whole file ([RE33](bug-re33-a-whole-file-after-a-restore.md)).
