@@ -105,9 +105,9 @@ impl FromStr for Request {
                  or only commas between them"
             ),
         };
-        let units = reference.split(['.', ' ']).next().unwrap_or_default();
-        let is_thousands =
-            amount.len() <= 3 && units.len() == 3 && units.bytes().all(|it| it.is_ascii_digit());
+        let units = reference.split(|it: char| it == '.' || it.is_whitespace()).next();
+        let is_thousands = amount.trim_start_matches('+').len() <= 3
+            && units.is_some_and(|it| it.len() == 3 && it.bytes().all(|it| it.is_ascii_digit()));
         ensure!(
             separator == Some('\t') || !is_thousands,
             "`{amount}` and `{reference}` could be one amount, or an amount and a reference; leave \
