@@ -1,6 +1,6 @@
-# PR43. In overload, a token that sent large batches got fewer orders
+# PR43. In overload, a token that sends large batches gets fewer orders
 
-**Found by** an independent tester, on real processes. No answer was wrong, but D69 was broken.
+**Found by** an independent tester, on real processes. **It is open.** No answer is wrong, but D69 is broken.
 
 ## How it showed
 
@@ -8,30 +8,25 @@ Provers limited a block to 500 orders. Two tokens each kept 1,024 orders waiting
 
 ## Cause
 
-The gateway handed on a batch whenever the shard had any room. The shard refused one that was too large for the rest of its open block, and its token was charged for the turn all the same.
+The gateway hands on a batch whenever the shard has any room. The shard refuses one that is too large for the rest of its open block, and its token is charged for the turn all the same.
 
-## Fix
+## An attempt, taken out
 
-The leader tells its gateway which places of the open block are free. A batch that does not fit them stays in the queue, uncharged, and the other tokens have the rest of the block. Its token is then behind, and so goes first in a later block.
-An empty block is handed any batch. One that has waited a second and still does not fit is refused, with the rest of its token's queue, as when there is no room at all.
+The leader told its gateway which places of the open block were free. A batch that did not fit them stayed in its token's queue, uncharged, and was refused with the rest of that queue after a second.
+That made the shares equal: 7,424 orders in batches of 32, against 7,936 in batches of 256. A batch could still be refused and charged for if a block's bytes ran out first, or if credits crowded a block with no orders.
 
-To give the charge back after the refusal would have been less code. It was not built: a token whose batches never fit would have had the first turn for ever, and its signatures checked for nothing.
+Another independent tester found that it held up orders for which there was room. All that a token sent later waited behind such a batch. So did a resend of a batch that was already executed, which needs no room.
+These are single runs of release programs on a busy machine, with blocks of 500 orders, one token and no fault. The first column is of 898926de.
 
-## Cost
+| | without the attempt | with it |
+|---|--:|--:|
+| Single payments, beside another payer's batches of 300 at another front door: median wait | 6 ms | 450 ms |
+| A batch of 300 sent again at once, with a block every 2 s and a timeout of 1 s | 8 of 8 answered within 34 ms | 6 unknown, 2 refused |
 
-Such a batch waits for the next block, where it was refused at once, and so does what its token sent after it. No message or file changes. The speed was not measured.
+That is worse than the unequal shares, so it was taken out.
 
-The gateway counts orders, and not bytes. So a batch can still be refused, and charged for, if a block's bytes run out first, or if credits have left it too few places in a block with no orders.
+To give the charge back after the refusal was not built: a token whose batches never fit would have the first turn for ever, and its signatures checked for nothing.
 
 ## Tests
 
-- `tokens_share_a_full_shard_equally_however_they_batch` and `a_batch_that_does_not_fit_holds_up_no_other_token_and_is_refused_after_a_second` fail without the fix.
-- `a_batch_fits_if_the_open_block_has_its_places_or_is_empty` covers the node's count.
-
-The tester's case, with the fix, in one run of a test build. The shard refused no batch for a full block.
-
-| batches | small | large |
-|---|--:|--:|
-| 32 against 128 | 7,104 | 7,296 |
-| 32 against 256 | 7,424 | 7,936 |
-| the same, with the tokens swapped | 7,680 | 7,680 |
+`tokens_share_a_full_shard_equally_however_they_batch` is expected to fail. Its stand-in for a shard counts orders, and refuses a batch that does not fit, as a leader does.

@@ -21,4 +21,6 @@ A shard can be asked 32 questions at a time for each shard that a client submits
 
 ## Tests
 
-`resends_that_wait_for_a_stopped_former_home_hold_up_no_other` fails without the fix. It uses the Rust client, and was not run through a gateway.
+`resends_that_wait_for_a_stopped_former_home_hold_up_no_other` fails without the fix. It uses the Rust client.
+
+Another independent tester ran it through a gateway, with 2,000 resends waiting for a stopped first home. Three resends of orders that a later home had taken were answered, within 1.9 s. Without the fix, all three ended as unknown after 4 s.

@@ -21,12 +21,6 @@ pub trait Backend: Send + Sync + 'static {
         u64::MAX
     }
 
-    /// Whether its open block would take a batch of `orders`, behind `ahead` more than it has been
-    /// given. An empty block must take any, so that none waits for ever.
-    fn fits(&self, _ahead: u64, _orders: u64) -> bool {
-        true
-    }
-
     /// How far this node's shard is final. A node that is in no shard leaves it at the default.
     fn finality(&self) -> watch::Receiver<Finality>;
 

@@ -8,8 +8,6 @@
 //!   checked goes next. Those of a [pushy](crate::conduct) token count four times.
 //! - **Nothing is handed on that the shard has no room for.** So whatever limits the shard, the queue
 //!   forms here, and its next free place does not go to whoever asks most often.
-//! - **A submission that is too large for the rest of the open block waits for the next.** Its token
-//!   keeps its turn, and the others have the rest.
 //! - **A token that sends a flaw is checked apart,** a few at a time, and sits out ten times what its
 //!   flaws cost, because one bad signature makes its whole batch four times dearer.
 //! - **A token that has fallen far behind has all that it has waiting refused.** Refusing only its
@@ -63,7 +61,7 @@ const MAX_IDLE_TOKENS: usize = 64;
 /// it has room, and can answer orders that it has already executed.
 const ECHO: Duration = Duration::from_millis(20);
 /// A token is far behind once its oldest submission has waited this long, and either more than a
-/// batch is waiting or the shard has no room for that one.
+/// batch is waiting or the shard has no room.
 const STALE: Duration = Duration::from_secs(1);
 
 pub(crate) type Submission = (Input, Responder);
@@ -161,9 +159,7 @@ impl Desk {
 
     fn add(&mut self, now: Instant, (token, conduct, submissions): Parcel) {
         let queue = self.queues.entry(token).or_default();
-        // While its first waited for a block, others may have had nearly that many places.
-        let earliest = self.clock.saturating_sub(queue.next_orders());
-        (queue.conduct, queue.served) = (conduct, queue.served.max(earliest));
+        (queue.conduct, queue.served) = (conduct, queue.served.max(self.clock));
         queue.waiting.extend(submissions.into_iter().map(|it| (now, it)));
     }
 
@@ -171,11 +167,8 @@ impl Desk {
     fn idle_time(&self) -> Duration {
         let now = Instant::now();
         let waiting = self.queues.values().filter(|queue| !queue.waiting.is_empty());
-        let rest = |queue: &Queue| {
-            let rest = queue.rest(now);
-            if queue.has_room(&*self.backend) { rest } else { rest.max(ROOM_POLL) }
-        };
-        waiting.map(rest).min().unwrap_or(Duration::MAX)
+        let rest = waiting.map(|queue| queue.rest(now)).min().unwrap_or(Duration::MAX);
+        if self.backend.room() == 0 { rest.max(ROOM_POLL) } else { rest }
     }
 
     /// Checks one batch, and a small one for each token under suspicion that gets a turn.
@@ -185,7 +178,7 @@ impl Desk {
             if !queue.waiting.is_empty() && (self.is_revoked)(token.id) {
                 queue.refuse_all();
             }
-            queue.shed(now, &*self.backend);
+            queue.shed(now, room);
         }
         self.take_turns(now, room).into_iter().for_each(|batch| self.check(batch));
         let (clock, count) = (self.clock, self.queues.len());
@@ -197,23 +190,19 @@ impl Desk {
     }
 
     /// The batches to check, of about `room` orders in all. The trusted tokens share the first.
-    fn take_turns(&mut self, now: Instant, room: usize) -> Vec<Vec<(Grant, Submission)>> {
+    fn take_turns(&mut self, now: Instant, mut room: usize) -> Vec<Vec<(Grant, Submission)>> {
         let is_due = |queue: &Queue| !queue.waiting.is_empty() && queue.rest(now).is_zero();
         let mut due = Vec::from_iter(self.queues.iter_mut().filter(|(_, queue)| is_due(queue)));
         let mut turns: BinaryHeap<_> =
             due.iter().enumerate().map(|(nth, (_, queue))| Reverse((queue.served, nth))).collect();
-        let (mut batches, mut ahead) = (vec![Vec::new()], 0);
-        while ahead < room
+        let mut batches = vec![Vec::new()];
+        while room > 0
             && let Some(Reverse((served, nth))) = turns.pop()
         {
             let (token, queue) = &mut due[nth];
-            let fits = |before, orders| self.backend.fits((ahead + before) as u64, orders as u64);
-            let (orders, taken) = queue.take(now, TURN.min(room - ahead), fits);
-            if taken.is_empty() {
-                continue;
-            }
             self.clock = self.clock.max(served.saturating_sub(CREDIT));
-            ahead += orders;
+            let (orders, taken) = queue.take(now, TURN.min(room));
+            room = room.saturating_sub(orders);
             let taken = taken.into_iter().map(|submission| (**token, submission));
             if queue.probation > 0 {
                 batches.push(taken.collect());
@@ -254,21 +243,12 @@ impl Desk {
 }
 
 impl Queue {
-    fn shed(&mut self, now: Instant, backend: &dyn Backend) {
+    fn shed(&mut self, now: Instant, room: usize) {
         let is_stale = self.waiting.front().is_some_and(|&(since, _)| since + STALE < now);
-        if is_stale && (self.waiting.len() > BATCH || !self.has_room(backend)) {
+        if is_stale && (self.waiting.len() > BATCH || room == 0) {
             self.conduct.note_refusal(now);
             self.refuse_all();
         }
-    }
-
-    /// How many orders its first submission has.
-    fn next_orders(&self) -> u64 {
-        self.waiting.front().map_or(0, |(_, submission)| orders_in(submission) as u64)
-    }
-
-    fn has_room(&self, backend: &dyn Backend) -> bool {
-        backend.room() > 0 && backend.fits(0, self.next_orders())
     }
 
     fn refuse_all(&mut self) {
@@ -280,19 +260,13 @@ impl Queue {
         self.resting_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
-    /// The first submissions, until they come to `wanted` orders, and how many orders that is. It ends
-    /// sooner at one that `fits` denies, given the orders before it and its own.
-    fn take(
-        &mut self,
-        now: Instant,
-        wanted: usize,
-        fits: impl Fn(usize, usize) -> bool,
-    ) -> (usize, Vec<Submission>) {
+    /// The first submissions, until they come to `wanted` orders, and how many orders that is.
+    fn take(&mut self, now: Instant, wanted: usize) -> (usize, Vec<Submission>) {
         let (mut orders, mut taken) = (0, Vec::with_capacity(wanted));
-        while let Some((_, submission)) =
-            self.waiting.pop_front_if(|(_, it)| orders < wanted && fits(orders, orders_in(it)))
-        {
-            orders += orders_in(&submission);
+        while let Some((_, submission)) = self.waiting.pop_front_if(|_| orders < wanted) {
+            let count =
+                if let Input::Orders(signed) = &submission.0 { signed.body.0.len() } else { 1 };
+            orders += count.max(1);
             taken.push(submission);
         }
         self.conduct.leave_queue(taken.len());
@@ -300,10 +274,6 @@ impl Queue {
         self.served = self.served.saturating_add(cost.saturating_mul(orders as u64));
         (orders, taken)
     }
-}
-
-fn orders_in((input, _): &Submission) -> usize {
-    if let Input::Orders(signed) = input { signed.body.0.len().max(1) } else { 1 }
 }
 
 #[cfg(test)]

@@ -11,7 +11,6 @@
 use std::{
     cell::Cell,
     iter,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -54,10 +53,6 @@ pub(crate) struct Inbox {
     /// How many orders have ever been pushed, and how many may be.
     orders_pushed: AtomicU64,
     orders_allowed: AtomicU64,
-    /// What `orders_pushed` is while the open block is empty, or else the highest number.
-    block_start: AtomicU64,
-    /// What `orders_pushed` is once the open block is full.
-    block_end: AtomicU64,
     queue_bytes: u32,
     closed: AtomicBool,
     core: Unparker,
@@ -99,8 +94,6 @@ pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
         calls: calls.0,
         orders_pushed: 0.into(),
         orders_allowed: WAITING_ORDERS.into(),
-        block_start: u64::MAX.into(),
-        block_end: u64::MAX.into(),
         queue_bytes,
         closed,
         core,
@@ -146,21 +139,6 @@ impl Inbox {
     pub(crate) fn set_room(&self, arrivals: &Arrivals, orders_left: Option<u64>) {
         let room = orders_left.unwrap_or(u64::MAX).min(WAITING_ORDERS);
         self.orders_allowed.store(arrivals.orders_taken.get() + room, Ordering::Relaxed);
-    }
-
-    /// Whether a batch of `orders` would fit the open block, behind those that wait and `ahead` more.
-    /// The first in a block always does, or is told why not.
-    pub(crate) fn fits(&self, ahead: u64, orders: u64) -> bool {
-        let start = self.orders_pushed.load(Ordering::Relaxed) + ahead;
-        start == self.block_start.load(Ordering::Relaxed)
-            || start + orders <= self.block_end.load(Ordering::Relaxed)
-    }
-
-    /// The host has handled all that was taken from `arrivals`, and its open block has these places.
-    pub(crate) fn set_free_places(&self, arrivals: &Arrivals, places: Option<Range<u64>>) {
-        let (taken, places) = (arrivals.orders_taken.get(), places.unwrap_or(0..u64::MAX));
-        self.block_start.store(if places.start == 0 { taken } else { u64::MAX }, Ordering::Relaxed);
-        self.block_end.store(taken.saturating_add(places.end - places.start), Ordering::Relaxed);
     }
 
     /// Asks the core to end.
@@ -219,24 +197,5 @@ impl Arrivals {
     /// Forgets the results of a host that is gone.
     pub(crate) fn discard_done(&self) {
         self.done.try_iter().for_each(drop);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_batch_fits_if_the_open_block_has_its_places_or_is_empty() {
-        let (inbox, arrivals) = inbox(1024);
-        inbox.orders_pushed.store(7, Ordering::Relaxed);
-        arrivals.orders_taken.set(7);
-        let fits = |places, ahead, orders| {
-            inbox.set_free_places(&arrivals, places);
-            inbox.fits(ahead, orders)
-        };
-        assert!(fits(Some(0..500), 0, 512) && !fits(Some(0..500), 1, 500));
-        assert!(fits(Some(100..500), 50, 350) && !fits(Some(100..500), 50, 351));
-        assert!(!fits(Some(100..500), 0, 401) && fits(None, 50, 4096));
     }
 }

@@ -1,6 +1,6 @@
 //! Whether there is room for more: in the open block, among the unanchored ones, and on the disks.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use kedge_committee::Committee;
 use kedge_ledger::{Books, Checked, Piece, Size, Timestamp};
@@ -154,18 +154,14 @@ impl Room {
     /// How many more orders [`admits`](Self::admits) would let in, if they are small. It gives nothing
     /// while there is an obstacle, which unlike a full block may last for any length of time.
     pub(crate) fn orders_left(&self, context: &Context, drafted: Size) -> Option<u64> {
-        let mut most = self.most_orders(context);
+        let block =
+            context.genesis.limits.block().operations.saturating_sub(self.credits.operations);
+        let mut most =
+            self.orders_share(context).operations.min(block).min(provable(context).max(1));
         if self.provers_starved {
             most = most.min(context.settings.limits.starved_orders);
         }
         self.obstacle.is_none().then(|| most.saturating_sub((self.orders + drafted).operations))
-    }
-
-    /// The places for orders that are free in the open block, counted from its first. Unless it is
-    /// empty, [`admits`](Self::admits) refuses a batch that needs more.
-    pub(crate) fn free_places(&self, context: &Context, drafted: Size) -> Option<Range<u64>> {
-        let taken = (self.orders + drafted).operations;
-        self.obstacle.is_none().then(|| taken..self.most_orders(context).max(taken))
     }
 
     /// Whether credits of `size` fit. They are already owed, so only the block and the disks limit them.
@@ -192,12 +188,6 @@ impl Room {
         ] {
             gauges.set(name, used, limit);
         }
-    }
-
-    fn most_orders(&self, context: &Context) -> u64 {
-        let block =
-            context.genesis.limits.block().operations.saturating_sub(self.credits.operations);
-        self.orders_share(context).operations.min(block).min(provable(context).max(1))
     }
 
     fn orders_share(&self, context: &Context) -> Size {
