@@ -23,3 +23,4 @@ None.
 
 `an_outcome_that_is_pruned_in_the_middle_of_a_call_is_refused_as_not_kept` fails without the fix, for all three calls.
 The tester's case, with the fix: of 8,033 calls, 1,416 were refused as `not_kept` and none as `pruned`.
+Another independent tester reran it: none of 6,175 calls was refused as `pruned`, against 22 of 6,158 without the fix.
