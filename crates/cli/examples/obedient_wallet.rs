@@ -4,8 +4,9 @@
 
 use std::{path::Path, time::Duration};
 
-use kedge_client::{Client, Cluster, Outcome, PayError, Payment, Stage, Wallet, read_seed};
+use kedge_client::{Client, Cluster, Error, Outcome, PayError, Payment, Stage, Wallet, read_seed};
 use kedge_ledger::{AccountId, Amount, OrderId, Record, Reference, SecretKey};
+use kedge_service::Refusal;
 use tokio::time::sleep;
 
 const PAUSE: Duration = Duration::from_millis(150);
@@ -82,6 +83,7 @@ async fn see_through(
 async fn follow(client: &Client, id: OrderId) -> Option<bool> {
     loop {
         match client.payment(id).await.map(|it| it.map(|progress| progress.outcome())) {
+            Err(Error::Refused(Refusal::NotKept)) => return None,
             Ok(Some(Outcome::InFlight)) | Err(_) => sleep(PAUSE).await,
             Ok(outcome) => return Some(outcome == Some(Outcome::Credited)),
         }

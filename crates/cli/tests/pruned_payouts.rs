@@ -3,13 +3,16 @@
 mod common;
 mod proxy;
 
-use std::{fs, io};
+use std::{fs, io, time::Duration};
 
 use common::{BALANCE, Dev, eventually, kedge, succeed};
-use kedge_client::{Client, Error};
-use kedge_ledger::testing::{account, transfer};
+use kedge_client::{Client, Error, PayError, Stage};
+use kedge_ledger::{
+    Amount, Nonce, Reference,
+    testing::{account, transfer},
+};
 use kedge_service::{Cursor, Query, Refusal, Request};
-use proxy::{Ending, Proxy, balance, run};
+use proxy::{Ending, Proxy, Treatment, balance, run};
 
 const JUNE: &str = "payer,payee,amount,reference\n1,2,7000,june\n";
 
@@ -211,4 +214,37 @@ fn a_payout_whose_arrival_is_pruned_is_not_paid_again_and_no_rerun_is_advised_fo
     let again = say(&dev, pay);
     assert_eq!((again.code, balance(&dev, 1)), (7, BALANCE - 7000), "{again}");
     assert!(again.said.contains("no run can tell"), "{again}");
+}
+
+/// CL104. With nothing to resend, its caller would take it for unpaid.
+#[test]
+fn a_wallet_keeps_an_unknown_payment_whose_cancellation_meets_a_pruned_nonce() {
+    let dev = pruning();
+    let proxy = Proxy::start(&dev);
+    let key = dev.cluster().trial.unwrap().key(account(1));
+    let wallet = proxy.client().with_timeout(Duration::from_secs(5)).wallet(account(1), key);
+    proxy.treat(|_| Treatment::Hold);
+    let pay = || proxy.runtime.block_on(wallet.pay(account(2), Amount(5), Reference::default()));
+    let payment = eventually("the wallet has a nonce", || pay().ok());
+    let id = payment.transfer().id();
+    let ending = proxy.runtime.block_on(payment.wait(Stage::Acknowledged));
+    assert_eq!(ending, Err(PayError::Unknown(id)));
+    eventually("the payment is on its way", || proxy.is_holding().then_some(()));
+    proxy.release();
+    assert_eq!(balance(&dev, 2), BALANCE + 5);
+    forget_shard_0_so_far(&dev);
+
+    proxy.treat(|_| Treatment::Pass);
+    let cancelled = eventually("the cancellation is answered", || {
+        Some(proxy.runtime.block_on(wallet.cancel(id.nonce)))
+            .filter(|it| *it != Err(Error::Unknown))
+    });
+    assert_eq!(cancelled, Err(Refusal::NotKept.into()));
+    assert_eq!(wallet.unsettled(), [payment.transfer()], "it was paid, and is forgotten");
+    let ending = eventually("the resend is answered", || {
+        let resend = async { wallet.resend(id.nonce).unwrap().wait(Stage::Acknowledged).await };
+        Some(proxy.runtime.block_on(resend)).filter(|it| *it != Err(PayError::Unknown(id)))
+    });
+    assert_eq!((ending, wallet.unsettled()), (Err(PayError::NotKept(id)), vec![]));
+    assert_eq!(eventually("the wallet has a nonce", || pay().ok()).transfer().nonce, Nonce(1));
 }

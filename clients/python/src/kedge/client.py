@@ -183,6 +183,7 @@ class Client:
     def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
         """Races a payment for its nonce, and gives whichever won. That answer is definite.
 
+        The state `not_kept` names no winner: the nonce is used, and the payment may have been made.
         If a transfer won, it may be another process's. Submitting your own again tells. With no
         answer it raises `Unknown`, even if the cancellation was refused: the payment may yet win.
         """
