@@ -8,7 +8,7 @@ use std::{fs, io, time::Duration};
 use common::{BALANCE, Dev, eventually, kedge, succeed};
 use kedge_client::{Client, Error, PayError, Stage};
 use kedge_ledger::{
-    Amount, Nonce, Reference,
+    Amount, Epoch, Nonce, Reference,
     testing::{account, transfer},
 };
 use kedge_service::{Cursor, Query, Refusal, Request};
@@ -17,6 +17,10 @@ use proxy::{Ending, Proxy, Treatment, balance, run};
 const JUNE: &str = "payer,payee,amount,reference\n1,2,7000,june\n";
 
 fn pruning() -> Dev {
+    pruning_on("1")
+}
+
+fn pruning_on(shards: &str) -> Dev {
     let settings = [
         "disk.retention_blocks=12",
         "store.archive_segment_heights=2",
@@ -24,17 +28,21 @@ fn pruning() -> Dev {
         "disk.checkpoint_log_bytes=1000",
     ];
     let flags = settings.into_iter().flat_map(|it| ["--set", it]);
-    Dev::start(&Vec::from_iter(["--shards", "1"].into_iter().chain(flags)))
+    Dev::start(&Vec::from_iter(["--shards", shards].into_iter().chain(flags)))
 }
 
-/// Has account 3 make blocks on shard 0, until no member has any of those that there are now.
 fn forget_shard_0_so_far(dev: &Dev) {
-    dev.ask("move 3 --to 0");
-    let height = dev.ask("status")["shards"][0]["sealed"].as_u64().unwrap() + 1;
+    forget_so_far(dev, 0);
+}
+
+/// Has account 3 make blocks on `shard`, until no member has any of those that there are now.
+fn forget_so_far(dev: &Dev, shard: usize) {
+    dev.ask(&format!("move 3 --to {shard}"));
+    let height = dev.ask("status")["shards"][shard]["sealed"].as_u64().unwrap() + 1;
     let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
         file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
     };
-    for member in (0..5).map(|seat| dev.node(&format!("shard-0-{seat}"))) {
+    for member in (0..5).map(|seat| dev.node(&format!("shard-{shard}-{seat}"))) {
         let oldest = || fs::read_dir(&member.data_dir).unwrap().filter_map(first_height).min();
         eventually("old blocks are pruned", || {
             oldest().filter(|&oldest| oldest > height).or_else(|| {
@@ -247,4 +255,73 @@ fn a_wallet_keeps_an_unknown_payment_whose_cancellation_meets_a_pruned_nonce() {
     });
     assert_eq!((ending, wallet.unsettled()), (Err(PayError::NotKept(id)), vec![]));
     assert_eq!(eventually("the wallet has a nonce", || pay().ok()).transfer().nonce, Nonce(1));
+}
+
+/// Account 8 has moved from shard 0 to 1 and then to 2, and has paid account 4104, which was opened
+/// there in the same bucket. Shards 0 and 1 have pruned the moves. Shard 3 had no part.
+fn moved_twice_and_pruned() -> Dev {
+    let dev = pruning_on("4");
+    dev.ask("move 8 --to 1");
+    dev.ask("move 8 --to 2");
+    forget_so_far(&dev, 0);
+    forget_so_far(&dev, 1);
+    dev.ask("open 4104");
+    dev.ask("pay 8 4104 5 --wait final");
+    dev
+}
+
+fn stop(dev: &Dev, committee: &str) {
+    (0..5).for_each(|seat| dev.node(&format!("{committee}-{seat}")).kill());
+}
+
+/// How many lines the first page of an account's statement has.
+fn first_page(dev: &Dev, id: u64, timeout: Duration) -> Result<usize, Error> {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&dev.cluster()).unwrap().with_timeout(timeout);
+        Ok(client.statement(account(id), Cursor::default(), 10).await?.items.len())
+    })
+}
+
+fn assert_statement_leads_to_what_is_kept_without(committee: &str) {
+    let dev = moved_twice_and_pruned();
+    let calm = first_page(&dev, 8, common::PATIENCE);
+    let is_cursor =
+        matches!(calm, Err(Error::Refused(Refusal::Pruned(kept))) if kept.epoch == Epoch(2));
+    assert!(is_cursor, "{calm:?}");
+    stop(&dev, committee);
+    let page = first_page(&dev, 8, Duration::from_secs(10));
+    drop(dev);
+    assert_eq!(page, calm, "the statement gives no cursor for what is kept");
+}
+
+/// LI75.
+#[test]
+fn a_stopped_shard_blocks_no_statement_of_an_account_that_was_opened_after_pruned_moves() {
+    let dev = moved_twice_and_pruned();
+    stop(&dev, "shard-3");
+    assert_eq!(first_page(&dev, 4104, common::PATIENCE), Ok(2));
+}
+
+/// LI76.
+#[test]
+fn a_stopped_main_shard_blocks_no_read_of_what_is_kept_after_pruned_moves() {
+    let dev = moved_twice_and_pruned();
+    dev.ask("move 8 --to 3");
+    stop(&dev, "main");
+    assert_eq!(first_page(&dev, 4104, common::PATIENCE), Ok(2));
+    dev.ask("payment 8 0");
+}
+
+/// What is left of LI75.
+#[test]
+#[should_panic(expected = "the statement gives no cursor for what is kept")]
+fn a_statement_passes_pruned_stays_while_a_shard_that_never_had_the_account_is_stopped() {
+    assert_statement_leads_to_what_is_kept_without("shard-3");
+}
+
+/// What is left of LI76.
+#[test]
+#[should_panic(expected = "the statement gives no cursor for what is kept")]
+fn a_statement_passes_pruned_stays_while_the_main_shard_is_stopped() {
+    assert_statement_leads_to_what_is_kept_without("main");
 }
