@@ -6,7 +6,7 @@
 
 A payment was made, its answer was lost, and the link stayed down until its block was pruned. `Wallet::cancel` was then refused as not kept. Its documentation says that a refusal says nothing of the
 transfer, so the user went on to `resend`, which gave `None`, as it does when another order has won. The example `obedient_wallet` reported 25 and 16 payments as unpaid in two runs, and in those
-11 and 9 of 12 payers had spent more than it owned to. A user who pays again pays twice.
+11 and 9 of 12 payers had spent more than it reported. A user who pays again pays twice.
 
 ## Cause
 
@@ -23,7 +23,7 @@ documentation called every answer definite, and now excepts `not_kept`. `kedge c
 
 ## Test
 
-`a_wallet_keeps_an_unknown_payment_whose_cancellation_meets_a_pruned_nonce`, in `crates/cli/tests/pruned_payouts.rs`, fails without the fix.
+`a_wallet_keeps_an_unknown_payment_whose_cancellation_meets_a_pruned_nonce`, in `crates/cli/tests/pruned_payouts.rs`, fails without the fix. With the fix, the tester's script found no wrong claim in 2,790 payments, of which 102 ended as not kept.
 
 ## Cost
 
