@@ -4,14 +4,16 @@ mod common;
 mod proxy;
 
 use std::{
+    collections::BTreeSet,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
 
 use common::{BALANCE, Dev, PATIENCE};
+use futures_util::future::join_all;
 use kedge_client::{Client, Error, Fate, Stage};
 use kedge_ledger::{
     AccountId, Epoch, Height, NodeId, Opening, Order, Orders, Record, Signed,
@@ -172,6 +174,54 @@ fn one_member_cannot_claim_a_stay_for_a_shard_that_never_had_the_bucket() {
     let client = proxy.client().with_timeout(PATIENCE);
     let lines = proxy.runtime.block_on(statement(client.clone(), account(3), 1));
     assert_eq!((lines, client.shard_of(account(3))), (Ok(vec![(1, BALANCE - 5)]), shard(1)));
+}
+
+/// LI67. Each call is known by its limit.
+#[test]
+fn few_of_the_statements_that_need_a_stopped_home_search_the_sound_ones() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("move 3 --to 0");
+    let (proxy, searched) = (Proxy::start(&dev), Arc::new(Mutex::new(BTreeSet::new())));
+    let seen = searched.clone();
+    proxy.fail(move |node, request| {
+        if let (Request::Query(Query::Statement { limit, .. }), true) = (request, is_of(node, 0)) {
+            seen.lock().unwrap().insert(*limit);
+        }
+        is_of(node, 1).then(silence)
+    });
+    let client = proxy.client().with_timeout(PATIENCE);
+    proxy.runtime.block_on(client.account(account(3))).unwrap();
+    let client = client.with_timeout(Duration::from_secs(5));
+    let calls = (1..=80).map(|limit| client.statement(account(3), Cursor::default(), limit));
+    assert!(proxy.runtime.block_on(join_all(calls)).iter().all(Result::is_err));
+    let searches = searched.lock().unwrap().len();
+    assert!(searches <= 48, "{searches} calls searched");
+}
+
+/// LI67. It would answer that the bucket is on its way, and be asked again until the time was up.
+#[test]
+fn a_present_home_that_has_pruned_a_statement_is_not_asked_for_a_later_stay() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("move 3 --to 0");
+    let (proxy, is_asked) = (Proxy::start(&dev), Arc::new(AtomicBool::new(false)));
+    let seen = is_asked.clone();
+    proxy.fail(move |node, request| match request {
+        _ if is_of(node, 1) => Some(silence()),
+        Request::Query(Query::Statement { .. }) => {
+            Some(Refusal::Pruned(Cursor::at(Epoch(1), Height(9))).into())
+        }
+        Request::Query(Query::Departure(_, Epoch(2..))) => {
+            seen.store(true, SeqCst);
+            None
+        }
+        _ => None,
+    });
+    let client = proxy.client().with_timeout(PATIENCE);
+    proxy.runtime.block_on(client.account(account(3))).unwrap();
+    let client = client.with_timeout(Duration::from_secs(5));
+    let lines = proxy.runtime.block_on(statement(client, account(3), 0));
+    assert!(matches!(lines, Err(Error::Unreachable(_))), "{lines:?}");
+    assert!(!is_asked.load(SeqCst));
 }
 
 /// LI66. Once the second home has been asked for lines, the way to it is refused for good.

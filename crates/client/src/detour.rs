@@ -2,26 +2,42 @@
 
 use std::{future::ready, pin::pin, time::Duration};
 
-use futures_util::{FutureExt, StreamExt, future::Either, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::Either, stream::FuturesUnordered};
 use kedge_api::Error;
 use kedge_ledger::ShardId;
 use kedge_service::Refusal;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
 
-use crate::access::{Access, HEDGE};
+use crate::{
+    access::{Access, HEDGE},
+    homes::SILENCE,
+};
+
+/// How many detours may be in their first second. Calls that do need a stopped shard would otherwise
+/// all search the sound ones, and hold up the calls about those.
+pub(crate) const DETOUR_TURNS: usize = 8;
 
 /// Gives the answer of the `usual` way, or what `detour` finds first. The detour begins after `delay`,
 /// or once the usual way is blocked. It is called pruned only if the detour is sure to find nothing.
+/// It needs one of `turns`, unless the usual way is pruned.
 pub(crate) async fn with_detour<T>(
+    turns: &Semaphore,
     usual: impl Future<Output = Result<T, Error>>,
     delay: Duration,
     detour: impl Future<Output = Result<Option<T>, Error>>,
 ) -> Result<T, Error> {
     let (mut usual, mut detour) = (pin!(usual), pin!(detour));
+    let beside = async {
+        sleep(delay).await;
+        in_turn(turns.acquire().await.ok(), &mut detour).await
+    };
     let (answer, missed) = tokio::select! {
         biased;
         answer = &mut usual => (answer, None),
-        found = sleep(delay).then(|()| &mut detour) => match found {
+        found = beside => match found {
             Ok(Some(found)) => return Ok(found),
             missed => (usual.await, Some(missed)),
         },
@@ -33,13 +49,26 @@ pub(crate) async fn with_detour<T>(
     };
     let found = match missed {
         Some(missed) => missed,
-        None => detour.await,
+        None if is_pruned(&blocked) => detour.await,
+        None => match turns.try_acquire() {
+            Ok(turn) => in_turn(Some(turn), detour).await,
+            Err(_) => return Err(blocked),
+        },
     };
     match found {
         Ok(Some(found)) => Ok(found),
         Err(error) if is_pruned(&blocked) => Err(error),
         _ => Err(blocked),
     }
+}
+
+/// A detour that finds nothing waits for the stopped shard, so it keeps its turn only for a while.
+async fn in_turn<F: Future + Unpin>(turn: Option<SemaphorePermit<'_>>, mut detour: F) -> F::Output {
+    if let Ok(found) = timeout(SILENCE, &mut detour).await {
+        return found;
+    }
+    drop(turn);
+    detour.await
 }
 
 /// Makes a refusal for good into an answer, so that even a pruned past causes no detour.
@@ -68,6 +97,10 @@ pub(crate) async fn first_found<T>(
 }
 
 impl Access {
+    pub(crate) fn turns(&self) -> &Semaphore {
+        &self.network.detour_turns[self.tier as usize]
+    }
+
     /// Asks every shard at once. It gives `None` only if all have answered.
     pub(crate) async fn canvass<T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,

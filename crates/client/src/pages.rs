@@ -77,7 +77,7 @@ impl Client {
             async move { client.first_lines(account, shard, from.epoch, limit).await }
         };
         let detour = async { remaining().access.canvass(first_lines).await };
-        with_detour(in_order.map(settled), SILENCE, detour).await?
+        with_detour(self.access.turns(), in_order.map(settled), SILENCE, detour).await?
     }
 
     /// Goes from home to home, past those that have no lines.
@@ -120,14 +120,15 @@ impl Client {
         loop {
             epoch = epoch.next();
             let (home, from) = (Home { shard, epoch }, Cursor::at(epoch, Height(0)));
-            match remaining().access.confirm_stay(account.bucket(), home).await {
+            let has_ended = match remaining().access.confirm_stay(account.bucket(), home).await {
                 Err(Error::Refused(Refusal::Earlier | Refusal::Pruned(_))) => continue,
                 stay => stay?,
-            }
+            };
             match remaining().lines_at(shard, account, from, limit).await {
                 Ok(page) if is_empty_stay(&page, epoch) => {}
                 Ok(page) => return Ok(begins_with_opening(&page).then_some(Ok(page))),
-                Err(Error::Refused(Refusal::Pruned(_))) => {}
+                Err(Error::Refused(Refusal::Pruned(_))) if has_ended => {}
+                Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
                 absent @ Err(Error::Refused(Refusal::NoSuchAccount(_))) => return Ok(Some(absent)),
                 Err(error) => return Err(error),
             }
