@@ -39,7 +39,7 @@ A batch that is sent again has each order looked up, 16 at a time. So once a loo
 
 ## Cost
 
-Nothing while the usual way answers in time. Otherwise a call makes a read or two of every shard, also when the usual way is merely slow. The search for an opening makes up to three for each later epoch.
+Nothing while the usual way answers in time. Otherwise a call makes a read or two of every shard, also when the usual way is merely slow. The search for an opening makes up to three for each later epoch. Only eight calls may begin this at a time ([LI67](bug-li67-detours-held-up-sound-shards.md)).
 In the testers' scripts, the first call at a door took 0.3 to 2.0 s with the first home stopped. Each page from a former home, other than the first, still takes 0.3 s longer.
 
 An opening that is given up at one shard counts as unknown there. So if it then fails at the next, the call ends as unknown, and not as refused.
@@ -54,3 +54,5 @@ In `crates/cli/tests/former_homes.rs`. The first three fail without the fix. The
 - `one_member_cannot_claim_a_stay_for_a_shard_that_never_had_the_bucket`
 
 Both testers' scripts were run again with a test build, and every call was answered.
+
+An independent tester then checked statements, nonces, openings, balances at heights and `pay --file` against the feeds, on real processes, while buckets moved and whole shards were paused, with and without pruning. No answer was wrong, but a flood showed LI67.

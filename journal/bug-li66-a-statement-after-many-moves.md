@@ -28,3 +28,4 @@ In `crates/cli/tests/former_homes.rs`. Both fail without the fix.
 - `a_statement_that_runs_short_of_time_gives_a_cursor_for_the_stays_that_it_has_passed`
 
 In two runs of the tester's script, a test build took 0.3 and 0.6 s after 51 moves, and 1.3 and 2.7 s after 201. The machine's load varied, and the old build was not run beside it.
+An independent tester's release build took 0.4 s after 51 moves, and 1.6 s after 201.
