@@ -31,4 +31,5 @@ Both are in `sim/scenarios/moves/shortages.rs`, and fail without the fix.
 
 ## Review
 
-With the fix, real processes gave a drained member the lead in none of eight tries, and the second case moved the lead once. The fix is the tester's own, and nobody else has reviewed it.
+With the fix, real processes gave a drained member the lead in none of eight tries, and the second case moved the lead once. The fix is the tester's own.
+A second independent tester saw both tests fail without it, and found three more ways to a drained member: [PR54](bug-pr54-a-survey-chose-a-drained-member.md), [PR55](bug-pr55-a-transfer-for-disk-chose-a-drained-member.md) and [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md).

@@ -30,4 +30,4 @@ A liar can claim to have the block, and so be given the lead, which it could win
 
 ## Review
 
-An independent review of ST28 wrote the tests. An independent tester read the fix, saw the first test fail without it, and made the second as strict as it had been. It has not been run with real processes, which cannot be made to lie.
+An independent review of ST28 wrote the tests. An independent tester read the fix, saw the first test fail without it, and made the second as strict as it had been. A second saw that one fail with the operator's order left out. It has not been run with real processes, which cannot be made to lie.

@@ -39,6 +39,11 @@ impl Replica {
         if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, vet) {
             let mut heirs = self.succession.favourites(self.now, &self.committee);
             heirs.retain(|it| roomy.contains(it));
+            if heirs.is_empty() {
+                heirs.extend(
+                    roomy.iter().filter(|&&it| !self.succession.is_unwilling(self.now, it)),
+                );
+            }
             let heirs = if heirs.is_empty() { roomy } else { heirs };
             begin(outlet, &mut self.committee, Reason::FullDisk, &heirs);
         }
@@ -99,7 +104,7 @@ impl FullDiskTimer {
         Self { delay, headroom: Headroom::Ample, due_at, makeshift_at, pause: FIRST_PAUSE }
     }
 
-    /// If it is to transfer now, the followers with room that `vet` allows. The list is empty if all are short.
+    /// If it is to transfer now, the followers with room that `vet` allows or, if all are short, those with half of their reserve.
     /// Such a leader admits nothing new, so it can wait for its last entries to commit, and no client
     /// is left with an unknown outcome.
     pub(super) fn due(
@@ -127,6 +132,7 @@ impl FullDiskTimer {
                 return None;
             }
             (self.makeshift_at, self.pause) = (now + self.pause, self.pause * 2);
+            roomy.extend(committee.followers_with_reserve(now));
         } else {
             roomy = Some(vet(roomy)).filter(|it| !it.is_empty())?;
         }

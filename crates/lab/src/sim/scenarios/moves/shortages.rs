@@ -168,6 +168,113 @@ fn a_leader_that_is_cut_off_passes_over_a_short_follower_that_is_drained() -> Ch
     Ok(())
 }
 
+#[test]
+fn a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room() -> Check {
+    for (willing, lost) in [(0, 5), (3, 5), (0, 4), (3, 4)] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        let (main_leader, [_, rest @ ..]) = run.leader_and_followers(Committee::Main)?;
+        let main = if lost == 5 {
+            Committee::Main.members().to_vec()
+        } else {
+            [&[main_leader], &rest[..]].concat()
+        };
+        for node in followers.into_iter().filter(|&it| it != followers[willing]) {
+            run.call(node, Request::Drain(true))?;
+        }
+        run.run_for(seconds(2))?;
+        let terms = run.count(Counter::TermsLed);
+        run.world.network.separate(&[leader], &main, Time::MAX);
+        run.pay(0, 0)?;
+        run.run_for(seconds(30))?;
+        assert!(run.count(Counter::TermsLed) <= terms + 1, "a drained member was given the lead");
+        assert!(lost < 5 || run.leader(committee(0))? == followers[willing], "it has not moved");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_drained() -> Check {
+    for willing in 0..4 {
+        let mut run = Run::started(Plan::quiet(1))?;
+        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        for node in followers.into_iter().filter(|&it| it != followers[willing]) {
+            run.call(node, Request::Drain(true))?;
+        }
+        leave_room(&mut run, &followers, RESERVE_BYTES - 1);
+        leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
+        run.run_for(seconds(10))?;
+        assert_eq!(run.leader(committee(0))?, followers[willing], "a drained member leads");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_off() -> Check {
+    for willing in 2..5 {
+        let mut run = Run::started(Plan { priorities: [2, 1, 0, 0, 0], ..Plan::quiet(1) })?;
+        run.run_for(seconds(20))?;
+        let members = committee(0).members();
+        for &node in members[2..].iter().filter(|&&it| it != members[willing]) {
+            run.call(node, Request::Drain(true))?;
+        }
+        run.world.network.separate(&members[1..2], &Committee::Main.members(), Time::MAX);
+        let terms = run.count(Counter::TermsLed);
+        leave_room(&mut run, &members[..1], RESERVE_BYTES - 1);
+        run.run_for(seconds(4))?;
+        assert_eq!(run.leader(committee(0))?, members[willing], "a drained member had the lead");
+        assert_eq!(run.count(Counter::TermsLed), terms + 1, "a drained member had the lead");
+    }
+    Ok(())
+}
+
+/// Open bug PR56.
+#[test]
+#[should_panic(expected = "the lead goes to and fro")]
+fn the_lead_settles_though_the_only_member_with_room_that_reaches_the_main_shard_is_drained() {
+    let mut run = Run::started(Plan::quiet(2)).unwrap();
+    let (leader, [drained, other, short @ ..]) = run.leader_and_followers(committee(1)).unwrap();
+    run.call(drained, Request::Drain(true)).unwrap();
+    run.world.network.separate(&[leader, other], &Committee::Main.members(), Time::MAX);
+    run.pay(1, 0).unwrap();
+    leave_room(&mut run, &short, RESERVE_BYTES - 1);
+    let terms = run.count(Counter::TermsLed);
+    run.run_for(seconds(60)).unwrap();
+    assert!(run.count(Counter::TermsLed) <= terms + 1, "the lead goes to and fro");
+}
+
+/// Open bug PR57.
+#[test]
+#[should_panic(expected = "the payment has not arrived")]
+fn payments_go_on_though_the_only_member_with_room_hears_only_a_main_member_that_is_cut_off() {
+    let mut run = Run::started(Plan::quiet(2)).unwrap();
+    let (leader, followers) = run.leader_and_followers(committee(1)).unwrap();
+    let (main_leader, [lone, others @ ..]) = run.leader_and_followers(Committee::Main).unwrap();
+    run.world.network.separate(&[leader, lone], &[&[main_leader], &others[..]].concat(), Time::MAX);
+    let sent = ticket(run.pay(1, 0).unwrap());
+    leave_room(&mut run, &followers, RESERVE_BYTES - 1);
+    run.run_for(seconds(60)).unwrap();
+    assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
+}
+
+/// Open bug LI70.
+#[test]
+#[should_panic(expected = "the bucket has not arrived")]
+fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_member_with_room_is_cut_off() {
+    let mut run = Run::started(Plan::quiet(2)).unwrap();
+    let (leader, [roomy, short @ ..]) = run.leader_and_followers(committee(1)).unwrap();
+    let (source, destination) = (committee(0).members(), committee(1).members());
+    run.world.network.cut(&source, &destination, run.world.now + seconds(5));
+    run.world.network.separate(&[roomy], &Committee::Main.members(), Time::MAX);
+    run.begin_move(1);
+    run.run_for(seconds(2)).unwrap();
+    assert_eq!(run.home_by(0).unwrap().shard, shard(1));
+    leave_room(&mut run, &short, RESERVE_BYTES - 1);
+    leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
+    run.run_for(seconds(60)).unwrap();
+    assert_eq!(run.home_by(1).unwrap().shard, shard(1), "the bucket has not arrived");
+}
+
 /// Open bug PR48.
 #[test]
 #[should_panic(expected = "the payment has not arrived")]

@@ -1,0 +1,28 @@
+# PR54. A leader that had lost links passed the lead to a drained member
+
+## How it showed
+
+Two followers of a shard were drained, and its leader was cut off from the main shard. No disk was short. A drained follower was given the lead in two of four tries, and passed it on.
+Before the fix of [PR18](bug-pr18-the-only-member-with-room-is-cut-off.md) it was in three of four, and once the lead went back to the member that was cut off. Nothing is lost.
+
+**Found by** an independent tester, on real processes. Another had suspected it from reading.
+
+## Cause
+
+A survey chose the follower that missed the fewest nodes. [PR47](bug-pr47-a-drained-member-was-given-the-lead.md) made it look at drains only among followers that are short of disk.
+
+## Fix
+
+Of the followers that would do, a survey prefers one that is willing, in each of its cases.
+
+## Cost
+
+The successor may miss more nodes than a drained colleague does. No format changes.
+
+## Tests
+
+`a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room`, which fails without the fix.
+
+## Review
+
+With the fix, real processes gave a drained member the lead in none of four tries. The fix is the tester's own, and nobody else has reviewed it.
