@@ -19,8 +19,12 @@ the oldest payment that is still owed has had every credit that it had in the ol
 ## Cost
 
 A payer's new payments wait for its lost ones, and so for the owners that owe it their funds.
-A payment of which nobody knows the end is signed again too. If the old ledger had declined or returned it, that payer can run short, and must settle the rest by its own books. That was not run.
+A payment of which nobody knows the end is signed again too. If the old ledger had declined or returned it, that payer can run short, which is [RE34](bug-re34-an-unknown-end-took-the-funds.md).
 
 ## Tests
 
 `the_runbook_lets_no_later_payment_spend_the_funds_of_an_earlier_one` leaves two payments owed with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+An independent tester killed one or two of three shards in the middle of two random loads, and followed the steps. None of 236 lost payments was missed or paid twice. With commands killed too, it found RE34.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `the_runbook_repeats_no_line_of_a_file_that_the_backup_holds` pays twice with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+An independent tester cut and split files of several lines after random loads, and none was paid twice. It found [RE35](bug-re35-two-payments-one-reference.md) by putting other payments into a file.

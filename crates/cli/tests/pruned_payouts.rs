@@ -87,6 +87,25 @@ fn a_payout_that_an_added_shard_keeps_is_not_paid_again_after_a_move() {
     assert_eq!((again.code, balance(&dev, 1)), (0, BALANCE - 7001), "{again}");
 }
 
+#[test]
+fn the_runbook_saves_what_is_left_of_a_pruned_feed_before_a_restore() {
+    let dev = pruning();
+    forget_shard_0_so_far(&dev);
+    dev.ask("pay 1 2 300");
+
+    let goes_on = include_str!("../../../docs/runbook.md").contains("the `--from` that it names");
+    let mut from = "0".to_owned();
+    let saved = eventually("the feed is read, or given up", || {
+        let ending = say(&dev, &format!("follow 0 --json --limit 1 --from {from}"));
+        let Some((_, hint)) = ending.said.split_once("; --from ").filter(|_| goes_on) else {
+            return Some(ending);
+        };
+        from = hint.split(' ').next().unwrap().to_owned();
+        None
+    });
+    assert_eq!(saved.code, 0, "{saved}");
+}
+
 /// CL80. The cursor of a refusal as pruned would lead to lines from before the place.
 #[test]
 fn a_bare_place_is_refused_only_for_an_account_that_has_moved_though_its_move_is_pruned() {
