@@ -21,3 +21,5 @@ A payer cannot pay by file a reference that differs only in such spaces from one
 ## Tests
 
 `a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again`, in `crates/cli/tests/payouts.rs`, fails without the fix.
+
+An independent tester tried spaces, tabs and line breaks on real processes, and found [CL101](bug-cl101-numbered-references-were-confused.md) in the first form of this fix.

@@ -143,6 +143,18 @@ fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
 }
 
 #[test]
+fn hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let line = |amount, reference: u128| format!("1,11,{amount},{reference:032x}\n");
+    let lines = [line(1, 0x09), line(2, 0x0a), line(3, 0x0120), line(4, 0x2041 << 112)].concat();
+    let text = format!("{HEADER}\n{lines}1,11,5,A\n");
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n{}", line(6, 0x0100))));
+    assert_paid_once(&dev, 6);
+}
+
+#[test]
 fn payments_into_the_account_are_not_taken_for_its_own() {
     let dev = Dev::start(&[]);
     // Accounts 1 and 3 share a shard, so one record is in both statements, with the nonce of 3.
