@@ -28,3 +28,5 @@ None. Such a run still judges no answers.
 ## Tests
 
 None in CI. With the copying thread left out, a real ledger that pruned ended with "the run itself FAILED". When its nodes also kept 5 blocks where the record said 60, D17 and B19 were broken.
+
+Another independent tester forced five endings on real ledgers. A clean run exited 0, and an overtaken copy 2. Money in flight, unreadable feeds, and pruning with no retention on record each exited 1.
