@@ -19,18 +19,21 @@ fn age_past(dev: &Dev, payer: u64, height: u64) {
 }
 
 fn age_committee_past(dev: &Dev, committee: &str, payer: u64, height: u64) {
+    (0..5).for_each(|seat| age_member_past(dev, &format!("{committee}-{seat}"), payer, height));
+}
+
+fn age_member_past(dev: &Dev, member: &str, payer: u64, height: u64) {
     let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
         file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
     };
-    for member in (0..5).map(|seat| dev.node(&format!("{committee}-{seat}"))) {
-        let oldest = || fs::read_dir(&member.data_dir).unwrap().filter_map(first_height).min();
-        eventually("old blocks are pruned", || {
-            oldest().filter(|&oldest| oldest > height).or_else(|| {
-                dev.ask(&format!("pay {payer} {payer} 1 --wait final"));
-                None
-            })
-        });
-    }
+    let folder = dev.node(member).data_dir;
+    let oldest = || fs::read_dir(&folder).unwrap().filter_map(first_height).min();
+    eventually("old blocks are pruned", || {
+        oldest().filter(|&oldest| oldest > height).or_else(|| {
+            dev.ask(&format!("pay {payer} {payer} 1 --wait final"));
+            None
+        })
+    });
 }
 
 /// The block of the record that `payment` shows under `side`.
@@ -90,6 +93,28 @@ fn what_is_pruned_is_refused_by_name_and_never_paid_again() {
     let _replacement = node.restart();
     succeed(&mut dev.command_line("wait"));
     assert_eq!(dev.ask("backup backup")["ok"], true);
+}
+
+/// ST66. A client begins at a random member, so it reads often enough to begin at each.
+#[test]
+#[should_panic(expected = "three members keep it")]
+fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
+    let settings =
+        ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
+    let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
+    dev.ask("pay 2 4 1 --wait final");
+    let mut node = dev.node("shard-0-4");
+    node.kill();
+    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
+    let _pruner = node.restart();
+    age_member_past(&dev, &node.name, 2, block_of(&dev, "2 0", "record"));
+    for _ in 0..300 {
+        let said = dev.command_line("statement 2 --limit 1").output().unwrap().stderr;
+        assert!(
+            !String::from_utf8(said).unwrap().contains("no longer kept"),
+            "three members keep it"
+        );
+    }
 }
 
 #[test]
