@@ -1,5 +1,7 @@
 # RE34. After a restore, a payment of unknown end displaced payments that had been final
 
+**Part of this bug is open.**
+
 ## How it showed
 
 **Found by** an independent tester, on real processes, while testing [RE32](bug-re32-signed-again-out-of-order.md).
@@ -16,7 +18,7 @@ The steps gave such a payment its old place in the order. But it may never have 
 [The steps](../docs/runbook.md#restoring) put it after its payer's other lost payments, unless the operator's list or its payee's books show it.
 Six of those loads were restored that way too. Of 928 lost payments, no confirmed one was missed, and none was paid twice, whether or not payees kept books.
 
-## Cost
+## Cost, and what is left
 
 Such a payment may have been paid, on lost shards alone, to a payee whose books do not show it. Nothing can tell then, and it goes last too.
 With no payee keeping books, two of the six loads each left one of these unpaid for lack of funds.
@@ -25,3 +27,10 @@ In a case made for it, that left RE32's ring of payers waiting, and a confirmed 
 ## Tests
 
 `the_runbook_lets_no_payment_of_unknown_end_displace_one_that_was_paid` leaves the payee unpaid with the old page. Its only hold on the page is one phrase.
+
+`the_runbook_makes_a_payment_of_unknown_end_that_was_paid_and_that_no_books_show` is expected to fail.
+
+## Review
+
+Another independent tester reran the first case and the ring, and wrote the expected failure. It restored three more random loads, each with and without payees' books. Of 726 lost payments, no confirmed one was missed, and none was paid twice.
+With no books, one of unknown end stayed unpaid. With commands killed before the backup, it found [RE37](bug-re37-an-unknown-end-paid-twice.md).

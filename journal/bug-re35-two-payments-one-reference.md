@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `the_runbook_makes_both_of_two_lost_payments_that_share_a_reference` leaves the payee short with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+Another independent tester reran the case. Both payments were made by the new steps, and one by the old.

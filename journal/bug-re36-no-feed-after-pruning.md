@@ -21,3 +21,7 @@ None. A lost payment that was pruned before anybody saved it is only in its owne
 ## Tests
 
 `the_runbook_saves_what_is_left_of_a_pruned_feed_before_a_restore` gets no record with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+Another independent tester reran the case. The cursor of the message gave the payment that was kept.
