@@ -25,6 +25,10 @@ documentation called every answer definite, and now excepts `not_kept`. `kedge c
 
 `a_wallet_keeps_an_unknown_payment_whose_cancellation_meets_a_pruned_nonce`, in `crates/cli/tests/pruned_payouts.rs`, fails without the fix. With the fix, the tester's script found no wrong claim in 2,790 payments, of which 102 ended as not kept.
 
+An independent tester ran that script again on real processes. The old example was wrong for 10 of 12 payers, and the new one for none, in 4,510 payments.
+With late payments whose records were then pruned, all 12 processes of the old example hung, and the new one made no claim for those 72 payments. With no retention it called all 72 paid.
+On a pruned nonce, Python's `cancel` gave `not_kept`, the order signed again raised `NotKept`, and `kedge cancel` exited 7.
+
 ## Cost
 
 One more resend, to take such a payment off the list.

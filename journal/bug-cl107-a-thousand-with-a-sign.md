@@ -24,3 +24,6 @@ None beyond CL91's.
 ## Tests
 
 `an_empty_field_or_a_thousands_mark_does_not_shift_the_other_fields`, in `crates/cli/tests/lines.rs`, has two more lines, and fails without the fix.
+
+An independent tester gave 38 lines to the command, before and after the fix. It now refuses a sign, and the no-break, narrow, thin and ideographic spaces, and still pays `1,2,+100,rent`.
+As CL91 says, three digits with anything else joined to them are a reference, so `1,2,1,000€` pays 1. With `--file`, `7,2,+100,000` pays 100, with the reference `000`.
