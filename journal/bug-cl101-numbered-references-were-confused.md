@@ -16,7 +16,7 @@ The file's references are kept whole. One in the statement is trimmed only if it
 
 ## Cost
 
-A hexadecimal reference that reads as text is still refused if the payer has paid that text with spaces round it, and this is not in the file too.
+A hexadecimal reference that reads as text is still refused if the payer has paid that text with spaces round it, and this is not in the file too. Small numbers can read as text: see [CL102](bug-cl102-a-reference-from-an-earlier-file.md).
 
 ## Tests
 
