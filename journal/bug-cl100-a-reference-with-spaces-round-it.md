@@ -12,14 +12,16 @@ A file's fields lose the spaces round them, quoted or not. The statement's refer
 
 ## Fix
 
-They are compared without those spaces. If the payment in the statement then differs from the line, the file is refused, as for any reference that was paid differently.
+The command also looks in the statement for the reference as the line has it, spaces and all. If only that one is paid, the file is refused, as for any reference that was paid differently.
+
+Two earlier forms of the fix trimmed the statement's references instead. They confused binary ones ([CL101](bug-cl101-numbered-references-were-confused.md), [CL102](bug-cl102-a-reference-from-an-earlier-file.md)), and were taken out.
 
 ## Cost
 
-A payer cannot pay by file a reference that differs only in such spaces from one that it has paid.
+One more reference to look for, for each line that has such spaces.
 
 ## Tests
 
 `a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again`, in `crates/cli/tests/payouts.rs`, fails without the fix.
 
-An independent tester tried spaces, tabs and line breaks on real processes, and found [CL101](bug-cl101-numbered-references-were-confused.md) in the first form of this fix.
+An independent tester tried spaces, tabs and line breaks on real processes against the first form of this fix.

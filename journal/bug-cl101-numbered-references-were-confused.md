@@ -12,13 +12,13 @@ Every reference was trimmed, whether it was text or not. The bytes 9 and 10 are 
 
 ## Fix
 
-The file's references are kept whole. One in the statement is trimmed only if it is text, and is not itself in the file.
+The statement's references are compared byte for byte again, and CL100 is mended another way. Trimming only those that read as text was tried first, and left [CL102](bug-cl102-a-reference-from-an-earlier-file.md).
 
 ## Cost
 
-A hexadecimal reference that reads as text is still refused if the payer has paid that text with spaces round it, and this is not in the file too. Small numbers can read as text: see [CL102](bug-cl102-a-reference-from-an-earlier-file.md).
+None.
 
 ## Tests
 
 `hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces`, in `crates/cli/tests/payouts.rs`, fails without the fix.
-Three kinds of numbering were run again on real processes. Each paid 40 lines, and none in a second run.
+With the form that was tried first, three kinds of numbering were run again on real processes. Each paid 40 lines, and none in a second run.

@@ -1,6 +1,6 @@
 # CL102. `kedge pay --file` takes a reference from an earlier file for one of its own
 
-**Open.** It came with [CL100](bug-cl100-a-reference-with-spaces-round-it.md), and is what [CL101](bug-cl101-numbered-references-were-confused.md) left. The programs of 898926de pay every file below.
+It came with [CL100](bug-cl100-a-reference-with-spaces-round-it.md), and is what the first fix of [CL101](bug-cl101-numbered-references-were-confused.md) left. The programs of 898926de pay every file below.
 
 ## How it showed
 
@@ -15,13 +15,17 @@ No line was paid twice or skipped. But if an owner mends such a paid line by giv
 
 ## Cause
 
-`Payer::in_file` trims any reference in the statement that is not in the file, is valid UTF-8, and has zeros only at its end. Many numbers are: 265 is the bytes 9 and 1, a tab and then reference 1.
-`Payer::paid` then gives the first payment under that name, even if a later one matches the line exactly.
+The command trimmed any reference in the statement that was not in the file, was valid UTF-8, and had zeros only at its end. Many numbers are: 265 is the bytes 9 and 1, a tab and then reference 1.
+It then took the first payment under that name, even if a later one matched the line exactly.
 
 ## Fix
 
-None has been tried. The statement could be compared byte for byte again, and a quoted reference with spaces round it refused when the file is read.
+The statement's references are compared byte for byte again, and CL100 is mended another way.
+
+## Cost
+
+None.
 
 ## Tests
 
-`a_hexadecimal_reference_is_not_taken_for_another_from_an_earlier_file`, in `crates/cli/tests/payouts.rs`, is expected to fail.
+`a_hexadecimal_reference_is_not_taken_for_another_from_an_earlier_file`, in `crates/cli/tests/payouts.rs`, fails without the fix.

@@ -154,9 +154,8 @@ fn hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces() {
     assert_paid_once(&dev, 6);
 }
 
-/// CL102. The first reference, less the byte that would be a tab, is the second.
+/// The first reference, less the byte that would be a tab, is the second.
 #[test]
-#[should_panic(expected = "1/0 has paid this reference")]
 fn a_hexadecimal_reference_is_not_taken_for_another_from_an_earlier_file() {
     let dev = Dev::start(&["--shards", "1"]);
     let file = |amount, start: &str| format!("{HEADER}\n1,11,{amount},{start:0<32}\n");
