@@ -1,6 +1,6 @@
 # LI70. A bucket is frozen at a short shard whose only member with room is cut off
 
-**This bug is open.**
+**The case that showed is fixed. What is left, below, is open.**
 
 ## How it showed
 
@@ -16,18 +16,32 @@ That fix stays, since under such a leader none of the shard's payments became fi
 
 The transfer of [PR11](bug-pr11-only-the-leader-is-below-the-line.md) is made only if no follower has room. One has, and the fix of [PR18](bug-pr18-the-only-member-with-room-is-cut-off.md) keeps the lead from it. So neither transfer is made.
 
-## What was tried
+## Fix
 
-Nothing was built. `Committee::successors` names no short follower while another has room, so PR11's transfer would have to name its successor, once the one with room has gone unanswered.
+A leader that could make PR11's transfer has its short followers ping the main members too, if they have half of their reserve and are not drained. A follower with room that is answered still comes first.
+Otherwise the lead goes to a short one that is answered, after the pause of [PR17](bug-pr17-a-lead-that-stuck-or-went-to-and-fro.md).
+
+Nothing undoes that transfer while disks, links and drains stay as they are. The successor has half of its reserve, so it passes the lead for disk only to a member with room that is answered.
+It hears the main shard, so no survey takes the lead to one that does not. Priority and speed can still take it there, as they could before. The lead goes to the member with room once its links are back.
+
+## What is left
+
+If each member with half of its reserve is cut off or drained, the lead stays and the bucket waits. From reading: a drained successor would pass the lead on to the member that is cut off,
+as in [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md), and it would go round. PR18's fix stays here too, since one bucket waits where all of the shard's payments did.
 
 ## Cost
 
-None.
+The transfer waits a second for the member with room. A leader that lacks half of its reserve has up to three more followers ping, and waits that second too if one of those is cut off. No format changes.
 
 ## Tests
 
-`a_bucket_is_not_frozen_at_a_short_shard_whose_only_member_with_room_is_cut_off` is expected to fail.
+In `sim/scenarios/moves/shortages.rs`. The first two fail without the fix.
+
+- `a_bucket_is_not_frozen_at_a_short_shard_whose_only_member_with_room_is_cut_off` was the expected failure. It now also asks that the lead moves once in 160 s, and goes to the member with room when the links are mended.
+- `a_leader_that_holds_up_a_bucket_passes_over_short_followers_that_are_drained_or_cut_off`
+- `a_leader_that_holds_up_a_bucket_keeps_the_lead_if_no_follower_would` guards against a fix that moves the lead to and fro.
+- `a_bucket_is_not_frozen_while_each_member_that_could_take_it_is_drained_or_cut_off` is expected to fail.
 
 ## Review
 
-The tester wrote the test.
+The tester wrote the first test. On real processes with the fix, in three of three runs of the tester's case, the lead moved once and the bucket could be read. It moved once more when the links were mended. Nobody else has reviewed the fix.

@@ -36,13 +36,12 @@ impl Replica {
     /// Tells whether the role has just been given a transfer to make.
     pub(super) fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
         let vet = |heirs| self.lookout.lifeline.vet(outlet, heirs);
-        if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, vet) {
+        let is_willing = |seat: &Seat| !self.succession.is_unwilling(self.now, *seat);
+        if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, is_willing, vet) {
             let mut heirs = self.succession.favourites(self.now, &self.committee);
             heirs.retain(|it| roomy.contains(it));
             if heirs.is_empty() {
-                heirs.extend(
-                    roomy.iter().filter(|&&it| !self.succession.is_unwilling(self.now, it)),
-                );
+                heirs.extend(roomy.iter().copied().filter(is_willing));
             }
             let heirs = if heirs.is_empty() { roomy } else { heirs };
             begin(outlet, &mut self.committee, Reason::FullDisk, &heirs);
@@ -78,7 +77,13 @@ fn begin(outlet: &mut Outlet, committee: &mut Committee, reason: Reason, heirs: 
         Reason::FullDisk => outlet.counters.count(Counter::LeadsPassedForDisk),
         Reason::LostLinks => outlet.counters.count(Counter::LeadsPassedForLinks),
     }
-    committee.hand_over_among(outlet.now.moment, heirs);
+    let now = outlet.now.moment;
+    let has_successor = committee.successors(now).any(|it| heirs.contains(&it));
+    match (reason, heirs) {
+        // The followers with room have been passed over, since they hear no main member.
+        (Reason::FullDisk, &[heir, ..]) if !has_successor => committee.hand_over_to(now, heir),
+        _ => committee.hand_over_among(now, heirs),
+    }
 }
 
 /// Decides when a leader that is short of disk transfers. The lead goes only to a member with
@@ -104,13 +109,14 @@ impl FullDiskTimer {
         Self { delay, headroom: Headroom::Ample, due_at, makeshift_at, pause: FIRST_PAUSE }
     }
 
-    /// If it is to transfer now, the followers with room that `vet` allows or, if all are short, those with half of their reserve.
+    /// If it is to transfer now, the followers with room that `vet` allows or, failing those, some with half of their reserve.
     /// Such a leader admits nothing new, so it can wait for its last entries to commit, and no client
     /// is left with an unknown outcome.
     pub(super) fn due(
         &mut self,
         now: Moment,
         committee: &Committee,
+        is_willing: impl Fn(&Seat) -> bool,
         vet: impl FnOnce(Vec<Seat>) -> Vec<Seat>,
     ) -> Option<Vec<Seat>> {
         if std::mem::replace(&mut self.headroom, committee.headroom()) < self.headroom {
@@ -126,17 +132,25 @@ impl FullDiskTimer {
         if !is_ready {
             return None;
         }
-        let mut roomy = Vec::from_iter(committee.followers_with_room(now));
-        if roomy.is_empty() {
-            if now < self.makeshift_at || !committee.alone_lacks_reserve(now) {
-                return None;
-            }
-            (self.makeshift_at, self.pause) = (now + self.pause, self.pause * 2);
-            roomy.extend(committee.followers_with_reserve(now));
+        let roomy = Vec::from_iter(committee.followers_with_room(now));
+        let mut heirs = roomy.clone();
+        if now >= self.makeshift_at && committee.alone_lacks_reserve(now) {
+            // One that is drained would pass the lead on to one with room, though that is cut off.
+            let will_do = |it: &Seat| roomy.is_empty() || (!roomy.contains(it) && is_willing(it));
+            heirs.extend(committee.followers_with_reserve(now).filter(will_do));
+        }
+        if !roomy.is_empty() {
+            heirs = vet(heirs);
+        }
+        if heirs.is_empty() {
+            return None;
+        }
+        if heirs.iter().any(|it| roomy.contains(it)) {
+            heirs.retain(|it| roomy.contains(it));
         } else {
-            roomy = Some(vet(roomy)).filter(|it| !it.is_empty())?;
+            (self.makeshift_at, self.pause) = (now + self.pause, self.pause * 2);
         }
         self.due_at = now + RETRY;
-        Some(roomy)
+        Some(heirs)
     }
 }

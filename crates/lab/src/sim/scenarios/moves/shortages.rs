@@ -257,20 +257,81 @@ fn payments_go_on_though_the_only_member_with_room_hears_only_a_main_member_that
     assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
 }
 
-/// Open bug LI70.
-#[test]
-#[should_panic(expected = "the bucket has not arrived")]
-fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_member_with_room_is_cut_off() {
-    let mut run = Run::started(Plan::quiet(2)).unwrap();
-    let (leader, [roomy, short @ ..]) = run.leader_and_followers(committee(1)).unwrap();
+/// A bucket is on its way to shard 1, whose leader lacks half of its reserve. The first follower alone has
+/// room, and is cut off from the main shard. `upset` is given the other three, which are short.
+fn bucket_bound_for_a_short_shard(
+    upset: impl FnOnce(&mut Run, [NodeId; 3]) -> Check,
+) -> Check<(Run, [NodeId; 4])> {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let (leader, followers @ [roomy, short @ ..]) = run.leader_and_followers(committee(1))?;
     let (source, destination) = (committee(0).members(), committee(1).members());
     run.world.network.cut(&source, &destination, run.world.now + seconds(5));
     run.world.network.separate(&[roomy], &Committee::Main.members(), Time::MAX);
+    upset(&mut run, short)?;
     run.begin_move(1);
-    run.run_for(seconds(2)).unwrap();
-    assert_eq!(run.home_by(0).unwrap().shard, shard(1));
+    run.run_for(seconds(2))?;
+    assert_eq!(run.home_by(0)?.shard, shard(1));
     leave_room(&mut run, &short, RESERVE_BYTES - 1);
     leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
+    Ok((run, followers))
+}
+
+fn drain(run: &mut Run, nodes: &[NodeId]) -> Check {
+    nodes.iter().try_for_each(|&node| run.call(node, Request::Drain(true)).map(drop))
+}
+
+#[test]
+fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_member_with_room_is_cut_off() -> Check {
+    let (mut run, [roomy, ..]) = bucket_bound_for_a_short_shard(|_, _| Ok(()))?;
+    let terms = run.count(Counter::TermsLed);
+    run.run_for(seconds(60))?;
+    assert_eq!(run.home_by(1)?.shard, shard(1), "the bucket has not arrived");
+    run.run_for(seconds(100))?;
+    assert_eq!(run.count(Counter::TermsLed), terms + 1, "the lead goes to and fro");
+
+    run.world.network.heal();
+    run.run_for(seconds(5))?;
+    assert_eq!(run.leader(committee(1))?, roomy, "a short member keeps the lead");
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_holds_up_a_bucket_passes_over_short_followers_that_are_drained_or_cut_off() -> Check
+{
+    for fit in 0..3 {
+        let (mut run, [_, short @ ..]) = bucket_bound_for_a_short_shard(|run, short| {
+            let cut_off = short[(fit + 1) % 3];
+            run.world.network.separate(&[cut_off], &Committee::Main.members(), Time::MAX);
+            drain(run, &[short[(fit + 2) % 3]])
+        })?;
+        let terms = run.count(Counter::TermsLed);
+        run.run_for(seconds(60))?;
+        assert_eq!(run.home_by(1)?.shard, shard(1), "the bucket has not arrived");
+        assert_eq!(run.leader(committee(1))?, short[fit]);
+        assert_eq!(run.count(Counter::TermsLed), terms + 1, "the lead goes to and fro");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_holds_up_a_bucket_keeps_the_lead_if_no_follower_would() -> Check {
+    for drained in 0..=3 {
+        let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| {
+            run.world.network.separate(&short[drained..], &Committee::Main.members(), Time::MAX);
+            drain(run, &short[..drained])
+        })?;
+        let terms = run.count(Counter::TermsLed);
+        run.run_for(seconds(60))?;
+        assert_eq!(run.count(Counter::TermsLed), terms, "the lead goes to and fro");
+    }
+    Ok(())
+}
+
+/// What is left of LI70.
+#[test]
+#[should_panic(expected = "the bucket has not arrived")]
+fn a_bucket_is_not_frozen_while_each_member_that_could_take_it_is_drained_or_cut_off() {
+    let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| drain(run, &short)).unwrap();
     run.run_for(seconds(60)).unwrap();
     assert_eq!(run.home_by(1).unwrap().shard, shard(1), "the bucket has not arrived");
 }
