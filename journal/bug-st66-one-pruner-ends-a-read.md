@@ -1,7 +1,5 @@
 # ST66. One member that has pruned ends a read that the others could answer
 
-**Open.**
-
 ## How it showed
 
 **Found by** an independent tester, on real processes, and repeated by another.
@@ -13,12 +11,33 @@ Nothing is lost or paid twice. But a reader that goes on from the cursor in the 
 
 ## Cause
 
-`Access::persist` ends at the first refusal that has no `retry_after`, and `Pruned` and `NotKept` have none. They speak only for the member that was asked.
+`Access::persist` ended at the first refusal that has no `retry_after`, and `Pruned` and `NotKept` have none. They speak only for the member that was asked.
+A pipeline likewise took the word of the payee's leader that an arrival was not kept.
 
 ## Fix
 
-None has been tried. The client could ask two more members before it believes either refusal. The runbook says to give all five the same retention.
+Either refusal now has the next member asked, as a lone denial does in [CL27](bug-cl27-one-member-denies.md), until three members have given one. The cursor is the earliest of theirs.
+A pipeline that is told by a leader that an arrival is not kept asks that committee in the same way.
+
+Three is the number that can answer while two are down. It is also the number of retentions that must have passed a block before it has fewer than three copies.
+So a block that only one or two members still keep can be refused or shown, by who is asked first.
+
+Once one member has refused a search so, a silent member is given 300 ms before the next is asked, and not a second.
+
+## Cost
+
+A refusal takes three questions, one after another, where it took one, or two in a checked read. Each paused member that is met adds 300 ms, or the 2 s
+in which a download notices silence. These times are from the code, and were not measured. While fewer than three members answer, a read of pruned history ends as
+unreachable at its timeout, and not at once as pruned. No message or format has changed.
 
 ## Tests
 
-`what_three_members_keep_is_not_refused_on_the_word_of_a_fourth`, in `crates/cli/tests/retention.rs`, is expected to fail.
+In `crates/cli/tests/retention.rs`:
+
+- `what_three_members_keep_is_not_refused_on_the_word_of_a_fourth`
+- `an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader`
+- `what_all_have_pruned_is_refused_while_two_members_are_paused_or_down`, which guards what the fix could have broken
+
+In the client, `three_members_must_have_pruned_and_the_cursor_skips_nothing_that_one_of_them_keeps`.
+
+The tester's case, with two members that prune, was run again: none of its 80 tries was refused.

@@ -5,6 +5,7 @@ mod common;
 use std::{fs, io};
 
 use common::{BALANCE, Dev, eventually, refuse, succeed};
+use rustix::process::Signal;
 
 fn pruning() -> Dev {
     let settings =
@@ -97,7 +98,6 @@ fn what_is_pruned_is_refused_by_name_and_never_paid_again() {
 
 /// ST66. A client begins at a random member, so it reads often enough to begin at each.
 #[test]
-#[should_panic(expected = "three members keep it")]
 fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
     let settings =
         ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
@@ -114,6 +114,37 @@ fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
             !String::from_utf8(said).unwrap().contains("no longer kept"),
             "three members keep it"
         );
+    }
+}
+
+/// ST66. A resend learns of its arrival from the payee's leader, and not from just any member.
+#[test]
+fn an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader() {
+    let settings =
+        ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
+    let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
+    let pay = "pay 1 2 7 --nonce 0 --wait credited";
+    dev.ask(pay);
+    let mut node = dev.node("shard-0-4");
+    node.kill();
+    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
+    let _pruner = node.restart();
+    age_member_past(&dev, &node.name, 2, block_of(&dev, "1 0", "delivery"));
+    eventually("it leads", || (exit_code(&dev, "lead shard-0-4") == Some(0)).then_some(()));
+    assert_eq!(exit_code(&dev, pay), Some(0));
+}
+
+/// ST66. The refusal needs three members, and so must not wait for the other two.
+#[test]
+fn what_all_have_pruned_is_refused_while_two_members_are_paused_or_down() {
+    let dev = pruning();
+    dev.ask("pay 2 4 1 --wait final");
+    age_past(&dev, 2, block_of(&dev, "2 0", "record"));
+    for signal in [Signal::STOP, Signal::KILL] {
+        ["shard-0-1", "shard-0-3"].into_iter().for_each(|name| dev.node(name).signal(signal));
+        for line in ["statement 2", "follow 0 --from 0 --limit 1", "payment 2 0"] {
+            refuse(&mut dev.command_line(line), "no longer kept");
+        }
     }
 }
 

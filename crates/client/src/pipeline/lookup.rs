@@ -7,7 +7,10 @@ use kedge_ledger::Order;
 use kedge_service::{Answer, Query, Refusal, Reply, Request};
 use tokio::time::sleep;
 
-use super::route::{Message, TICK};
+use super::{
+    route::{Message, TICK},
+    watches::Watch,
+};
 use crate::{access::Access, network::Committee, turns::Turns};
 
 /// An order whose nonce was taken before the attempt that was answered.
@@ -26,6 +29,24 @@ pub(super) struct LookupTurns {
     records: Turns,
     /// These have their own, so that a lookup which is half done does not wait behind all the rest.
     salts: Turns,
+}
+
+/// Asks the whole committee for an arrival that its leader no longer keeps.
+pub(super) async fn find_arrival(watch: Watch, access: Access, turns: LookupTurns) -> Message {
+    let access = access.within(watch.deadline.saturating_duration_since(Instant::now()));
+    let access = access.taking(&turns.records);
+    let destination = Committee::Shard(watch.ticket.destination);
+    let accept = |reply| match reply {
+        Reply::Record(Some(it)) if it.record.arrival() == Some(watch.ticket) => Some(it),
+        _ => None,
+    };
+    loop {
+        match access.read(destination, Request::Delivery(watch.ticket), accept).await {
+            Ok(arrival) => return Message::Delivered(watch.id, arrival, Instant::now()),
+            Err(error) if error.retry_after().is_none() => return Message::NotKept(watch.id),
+            Err(_) => sleep(TICK).await,
+        }
+    }
 }
 
 impl Lookup {
