@@ -17,7 +17,7 @@ Of the followers that would do, a survey prefers one that is willing, in each of
 
 ## Cost
 
-The successor may miss more nodes than a drained colleague does. No format changes.
+The successor may miss more nodes than a drained colleague does, or have less room. This makes [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) likelier. No format changes.
 
 ## Tests
 
@@ -25,4 +25,5 @@ The successor may miss more nodes than a drained colleague does. No format chang
 
 ## Review
 
-With the fix, real processes gave a drained member the lead in none of four tries. The fix is the tester's own, and nobody else has reviewed it.
+With the fix, real processes gave a drained member the lead in none of four tries. The fix is the tester's own.
+Another independent tester saw the same, saw the test fail without the fix, and found PR58.

@@ -19,7 +19,8 @@ With no favourite left, the leader prefers a willing follower. If all are short,
 
 ## Cost
 
-None. No format changes. If every follower that would do is drained, one of them is still given the lead.
+This makes [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) likelier. And if the only willing follower cannot be elected, as when its disk hangs, the transfer costs an election: about 2 s on real processes.
+No format changes. If every follower that would do is drained, one of them is still given the lead.
 
 ## Tests
 
@@ -30,4 +31,5 @@ Both fail without the fix.
 
 ## Review
 
-With the fix, real processes gave a drained member the lead in none of three tries of each case. The fix is the tester's own, and nobody else has reviewed it.
+With the fix, real processes gave a drained member the lead in none of three tries of each case. The fix is the tester's own.
+Another independent tester saw the same, saw both tests fail without the fix, and found PR58.

@@ -336,6 +336,43 @@ fn a_bucket_is_not_frozen_while_each_member_that_could_take_it_is_drained_or_cut
     assert_eq!(run.home_by(1).unwrap().shard, shard(1), "the bucket has not arrived");
 }
 
+/// Whether a bucket reaches a short shard whose leader alone lacks half of its reserve. One follower
+/// is cut off from the rest of the ledger, and the other three are drained.
+fn arrives_though_the_willing_follower_is_cut_off(leader: usize, willing: usize) -> Check<bool> {
+    let mut priorities = [0; 5];
+    priorities[leader] = 1;
+    let mut run = Run::started(Plan { priorities, ..Plan::quiet(2) })?;
+    run.run_for(seconds(20))?;
+    let (source, members) = (committee(0).members(), committee(1).members());
+    let (leader, willing) = (members[leader], members[willing]);
+    assert_eq!(run.leader(committee(1))?, leader);
+    for node in members.into_iter().filter(|it| ![leader, willing].contains(it)) {
+        run.call(node, Request::Drain(true))?;
+    }
+    run.world.network.cut(&source, &members, run.world.now + seconds(5));
+    let others = [source, Committee::Main.members()].concat();
+    run.world.network.separate(&[willing], &others, Time::MAX);
+    run.begin_move(1);
+    run.run_for(seconds(2))?;
+    assert_eq!(run.home_by(0)?.shard, shard(1));
+    leave_room(&mut run, &members, RESERVE_BYTES - 1);
+    leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
+    run.run_for(seconds(120))?;
+    Ok(run.home_by(1)?.shard == shard(1))
+}
+
+/// Open bug PR58.
+#[test]
+#[should_panic(expected = "the bucket has not arrived")]
+fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_willing_follower_is_cut_off() {
+    let pairs = (0..5).flat_map(|leader| (0..5).map(move |willing| (leader, willing)));
+    let frozen = Vec::from_iter(pairs.filter(|&(leader, willing)| {
+        leader != willing
+            && !arrives_though_the_willing_follower_is_cut_off(leader, willing).unwrap()
+    }));
+    assert!(frozen.is_empty(), "the bucket has not arrived with these seats: {frozen:?}");
+}
+
 /// Open bug PR48.
 #[test]
 #[should_panic(expected = "the payment has not arrived")]
