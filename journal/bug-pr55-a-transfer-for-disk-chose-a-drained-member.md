@@ -1,5 +1,7 @@
 # PR55. A transfer for disk chose a drained member when it had no favourite
 
+**This bug is open.**
+
 ## How it showed
 
 All five members of a shard were short of disk, and two followers were drained. The leader fell below half of its reserve. A drained follower was given the lead in two of three tries, and kept it. It was the same before the fix of [PR18](bug-pr18-the-only-member-with-room-is-cut-off.md).
@@ -10,21 +12,21 @@ Then a leader became short while the follower of highest priority was cut off fr
 
 ## Cause
 
-Only `Succession::favourites` looked at drains. It names followers that have room and the highest rank, so it names none for the transfer of [PR11](bug-pr11-only-the-leader-is-below-the-line.md), and in the second case only one that was not answered.
-The lead then went to any follower.
+Only `Succession::favourites` looks at drains. It names followers that have room and the highest rank, so it names none for the transfer of [PR11](bug-pr11-only-the-leader-is-below-the-line.md), and in the second case only one that was not answered.
+The lead then goes to any follower.
 
-## Fix
+## What was tried
 
-With no favourite left, the leader prefers a willing follower. If all are short, it chooses among those that have half of their reserve.
+With no favourite left, the leader preferred a willing follower. If all were short, it chose among those that had half of their reserve.
+That fix was taken out, because it made [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) likelier, and a frozen bucket is worse than a drained leader.
 
 ## Cost
 
-This makes [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) likelier. And if the only willing follower cannot be elected, as when its disk hangs, the transfer costs an election: about 2 s on real processes.
-No format changes. If every follower that would do is drained, one of them is still given the lead.
+None.
 
 ## Tests
 
-Both fail without the fix.
+Both are expected to fail.
 
 - `a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_drained`
 - `a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_off`

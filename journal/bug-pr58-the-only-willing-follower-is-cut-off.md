@@ -7,7 +7,7 @@
 A bucket was on its way to a shard whose five members were short of disk, and whose leader alone lacked half of its reserve. Three followers were drained. The fourth was cut off from the source and from the main shard.
 The lead went to and fro between the leader and that follower, ever more rarely. After 100 s the bucket's accounts could still not be read. In a shorter run, it arrived once the links were mended. Nothing is lost.
 
-The fixes of [PR54](bug-pr54-a-survey-chose-a-drained-member.md) and [PR55](bug-pr55-a-transfer-for-disk-chose-a-drained-member.md) make it likelier:
+The fixes of [PR54](bug-pr54-a-survey-chose-a-drained-member.md) and [PR55](bug-pr55-a-transfer-for-disk-chose-a-drained-member.md) made it likelier, and were taken out:
 
 | The bucket stayed frozen | Without them | With them |
 |---|---|---|
@@ -21,7 +21,7 @@ With one follower drained and three cut off, it stayed frozen in two of two real
 ## Cause
 
 The transfer of [PR11](bug-pr11-only-the-leader-is-below-the-line.md) does not ask what the successor hears. The survey that follows does not ask who has half of its reserve, so it can give the lead back to the member that cannot take the bucket.
-Without those fixes, the order of the seats decides both choices. With them, both prefer a willing member, so a drained one that could take the bucket is never tried.
+Without those fixes, the order of the seats decides both choices. With them, both preferred a willing member, so a drained one that could take the bucket was never tried.
 
 ## What was tried
 

@@ -197,15 +197,15 @@ impl Lookout {
             Seat::ALL.iter().all(|&it| survey.unheard[seat.index()].contains(&NodeId::Main(it)))
         };
         let hears_main = |seat: &Seat| !is_cut_off(*seat);
-        // One that is drained would pass the lead straight on, and perhaps back.
-        let rank = |seat: &Seat| (succession.is_unwilling(now, *seat), missed(seat));
-        let successors = committee.successors(now).filter(hears_main);
+        let best = committee.successors(now).filter(hears_main).min_by_key(missed);
         let heir = if is_cut_off(self.seat) {
-            (successors.min_by_key(rank))
-                .or_else(|| committee.followers_in_step(now).filter(hears_main).min_by_key(rank))
-                .or_else(|| committee.successors(now).filter(is_better).min_by_key(rank))
+            // One that is drained would pass the lead straight back to a member with room.
+            let rank = |seat: &Seat| (succession.is_unwilling(now, *seat), missed(seat));
+            let hearers = || committee.followers_in_step(now).filter(hears_main);
+            best.or_else(|| hearers().min_by_key(rank))
+                .or_else(|| committee.successors(now).min_by_key(missed).filter(is_better))
         } else {
-            successors.filter(is_better).min_by_key(rank)
+            best.filter(is_better)
         };
         let Some(heir) = heir else { return self.forbear(now) };
         tracing::warn!("{own} nodes do not answer, and only {} fail seat {heir}", missed(&heir));

@@ -40,9 +40,6 @@ impl Replica {
         if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, is_willing, vet) {
             let mut heirs = self.succession.favourites(self.now, &self.committee);
             heirs.retain(|it| roomy.contains(it));
-            if heirs.is_empty() {
-                heirs.extend(roomy.iter().copied().filter(is_willing));
-            }
             let heirs = if heirs.is_empty() { roomy } else { heirs };
             begin(outlet, &mut self.committee, Reason::FullDisk, &heirs);
         }

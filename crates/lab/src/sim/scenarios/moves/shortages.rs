@@ -168,64 +168,74 @@ fn a_leader_that_is_cut_off_passes_over_a_short_follower_that_is_drained() -> Ch
     Ok(())
 }
 
+/// Open bug PR54.
 #[test]
-fn a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room() -> Check {
+#[should_panic(expected = "a drained member was given the lead")]
+fn a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room() {
     for (willing, lost) in [(0, 5), (3, 5), (0, 4), (3, 4)] {
-        let mut run = Run::started(Plan::quiet(1))?;
-        let (leader, followers) = run.leader_and_followers(committee(0))?;
-        let (main_leader, [_, rest @ ..]) = run.leader_and_followers(Committee::Main)?;
+        let mut run = Run::started(Plan::quiet(1)).unwrap();
+        let (leader, followers) = run.leader_and_followers(committee(0)).unwrap();
+        let (main_leader, [_, rest @ ..]) = run.leader_and_followers(Committee::Main).unwrap();
         let main = if lost == 5 {
             Committee::Main.members().to_vec()
         } else {
             [&[main_leader], &rest[..]].concat()
         };
         for node in followers.into_iter().filter(|&it| it != followers[willing]) {
-            run.call(node, Request::Drain(true))?;
+            run.call(node, Request::Drain(true)).unwrap();
         }
-        run.run_for(seconds(2))?;
+        run.run_for(seconds(2)).unwrap();
         let terms = run.count(Counter::TermsLed);
         run.world.network.separate(&[leader], &main, Time::MAX);
-        run.pay(0, 0)?;
-        run.run_for(seconds(30))?;
+        run.pay(0, 0).unwrap();
+        run.run_for(seconds(30)).unwrap();
         assert!(run.count(Counter::TermsLed) <= terms + 1, "a drained member was given the lead");
-        assert!(lost < 5 || run.leader(committee(0))? == followers[willing], "it has not moved");
+        assert!(
+            lost < 5 || run.leader(committee(0)).unwrap() == followers[willing],
+            "it has not moved"
+        );
     }
-    Ok(())
 }
 
+/// Open bug PR55.
 #[test]
-fn a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_drained() -> Check {
+#[should_panic(expected = "a drained member leads")]
+fn a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_drained() {
     for willing in 0..4 {
-        let mut run = Run::started(Plan::quiet(1))?;
-        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        let mut run = Run::started(Plan::quiet(1)).unwrap();
+        let (leader, followers) = run.leader_and_followers(committee(0)).unwrap();
         for node in followers.into_iter().filter(|&it| it != followers[willing]) {
-            run.call(node, Request::Drain(true))?;
+            run.call(node, Request::Drain(true)).unwrap();
         }
         leave_room(&mut run, &followers, RESERVE_BYTES - 1);
         leave_room(&mut run, &[leader], RESERVE_BYTES / 2 - 1);
-        run.run_for(seconds(10))?;
-        assert_eq!(run.leader(committee(0))?, followers[willing], "a drained member leads");
+        run.run_for(seconds(10)).unwrap();
+        assert_eq!(run.leader(committee(0)).unwrap(), followers[willing], "a drained member leads");
     }
-    Ok(())
 }
 
+/// Open bug PR55.
 #[test]
-fn a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_off() -> Check {
+#[should_panic(expected = "a drained member had the lead")]
+fn a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_off() {
     for willing in 2..5 {
-        let mut run = Run::started(Plan { priorities: [2, 1, 0, 0, 0], ..Plan::quiet(1) })?;
-        run.run_for(seconds(20))?;
+        let mut run = Run::started(Plan { priorities: [2, 1, 0, 0, 0], ..Plan::quiet(1) }).unwrap();
+        run.run_for(seconds(20)).unwrap();
         let members = committee(0).members();
         for &node in members[2..].iter().filter(|&&it| it != members[willing]) {
-            run.call(node, Request::Drain(true))?;
+            run.call(node, Request::Drain(true)).unwrap();
         }
         run.world.network.separate(&members[1..2], &Committee::Main.members(), Time::MAX);
         let terms = run.count(Counter::TermsLed);
         leave_room(&mut run, &members[..1], RESERVE_BYTES - 1);
-        run.run_for(seconds(4))?;
-        assert_eq!(run.leader(committee(0))?, members[willing], "a drained member had the lead");
+        run.run_for(seconds(4)).unwrap();
+        assert_eq!(
+            run.leader(committee(0)).unwrap(),
+            members[willing],
+            "a drained member had the lead"
+        );
         assert_eq!(run.count(Counter::TermsLed), terms + 1, "a drained member had the lead");
     }
-    Ok(())
 }
 
 /// Open bug PR56.
