@@ -29,7 +29,7 @@ All of it is in the client, and no message has changed. A call still goes the us
 
 Asking every shard used to begin with the roster. It now asks the known shards first, so it needs the main shard only to find a shard that is new to the client, or to be sure that none has the answer.
 
-A batch that is sent again has each order looked up, 16 at a time. So once a lookup has taken 0.3 s, those of the next second ask every shard at once. That has no test, and its gain was not measured.
+A batch that is sent again has each order looked up, and each shard is asked about 16 at a time. So once a lookup has taken 0.3 s, those of the next second ask every shard at once. That has no test, and its gain was not measured. A resend of 1,000 orders that went round a stopped first home took 1.1 to 3.5 s.
 
 ## What still needs a stopped shard
 

@@ -198,6 +198,37 @@ fn few_of_the_statements_that_need_a_stopped_home_search_the_sound_ones() {
     assert!(searches <= 48, "{searches} calls searched");
 }
 
+/// LI68. The resend's lookups would have every turn for 50 s.
+#[test]
+fn one_resend_that_needs_a_stopped_home_does_not_keep_other_calls_from_going_round_it() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    let cluster = dev.cluster();
+    let key = cluster.trial.as_ref().unwrap().key(account(3));
+    let orders = (0..400).map(|nonce| Order::Pay(transfer(3, nonce, 6, 1)));
+    let orders = Signed::new(cluster.genesis.id(), Orders(orders.collect()), &key);
+    Runtime::new().unwrap().block_on(async {
+        let client = newcomer(&dev);
+        client.submit(orders.clone(), Stage::Final).await;
+        dev.ask("move 3 --to 1");
+        dev.ask("pay 3 4 5 --wait final");
+        dev.ask("move 3 --to 2");
+        dev.ask("pay 3 5 2");
+        client.account(account(3)).await.unwrap();
+        stop_shard(&dev, 0);
+
+        let paid = transfer(3, 400, 4, 5).id();
+        let lookup = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            client.with_timeout(Duration::from_secs(20)).order(paid).await
+        };
+        let found = tokio::select! {
+            _ = client.submit(orders, Stage::Acknowledged) => panic!("the resend ended first"),
+            found = lookup => found,
+        };
+        assert_eq!(found.map(|it| it.map(|it| it.shard)), Ok(Some(shard(1))));
+    });
+}
+
 /// LI67. It would answer that the bucket is on its way, and be asked again until the time was up.
 #[test]
 fn a_present_home_that_has_pruned_a_statement_is_not_asked_for_a_later_stay() {
