@@ -36,3 +36,5 @@ In `crates/cli/tests/former_homes.rs`.
 - `a_present_home_that_has_pruned_a_statement_is_not_asked_for_a_later_stay`
 
 Each fails with its part of the fix taken out.
+
+Another independent tester saw each fail so, and reran the three floods: reads about sound shards took at most 0.34 s. Bursts of 400 calls that could all go round were answered within 2.1 s. Beside six calls a second that needed the stopped shard, such calls took up to 2.7 s. Beside twenty, most took 8 to 10 s, and half of the statements from the beginning failed. One large resend showed [LI68](bug-li68-one-resend-took-every-detour.md).

@@ -16,8 +16,10 @@ The lookups of a batch share one place in that line. They may still use all eigh
 
 ## Cost
 
-None was measured. Within one batch, orders that could be found still wait behind those that need the stopped shard, at eight a second, and may end as unknown.
+A resend of 1,000 orders that all went round took 1.6 and 2.6 s, against 1.1 and 3.5 s before, on a busy machine. Within one batch, orders that could be found still wait behind those that need the stopped shard, at eight a second, and may end as unknown.
 
 ## Tests
 
 `one_resend_that_needs_a_stopped_home_does_not_keep_other_calls_from_going_round_it`, in `crates/cli/tests/former_homes.rs`, fails without the fix.
+
+With the fix, the tester's script had every call answered within 2.1 s, other than the large resend.
