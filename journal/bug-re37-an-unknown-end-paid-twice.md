@@ -15,7 +15,7 @@ A killed file has printed no nonces, so step 6 could not be applied to it at all
 ## Fix
 
 [The steps](../docs/runbook.md#restoring) say that the exception changes only the order of lost payments, and that a payment whose nonce nobody knows is not signed again.
-In two more runs of the case, nothing was paid twice. No other tester has tried this wording.
+In two more runs of the case, nothing was paid twice.
 
 ## Cost
 
@@ -27,3 +27,8 @@ Both of these pay twice with the old page. The only hold of each on the page is 
 
 - `the_runbook_repeats_no_payment_of_unknown_end_that_the_backup_holds`
 - `the_runbook_repeats_no_line_of_a_killed_file_that_the_backup_holds`
+
+## Review
+
+Another independent tester reran the case, and followed the steps with a killed `--stdin` and a Python wallet that paid on both sides of the backup. Each of their payments was made once.
+It found [RE39](bug-re39-a-refusal-signed-again.md), [RE40](bug-re40-one-payment-two-nonces.md) and [RE41](bug-re41-still-owed-at-a-second-restore.md), which this change did not cause. The Rust wallet was not run.
