@@ -5,6 +5,7 @@ mod common;
 use std::{
     collections::BTreeMap,
     fs,
+    os::unix::fs::OpenOptionsExt,
     process::{Command, Stdio},
     thread,
 };
@@ -140,6 +141,38 @@ fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
     let text = format!("{HEADER}\n1,11,1,\" run-1 \"\n");
     refuse(&mut pay(&dev, "payouts.csv", &text), "1/0 has paid this reference");
     assert_paid_once(&dev, 1);
+}
+
+/// CL105. The run has read the statements, and waits for its second payer's turn.
+#[test]
+#[should_panic(expected = "{1: 2}")]
+fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let ledger = hex::encode(&dev.cluster().genesis.id().0.0[..8]);
+    let name = format!("kedge-pay-{}-{ledger}-1.lock", rustix::process::geteuid().as_raw());
+    let mut options = fs::File::options();
+    let turn = options.write(true).create(true).mode(0o600).open(dev.path().join(name)).unwrap();
+    turn.lock().unwrap();
+
+    let mut command = pay(&dev, "payouts.csv", &format!("{HEADER}\n2,3,1,a\n1,11,1,\" b \"\n"));
+    let mut run =
+        Process(command.env("TMPDIR", dev.path()).stdout(Stdio::piped()).spawn().unwrap());
+    let results = Lines::of(run.0.stdout.take().unwrap());
+    results.expect(",false,");
+    succeed(&mut dev.kedge(&["pay", "1", "11", "1", "--reference", " b ", "--timeout", "100"]));
+    drop(turn);
+    run.wait();
+    assert_paid_once(&dev, 1);
+}
+
+/// CL103. The second line's reference is `1`, and the first's is that with a space before it.
+#[test]
+#[should_panic(expected = "1/0 has paid this reference")]
+fn a_space_after_a_comma_does_not_make_a_line_into_another_payment() {
+    let dev = Dev::start(&["--shards", "1"]);
+    succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "2031")));
+    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, 1\n")));
+    assert_paid_once(&dev, 2);
 }
 
 #[test]
