@@ -22,7 +22,7 @@ A leader that could make PR11's transfer has its short followers ping the main m
 Otherwise the lead goes to a short one that is answered, after the pause of [PR17](bug-pr17-a-lead-that-stuck-or-went-to-and-fro.md).
 
 Nothing undoes that transfer while disks, links and drains stay as they are. The successor has half of its reserve, so it passes the lead for disk only to a member with room that is answered.
-It hears the main shard, so no survey takes the lead to one that does not. Priority and speed can still take it there, as they could before. The lead goes to the member with room once its links are back.
+It hears the main shard, so no survey takes the lead to one that does not. Priority and speed can still take it there. That now happens also where the old leader had the same priority as the member with room, and would have kept the lead. The lead goes to the member with room once its links are back.
 
 ## What is left
 
@@ -44,4 +44,7 @@ In `sim/scenarios/moves/shortages.rs`. The first two fail without the fix.
 
 ## Review
 
-The tester wrote the first test. On real processes with the fix, in three of three runs of the tester's case, the lead moved once and the bucket could be read. It moved once more when the links were mended. Nobody else has reviewed the fix.
+The tester wrote the first test. On real processes with the fix, in three of three runs of the tester's case, the lead moved once and the bucket could be read. It moved once more when the links were mended.
+
+Another independent tester saw the first two tests fail without the fix, and ran that case twice more on real processes. The bucket also arrived when the successor was stopped, when the first short follower was cut off from the other followers, and when a drain was undone.
+With priority for the old leader and the member with room, the lead moved twice and rested on the member that was cut off; the bucket arrived, and anchored reads were answered. That tester found [LI71](bug-li71-a-short-successor-that-is-cut-off-from-the-source.md).

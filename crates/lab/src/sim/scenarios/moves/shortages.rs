@@ -413,3 +413,18 @@ fn only_drained_members_reach_the_main_shard() -> Check<(Run, NodeId, Ticket)> {
     run.run_for(seconds(60))?;
     Ok((run, drained[0], sent))
 }
+
+/// Open bug LI71.
+#[test]
+#[should_panic(expected = "the bucket has not arrived")]
+fn a_bucket_is_not_frozen_by_a_short_successor_that_is_cut_off_from_its_source() {
+    for cut_off in 0..3 {
+        let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| {
+            run.world.network.separate(&[short[cut_off]], &committee(0).members(), Time::MAX);
+            Ok(())
+        })
+        .unwrap();
+        run.run_for(seconds(120)).unwrap();
+        assert_eq!(run.home_by(1).unwrap().shard, shard(1), "the bucket has not arrived");
+    }
+}
