@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Found by** an independent review.
+
 An independent review read the API's page, which says that a record's place serves as a cursor too. It moved an account, made two payments from it, and asked for the
 statement from the second one's place. The page began with the first. It would also have had any line of the old home from that height on. No line was ever skipped.
 

@@ -23,7 +23,9 @@ A command, a request and the counter `vouches` are gone. A machine that speaks, 
 ## Tests
 
 - `the_last_resort_beside_a_disk_with_a_flipped_bit_loses_no_payment`
-- `four_members_wait_for_the_one_that_set_their_floor_until_it_is_named`
+- `four_members_wait_for_the_one_that_set_their_floor_until_it_is_named` replaces `four_members_wait_for_the_one_that_set_their_floor_until_they_are_vouched_for`.
+  `one_dead_and_two_restarted_stop_a_shard_until_the_operator_names_the_dead_one` replaces `one_dead_and_two_restarted_stop_a_shard_until_the_operator_vouches_for_a_disk`.
+  In each, only the operator's command changed.
 - The simulator's fault `switched_off` takes the place of vouching in its storms. It also names machines that are only cut off, beside old and empty disks.
 - `status_answers_when_a_shard_is_down_and_the_operator_can_vouch_for_a_disk` is now `status_answers_when_a_shard_is_down_and_the_operator_has_a_last_resort`. It has the same steps, and the new command must succeed.
 

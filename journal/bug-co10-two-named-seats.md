@@ -28,6 +28,7 @@ So it does if two machines were replaced, and power failed before a leader had s
   `the_last_resort_brings_back_a_committee_without_two_dead_machines` and `random_faults_break_no_promise_when_dead_machines_are_named`.
 - `three_go_on_from_the_only_copy_and_the_named_may_wake_with_entries_of_their_own` named two seats. Its story and its demands are now those of `the_last_resort_goes_on_from_the_only_copy_and_the_dead_may_wake_with_entries_of_their_own`,
   beside `three_that_wait_for_two_go_on_by_themselves_when_both_return` and `three_that_wait_for_two_go_on_when_one_returns_even_empty_and_the_other_is_named`.
+- `every_committee_comes_back_without_the_machines_that_died_in_a_power_cut` became `come_back_from_a_power_cut`, which plays its story with each way out.
 
 ## Review
 

@@ -32,6 +32,8 @@ A log that is only cut short still looks like an old one.
 - `a_base_that_the_log_does_not_hold_resets_it_and_only_a_lost_start_marks_it_as_wiped`
 - `five_wiped_disks_do_not_start_again_from_nothing_because_one_knows_a_term`
 
+The test of a reset log was `a_base_that_the_log_does_not_hold_resets_it_and_keeps_the_ballot`. It has the same three cases, and now demands that a lost start forgets its vote.
+
 ## Review
 
 An independent review read both fixes, and found no fault. A torn write or a power cut cannot set the mark, since a checkpoint is written before the log is cut or reset.
