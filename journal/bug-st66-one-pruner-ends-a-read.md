@@ -28,7 +28,8 @@ Once one member has refused a search so, a silent member is given 300 ms before 
 
 A refusal takes three questions, one after another, where it took one, or two in a checked read. Each paused member that is met adds 300 ms, or the 2 s
 in which a download notices silence. These times are from the code, and were not measured. While fewer than three members answer, a read of pruned history ends as
-unreachable at its timeout, and not at once as pruned. No message or format has changed.
+unreachable at its timeout, and not at once as pruned. So does a checked read of a record, if only three answer and just one of them keeps it, since that needs a second member's word.
+A call that needs many refusals pays for a silent member each time, and can time out ([CL108](bug-cl108-pruned-answers-beside-a-silent-member.md), open). No message or format has changed.
 
 ## Tests
 
@@ -41,3 +42,5 @@ In `crates/cli/tests/retention.rs`:
 In the client, `three_members_must_have_pruned_and_the_cursor_skips_nothing_that_one_of_them_keeps`.
 
 The tester's case, with two members that prune, was run again: none of its 80 tries was refused.
+
+An independent tester repeated that, and followed the cursors of 444 refused statements and feeds, under load and with five different retentions. Each went forward, and led to a page within four steps.

@@ -2,10 +2,16 @@
 
 mod common;
 
-use std::{fs, io};
+use std::{fs, io, time::Duration};
 
 use common::{BALANCE, Dev, eventually, refuse, succeed};
+use kedge_client::{Client, Fate, Stage};
+use kedge_ledger::{
+    Order, Orders, Signed,
+    testing::{account, transfer},
+};
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 fn pruning() -> Dev {
     let settings =
@@ -146,6 +152,30 @@ fn what_all_have_pruned_is_refused_while_two_members_are_paused_or_down() {
             refuse(&mut dev.command_line(line), "no longer kept");
         }
     }
+}
+
+/// CL108. With these two paused, any three seats in a row hold one, whoever leads.
+#[test]
+#[should_panic(expected = "orders were left without an answer")]
+fn a_pruned_batch_is_refused_whole_while_two_members_are_paused() {
+    let (dev, runtime) = (pruning(), Runtime::new().unwrap());
+    let (cluster, _inside) = (dev.cluster(), runtime.enter());
+    let client = Client::connect(&cluster).unwrap();
+    let orders = Orders((0..2000).map(|nonce| Order::Pay(transfer(2, nonce, 4, 1))).collect());
+    let batch = Signed::new(cluster.genesis.id(), orders, &cluster.trial.unwrap().key(account(2)));
+    let unrefused = |timeout| {
+        let client = client.with_timeout(timeout).with_patience(timeout);
+        let fates = runtime.block_on(client.submit(batch.clone(), Stage::Acknowledged));
+        fates.iter().filter(|it| !matches!(it, Fate::NotKept)).count()
+    };
+    unrefused(common::PATIENCE);
+    age_past(&dev, 6, block_of(&dev, "2 1999", "record"));
+    assert_eq!(unrefused(common::PATIENCE), 0, "the test could not begin");
+
+    ["shard-0-1", "shard-0-3"].into_iter().for_each(|name| dev.node(name).signal(Signal::STOP));
+    dev.ask("pay 6 6 1");
+    let left = unrefused(Duration::from_secs(20));
+    assert!(left == 0, "{left} orders were left without an answer");
 }
 
 #[test]

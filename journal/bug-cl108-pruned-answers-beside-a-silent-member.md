@@ -1,0 +1,40 @@
+# CL108. Beside a silent member, a call that needs many pruned answers times out
+
+**Open.**
+
+## How it showed
+
+**Found by** an independent tester, on real processes, while testing [ST66](bug-st66-one-pruner-ends-a-read.md), whose fix brought it in.
+
+A batch of 1,000 orders was paid, and all five members pruned it. It was then sent again over HTTP, with a timeout of 10 s.
+
+| | Before ST66's fix | With it |
+|---|---|---|
+| no member paused | all `not_kept`, in 0.4 s | all `not_kept`, in 0.9 s |
+| one of the two seats after the leader's paused | all `not_kept`, in 0.4 s | about half `unknown`, at 10 s |
+| another follower paused | all `not_kept`, in 0.3 s | all `not_kept`, in 0.8 s |
+| the seat after the leader's killed | all `not_kept`, in 0.3 s | all `not_kept`, in 0.7 s |
+
+Sending it again gave the same. If only the payee's shard had pruned, about half were left `in_flight`.
+
+It holds up others too. Meanwhile another payer's salted payment, which was new, was sent again with the same token to the same node. It ended as `unknown` after its 5 s,
+in both of two runs. Without the batch it was answered at once.
+
+A statement has it as well. An account moved 14 times, all its stays were pruned, and two members of each shard were paused. `kedge statement` ended as unreachable after 10 s,
+three times in three, and so gave no cursor. Before the fix it gave one within 4.4 s. With four moves it takes 4 s.
+
+No answer is false, and nothing is lost or paid twice. A member whose machine is off or cut off should be as silent as a paused one, but that was not run.
+
+## Cause
+
+A refusal now takes three members, who are asked in the order of their seats. A silent one among them costs 300 ms. `Access::go_round` remembers only who last gave an answer,
+so every question meets that member afresh. A pipeline puts 16 questions to a committee at a time, which makes about 50 refusals a second, and its other lookups wait in the same line.
+A statement asks about its stays one after another.
+
+## Fix
+
+None has been tried. After the first such refusal, the client could ask all the other members at once. Until then, stop a member that hangs, send smaller batches, or allow more time.
+
+## Tests
+
+`a_pruned_batch_is_refused_whole_while_two_members_are_paused`, in `crates/cli/tests/retention.rs`, is expected to fail. With the two killed, and not paused, every order was refused in time.
