@@ -16,10 +16,14 @@ The lookups of a batch share one place in that line. They may still use all eigh
 
 ## Cost
 
-A resend of 1,000 orders that all went round took 1.6 and 2.6 s, against 1.1 and 3.5 s before, on a busy machine. Within one batch, orders that could be found still wait behind those that need the stopped shard, at eight a second, and may end as unknown.
+A resend of 1,000 orders that all went round took 1.6 and 2.6 s, against 1.1 and 3.5 s before, on a busy machine. Within one batch, orders that could be found still wait behind those that need the stopped shard, at eight a second, and may end as unknown. That is open as [LI69](bug-li69-detours-wait-in-line.md).
+
+Beside eight or more calls a second that need the stopped shard, most of a resend that could go round now ends as unknown. That is open as [LI77](bug-li77-a-resend-waits-once-for-each-order.md).
 
 ## Tests
 
 `one_resend_that_needs_a_stopped_home_does_not_keep_other_calls_from_going_round_it`, in `crates/cli/tests/former_homes.rs`, fails without the fix.
 
 With the fix, the tester's script had every call answered within 2.1 s, other than the large resend.
+
+Another independent tester reran that script. On a release build, those calls were answered within 2.7 s at three doors of three. With the programs from before the fix, they all failed.

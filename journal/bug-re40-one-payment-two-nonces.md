@@ -17,11 +17,12 @@ The steps knew a payment by its payer and nonce, as if it could have only one.
 
 ## Fix
 
-[The steps](../docs/runbook.md#restoring) count such a payment once, by the nonce with which it was last signed. Each of the three cases was run again, and nothing was paid twice. No other tester has tried this wording.
+[The steps](../docs/runbook.md#restoring) count such a payment once, by the nonce with which it was last signed. Each of the three cases was run again, and nothing was paid twice. Another independent tester reran the three, with the same result.
 
 ## Cost
 
 A payment whose last signing was declined is now left out even if an earlier nonce would have listed it. That widens [RE41](bug-re41-still-owed-at-a-second-restore.md).
+A confirmed payment can also be left out if a restore is given up for a newer backup, which is open as [RE42](bug-re42-a-newer-backup-after-an-older.md).
 
 ## Tests
 

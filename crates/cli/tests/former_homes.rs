@@ -5,6 +5,7 @@ mod proxy;
 
 use std::{
     collections::BTreeSet,
+    ops::Range,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -226,6 +227,91 @@ fn one_resend_that_needs_a_stopped_home_does_not_keep_other_calls_from_going_rou
             found = lookup => found,
         };
         assert_eq!(found.map(|it| it.map(|it| it.shard)), Ok(Some(shard(1))));
+    });
+}
+
+/// Account 3 pays 400 times on shard 0, then ten times on shard 1, and moves on. Shard 0 is stopped.
+/// It gives a client that knows the present home, and all those orders.
+async fn paid_on_two_former_homes(dev: &Dev) -> (Client, Signed<Orders>) {
+    let (client, sign) = (newcomer(dev), |nonces| payments(dev, nonces));
+    client.submit(sign(0..400), Stage::Final).await;
+    dev.ask("move 3 --to 1");
+    client.submit(sign(400..410), Stage::Final).await;
+    dev.ask("move 3 --to 2");
+    dev.ask("pay 3 5 2");
+    client.account(account(3)).await.unwrap();
+    stop_shard(dev, 0);
+    let fates = client.submit(sign(400..410), Stage::Acknowledged).await;
+    assert_eq!(acknowledged(&fates), 10, "alone, the ten can go round");
+    (client, sign(0..410))
+}
+
+fn payments(dev: &Dev, nonces: Range<u64>) -> Signed<Orders> {
+    let cluster = dev.cluster();
+    let key = cluster.trial.as_ref().unwrap().key(account(3));
+    let orders = nonces.map(|nonce| Order::Pay(transfer(3, nonce, 6, 1)));
+    Signed::new(cluster.genesis.id(), Orders(orders.collect()), &key)
+}
+
+fn acknowledged(fates: &[Fate]) -> usize {
+    fates.iter().filter(|it| matches!(it, Fate::Acknowledged(_))).count()
+}
+
+/// LI69. The other lookups have every turn for 50 s.
+#[test]
+#[should_panic(expected = "it waited behind the others")]
+fn many_calls_that_need_a_stopped_home_do_not_keep_another_from_going_round_it() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, _) = paid_on_two_former_homes(&dev).await;
+        let id = |nonce| transfer(3, nonce, 6, 1).id();
+        let lookup = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            client.with_timeout(Duration::from_secs(10)).order(id(400)).await
+        };
+        let found = tokio::select! {
+            _ = join_all((0..400).map(|it| client.order(id(it)))) => panic!("the 400 ended first"),
+            found = lookup => found,
+        };
+        let found = found.map(|it| it.map(|it| it.shard));
+        assert_eq!(found, Ok(Some(shard(1))), "it waited behind the others");
+    });
+}
+
+/// LI69.
+#[test]
+#[should_panic(expected = "they waited behind the others")]
+fn orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_round_it() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, orders) = paid_on_two_former_homes(&dev).await;
+        let hasty = client.with_timeout(Duration::from_secs(10));
+        let fates = hasty.submit(orders, Stage::Acknowledged).await;
+        assert_eq!(acknowledged(&fates[400..]), 10, "they waited behind the others");
+    });
+}
+
+/// LI77. The line is 2 s long when the resend joins it, and grows.
+#[test]
+#[should_panic(expected = "each waited out the line")]
+fn a_resend_waits_only_once_behind_calls_that_need_a_stopped_home() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, _) = paid_on_two_former_homes(&dev).await;
+        let (client, orders) = (&client, payments(&dev, 400..410));
+        let lookups = (0..400).map(|nonce| async move {
+            tokio::time::sleep(Duration::from_millis(nonce * 1000 / 12)).await;
+            client.order(transfer(3, nonce, 6, 1).id()).await
+        });
+        let resend = async {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            client.with_timeout(Duration::from_secs(10)).submit(orders, Stage::Acknowledged).await
+        };
+        let fates = tokio::select! {
+            _ = join_all(lookups) => panic!("the lookups ended first"),
+            fates = resend => fates,
+        };
+        assert_eq!(acknowledged(&fates), 10, "each waited out the line");
     });
 }
 
