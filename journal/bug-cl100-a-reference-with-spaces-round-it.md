@@ -13,7 +13,7 @@ A file's fields lose the spaces round them, quoted or not. The statement's refer
 ## Fix
 
 The command also looks in the statement for the reference as the line has it, spaces and all. If only that one is paid, the file is refused, as for any reference that was paid differently.
-That leaves [CL105](bug-cl105-a-spaced-reference-paid-during-a-run.md).
+That left [CL105](bug-cl105-a-spaced-reference-paid-during-a-run.md), whose fix has replaced this one.
 
 Two earlier forms of the fix trimmed the statement's references instead. They confused binary ones ([CL101](bug-cl101-numbered-references-were-confused.md), [CL102](bug-cl102-a-reference-from-an-earlier-file.md)), and were taken out.
 

@@ -143,9 +143,31 @@ fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
     assert_paid_once(&dev, 1);
 }
 
+/// CL105. Whichever way the doubt is settled, each payment is made once.
+#[test]
+fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_which_it_is() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let single = |payee, reference| {
+        dev.kedge(&["pay", "1", payee, "1", "--reference", reference, "--timeout", "100"]).output()
+    };
+    assert!(single("11", " b ").unwrap().status.success());
+    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
+    let exact = format!("{:0<32}", "62");
+    for line in ["1,11,1,b", "1, 11, 1, b", "1,11,1,b\u{a0}", "1,12,1,b", "1,12,2, b "] {
+        refuse(&mut file(line), "line 2: 1/0 has paid this reference but for spaces");
+    }
+    refuse(&mut file("1,11,2,b"), &format!("write this line's reference as {exact}"));
+    succeed(&mut file(&format!("1,11,2,{exact}")));
+    succeed(&mut file("1,11,2,b"));
+
+    // A payment that was not made raises no doubt.
+    assert_eq!(single("5000", " c ").unwrap().status.code(), Some(3));
+    succeed(&mut file("1,11,3,\" c \""));
+    assert_paid_once(&dev, 3);
+}
+
 /// CL105. The run has read the statements, and waits for its second payer's turn.
 #[test]
-#[should_panic(expected = "{1: 2}")]
 fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
     let dev = Dev::start(&["--shards", "1"]);
     let ledger = hex::encode(&dev.cluster().genesis.id().0.0[..8]);
@@ -167,7 +189,6 @@ fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
 
 /// CL103. The second line's reference is `1`, and the first's is that with a space before it.
 #[test]
-#[should_panic(expected = "1/0 has paid this reference")]
 fn a_space_after_a_comma_does_not_make_a_line_into_another_payment() {
     let dev = Dev::start(&["--shards", "1"]);
     succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "2031")));
