@@ -19,7 +19,7 @@ In two more runs of the case, nothing was paid twice.
 
 ## Cost
 
-A line of a killed file that really is lost may stay unpaid, which is [RE38](bug-re38-a-killed-file-has-no-nonces.md).
+A line of a killed file that really is lost could stay unpaid, which was [RE38](bug-re38-a-killed-file-has-no-nonces.md).
 
 ## Tests
 

@@ -1,6 +1,4 @@
-# RE38. After a restore, the lost lines of a killed file may stay unpaid
-
-**This bug is open.**
+# RE38. After a restore, the lost lines of a killed file stayed unpaid
 
 ## How it showed
 
@@ -11,16 +9,23 @@ A `kedge pay --file` of three lines was killed after a backup, once its orders w
 
 ## Cause
 
-The command had printed nothing when it was killed, and the steps tell a lost payment by its nonce. A backup holds no references. So such a line looks like one that the backup holds.
+The command had printed nothing when it was killed, and the steps tell a lost payment by its nonce. A backup holds no references. So such a line looked like one that the backup holds.
 
-## What was tried
+## Fix
 
-Signing such lines again pays twice those that the backup holds, which was RE37. The command could print each line's nonce before it sends, as `--stdin` does. That was not built.
+The command says each line's nonce and reference on stderr before it sends, as `--stdin` does, and again if the line gets another nonce. Its stdout is as it was.
+
+The steps go by the highest nonce that any run on the old ledger said for a reference. That repeats nothing, since a line is signed for a nonce only if no lower one has paid it.
+
+Signing every such line again had been tried before. It pays twice those that the backup holds, which was RE37.
 
 ## Cost
 
-None.
+One line on stderr for each order. An owner who does not keep it is no better off than before.
+
+A run can be killed after another order has taken its nonce, and before it says the next. If the backup holds that order, the steps pass over the line, which the old ledger never paid either.
 
 ## Tests
 
-`the_runbook_makes_a_lost_line_of_a_killed_file_that_no_feed_shows` is expected to fail. It kills nothing, but makes no use of what the command printed.
+`the_runbook_makes_a_lost_line_of_a_killed_file_that_no_feed_shows`, in `crates/cli/tests/recovery.rs`, fails without the fix. It kills a run with one line in the backup, one that is lost and has had two nonces, and one not yet sent.
+It then pays by what the run printed. Its first form, which was expected to fail, killed nothing and read no output.

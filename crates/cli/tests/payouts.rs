@@ -5,7 +5,6 @@ mod common;
 use std::{
     collections::BTreeMap,
     fs,
-    os::unix::fs::OpenOptionsExt,
     process::{Command, Stdio},
     thread,
 };
@@ -170,11 +169,7 @@ fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_
 #[test]
 fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
     let dev = Dev::start(&["--shards", "1"]);
-    let ledger = hex::encode(&dev.cluster().genesis.id().0.0[..8]);
-    let name = format!("kedge-pay-{}-{ledger}-1.lock", rustix::process::geteuid().as_raw());
-    let mut options = fs::File::options();
-    let turn = options.write(true).create(true).mode(0o600).open(dev.path().join(name)).unwrap();
-    turn.lock().unwrap();
+    let turn = dev.hold_turn(1);
 
     let mut command = pay(&dev, "payouts.csv", &format!("{HEADER}\n2,3,1,a\n1,11,1,\" b \"\n"));
     let mut run =

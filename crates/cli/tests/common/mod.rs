@@ -257,6 +257,20 @@ impl Dev {
         ClientConnection::new(config.unwrap().into(), to.try_into().unwrap()).unwrap()
     }
 
+    /// Holds up `payer`'s orders from a command whose `TMPDIR` is this ledger's folder.
+    pub(crate) fn hold_turn(&self, payer: u64) -> fs::File {
+        use std::os::unix::fs::OpenOptionsExt;
+
+        let ledger = hex::encode(&self.cluster().genesis.id().0.0[..8]);
+        let name =
+            format!("kedge-pay-{}-{ledger}-{payer}.lock", rustix::process::geteuid().as_raw());
+        let mut options = fs::File::options();
+        let turn =
+            options.write(true).create(true).mode(0o600).open(self.path().join(name)).unwrap();
+        turn.lock().unwrap();
+        turn
+    }
+
     /// A `kedge` command with `--cluster` for this ledger.
     pub(crate) fn kedge(&self, args: &[&str]) -> Command {
         let mut command = kedge(args);
