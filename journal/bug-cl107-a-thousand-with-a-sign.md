@@ -27,3 +27,4 @@ None beyond CL91's.
 
 An independent tester gave 38 lines to the command, before and after the fix. It now refuses a sign, and the no-break, narrow, thin and ideographic spaces, and still pays `1,2,+100,rent`.
 As CL91 says, three digits with anything else joined to them are a reference, so `1,2,1,000€` pays 1. With `--file`, `7,2,+100,000` pays 100, with the reference `000`.
+[CL109](bug-cl109-a-thousands-mark-in-a-file.md) has since ended these, in both modes.

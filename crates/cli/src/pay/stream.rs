@@ -2,12 +2,12 @@
 
 use std::{io, iter, str::FromStr, thread};
 
-use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::{
-    CUT_SHORT, MAX_UNDER_WAY, Request, parse_account, parse_amount,
+    CUT_SHORT, MAX_UNDER_WAY, Request, ensure_no_thousands_mark, parse_account, parse_amount,
     session::{STALLED, Session},
 };
 use crate::{
@@ -105,16 +105,12 @@ impl FromStr for Request {
                  or only commas between them"
             ),
         };
-        let units = reference.split(|it: char| it == '.' || it.is_whitespace()).next();
-        let is_thousands = amount.trim_start_matches('+').len() <= 3
-            && units.is_some_and(|it| it.len() == 3 && it.bytes().all(|it| it.is_ascii_digit()));
-        ensure!(
-            separator == Some('\t') || !is_thousands,
-            "`{amount}` and `{reference}` could be one amount, or an amount and a reference; leave \
-             the thousands mark out, or separate the fields with tabs"
-        );
         let (payer, payee) = (parse_account(payer)?, parse_account(payee)?);
-        let (amount, reference) = (parse_amount(amount)?, parse_reference(reference)?);
+        let parsed = parse_amount(amount)?;
+        if separator != Some('\t') {
+            ensure_no_thousands_mark(amount, reference)?;
+        }
+        let (amount, reference) = (parsed, parse_reference(reference)?);
         Ok(Self { payer, payee, amount, reference })
     }
 }

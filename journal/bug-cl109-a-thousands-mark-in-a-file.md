@@ -1,0 +1,31 @@
+# CL109. `kedge pay` paid 1 for `1,000€` on stdin, and for `1,000 rent` in a file
+
+## How it showed
+
+**Found by** an independent tester, on real processes, while testing the fix of CL107.
+
+On stdin, `1,2,1,000€` paid 1. In a file, `1,2,1,000 rent` paid 1, and `7,2,+100,000` paid 100. The rest of the amount became the reference, and the command exited 0.
+
+## Cause
+
+`--stdin` took three digits for a reference if anything but a point or a space was joined to them. `--file` only counted columns, and a line with a thousands mark that lacks another comma has the right number.
+
+## Fix
+
+Both modes have one rule. An amount of up to three digits may not be followed by a field that begins with exactly three digits. In a file that holds for whichever column comes next.
+A field that begins with eight hexadecimal digits is taken as an id, since one random id in eleven would otherwise be refused.
+
+The message says how to mean it: write the amount with four digits, as in `0001`. Tabs on stdin do too, and so do quotes in a file. The advice never touches the reference, by which a paid line is known.
+For the same reason, a file's line that has been paid as it is written is not refused. Its result shows the amount that was paid.
+
+## Cost
+
+An amount below 1,000 needs its zeros before a field such as `101`, `123-456` or `123 Main St`. A script that feeds such lines now stops, with nothing wrong sent.
+
+A decimal comma is not caught: `1,2,1,50` is 1 with the reference `50`. Amounts are in minor units, and to refuse that would refuse every short number as a reference.
+
+## Tests
+
+`a_comma_that_could_be_a_thousands_mark_is_refused_until_the_amount_is_made_plain`, in `crates/cli/tests/lines.rs`, fails without the fix.
+
+On real processes, the earlier program paid 105 random files with spaces, quotes, hexadecimal references and such digits. The new one ran each again, exited 0 and sent nothing.
