@@ -22,7 +22,8 @@ The steps knew a payment by its payer and nonce, as if it could have only one.
 ## Cost
 
 A payment whose last signing was declined is now left out even if an earlier nonce would have listed it. That widens [RE41](bug-re41-still-owed-at-a-second-restore.md).
-A confirmed payment can also be left out if a restore is given up for a newer backup, which is open as [RE42](bug-re42-a-newer-backup-after-an-older.md).
+A confirmed payment can also be left out if a restore is given up for a newer backup, which is [RE42](bug-re42-a-newer-backup-after-an-older.md).
+Since their fix, the last nonce decides only within one ledger.
 
 ## Tests
 

@@ -1,7 +1,5 @@
 # RE42. Giving up a restore for a newer backup misses one payment, and repeats another
 
-**This bug is open.**
-
 ## How it showed
 
 **Found by** an independent tester, on real processes, while testing [RE40](bug-re40-one-payment-two-nonces.md).
@@ -17,17 +15,20 @@ RE40's wording caused the first case. By the wording before it, that payment was
 
 ## Cause
 
-Step 6 compares the nonce with which a payment was last signed with the backup's next nonce. That means nothing if the nonce is from a ledger that branched off before the backup was taken.
+Step 6 compared the nonce with which a payment was last signed with the backup's next nonce. That means nothing if the nonce is from a ledger that branched off before the backup was taken. The code was right.
 
-## What was tried
+## Fix
 
-Nothing. Step 6 could go by the last nonce in the backup's own ledger, and call a payment lost if it was made only in the ledger that was given up.
-RE40's wording stays, since the one before it paid twice after an ordinary second restore, and also paid twice here.
+[Restoring again](../docs/runbook.md#restoring-again) judges each signing in its own ledger, and counts all of a ledger that was given up as lost. A payment is signed again only if no ancestor of the new ledger holds it.
+[RE41](bug-re41-still-owed-at-a-second-restore.md) has the rule, and the model and the runs that checked it.
 
 ## Cost
 
-None.
+That of RE41.
 
 ## Tests
 
-`the_runbook_makes_a_lost_payment_when_a_restore_is_given_up_for_a_newer_backup` is expected to fail. It applies step 6's rule of nonces, and does not read the page. The second case has no test of its own.
+Each is one of the two cases, on real processes. The only hold of each on the page is one phrase.
+
+- `the_runbook_makes_a_lost_payment_when_a_restore_is_given_up_for_a_newer_backup` leaves the payee unpaid with the old page.
+- `the_runbook_repeats_no_payment_when_a_restore_is_given_up_for_a_newer_backup` pays twice with the old page.
