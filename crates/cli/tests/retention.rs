@@ -156,7 +156,6 @@ fn what_all_have_pruned_is_refused_while_two_members_are_paused_or_down() {
 
 /// CL108. With these two paused, any three seats in a row hold one, whoever leads.
 #[test]
-#[should_panic(expected = "orders were left without an answer")]
 fn a_pruned_batch_is_refused_whole_while_two_members_are_paused() {
     let (dev, runtime) = (pruning(), Runtime::new().unwrap());
     let (cluster, _inside) = (dev.cluster(), runtime.enter());
