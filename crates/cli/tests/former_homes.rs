@@ -199,7 +199,7 @@ fn few_of_the_statements_that_need_a_stopped_home_search_the_sound_ones() {
     assert!(searches <= 48, "{searches} calls searched");
 }
 
-/// LI68. The resend's lookups would have every turn for 50 s.
+/// LI68. In one line for all shards, the resend's lookups would have every turn for 50 s.
 #[test]
 fn one_resend_that_needs_a_stopped_home_does_not_keep_other_calls_from_going_round_it() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
@@ -257,9 +257,8 @@ fn acknowledged(fates: &[Fate]) -> usize {
     fates.iter().filter(|it| matches!(it, Fate::Acknowledged(_))).count()
 }
 
-/// LI69. The other lookups have every turn for 50 s.
+/// LI69. In one line for all shards, the other lookups would have every turn for 50 s.
 #[test]
-#[should_panic(expected = "it waited behind the others")]
 fn many_calls_that_need_a_stopped_home_do_not_keep_another_from_going_round_it() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
     Runtime::new().unwrap().block_on(async {
@@ -280,7 +279,6 @@ fn many_calls_that_need_a_stopped_home_do_not_keep_another_from_going_round_it()
 
 /// LI69.
 #[test]
-#[should_panic(expected = "they waited behind the others")]
 fn orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_round_it() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
     Runtime::new().unwrap().block_on(async {
@@ -291,9 +289,30 @@ fn orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_r
     });
 }
 
-/// LI77. The line is 2 s long when the resend joins it, and grows.
+/// What is left of LI69. The other statements have every turn for 50 s.
 #[test]
-#[should_panic(expected = "each waited out the line")]
+#[should_panic(expected = "it waited behind the others")]
+fn many_statements_that_need_a_stopped_home_do_not_keep_another_from_going_round_it() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, _) = paid_on_two_former_homes(&dev).await;
+        let from = |epoch| Cursor::at(Epoch(epoch), Height(0));
+        client.statement(account(3), from(1), 1).await.expect("alone, it can go round");
+        let others = (0..400).map(|_| client.statement(account(3), from(0), 1));
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            client.with_timeout(Duration::from_secs(5)).statement(account(3), from(1), 1).await
+        };
+        let page = tokio::select! {
+            _ = join_all(others) => panic!("the 400 ended first"),
+            page = later => page,
+        };
+        assert!(page.is_ok(), "it waited behind the others");
+    });
+}
+
+/// LI77. One line for all shards would be 2 s long when the resend joins it, and grow.
+#[test]
 fn a_resend_waits_only_once_behind_calls_that_need_a_stopped_home() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
     Runtime::new().unwrap().block_on(async {

@@ -1,13 +1,13 @@
 //! Going round a shard that is stopped, or has pruned its past, when it is needed only as a signpost.
 
-use std::{future::ready, pin::pin, sync::Arc, time::Duration};
+use std::{future::ready, pin::pin, time::Duration};
 
 use futures_util::{StreamExt, future::Either, stream::FuturesUnordered};
 use kedge_api::Error;
 use kedge_ledger::ShardId;
 use kedge_service::Refusal;
 use tokio::{
-    sync::{Mutex, Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit},
     time::{sleep, timeout},
 };
 
@@ -20,14 +20,11 @@ use crate::{
 /// all search the sound ones, and hold up the calls about those.
 pub(crate) const DETOUR_TURNS: usize = 8;
 
-/// The lookups of a batch wait for a turn one at a time, so that other calls do not wait behind them all.
-pub(crate) type SharedPlace = Arc<Mutex<()>>;
-
 /// Gives the answer of the `usual` way, or what `detour` finds first. The detour begins after `delay`,
 /// or once the usual way is blocked. It is called pruned only if the detour is sure to find nothing.
-/// It needs a turn, unless the usual way is pruned.
+/// It needs one of `turns`, if those are given, unless the usual way is pruned.
 pub(crate) async fn with_detour<T>(
-    access: &Access,
+    turns: Option<&Semaphore>,
     usual: impl Future<Output = Result<T, Error>>,
     delay: Duration,
     detour: impl Future<Output = Result<Option<T>, Error>>,
@@ -35,7 +32,8 @@ pub(crate) async fn with_detour<T>(
     let (mut usual, mut detour) = (pin!(usual), pin!(detour));
     let beside = async {
         sleep(delay).await;
-        in_turn(access.detour_turn().await, &mut detour).await
+        let Some(turns) = turns else { return (&mut detour).await };
+        in_turn(turns.acquire().await.ok(), &mut detour).await
     };
     let (answer, missed) = tokio::select! {
         biased;
@@ -53,8 +51,8 @@ pub(crate) async fn with_detour<T>(
     let found = match missed {
         Some(missed) => missed,
         None if is_pruned(&blocked) => detour.await,
-        None => match access.detour_turns().try_acquire() {
-            Ok(turn) => in_turn(Some(turn), detour).await,
+        None => match turns.map(Semaphore::try_acquire).transpose() {
+            Ok(turn) => in_turn(turn, detour).await,
             Err(_) => return Err(blocked),
         },
     };
@@ -100,16 +98,8 @@ pub(crate) async fn first_found<T>(
 }
 
 impl Access {
-    fn detour_turns(&self) -> &Semaphore {
+    pub(crate) fn detour_turns(&self) -> &Semaphore {
         &self.network.detour_turns[self.tier as usize]
-    }
-
-    async fn detour_turn(&self) -> Option<SemaphorePermit<'_>> {
-        let _place = match &self.place {
-            Some(place) => Some(place.lock().await),
-            None => None,
-        };
-        self.detour_turns().acquire().await.ok()
     }
 
     /// Asks every shard at once. It gives `None` only if all have answered.

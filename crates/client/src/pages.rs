@@ -77,7 +77,8 @@ impl Client {
             async move { client.first_lines(account, shard, from.epoch, limit).await }
         };
         let detour = async { remaining().access.canvass(first_lines).await };
-        with_detour(&self.access, in_order.map(settled), SILENCE, detour).await?
+        with_detour(Some(self.access.detour_turns()), in_order.map(settled), SILENCE, detour)
+            .await?
     }
 
     /// Goes from home to home, past those that have no lines.

@@ -13,7 +13,6 @@ use kedge_service::{Answer, Recorded};
 use rustc_hash::FxHashMap;
 
 use super::{Event, EventKind, Job, Reports, Sink, lookup::Lookup, watches::Watch};
-use crate::detour::SharedPlace;
 
 /// Looking for missed deadlines goes through every order, so it is done no more often than this.
 const SWEEP: Duration = Duration::from_millis(50);
@@ -136,7 +135,6 @@ impl Following {
     pub(super) fn start(&mut self, job: Job, answers: Vec<Answer>, at: Instant, out: &mut Reports) {
         let Job { submission, sink, .. } = &job;
         let salt = submission.orders.body.salt();
-        let place = SharedPlace::default();
         for (index, &order) in job.open() {
             let followed = Followed {
                 sink,
@@ -158,8 +156,8 @@ impl Following {
                     self.taken(self.next_id, followed, Answer::to_repeat(&order, it), at, out);
                 }
                 Answer::Replayed(_) | Answer::Used => {
-                    let (id, deadline, place) = (self.next_id, followed.deadline, place.clone());
-                    self.lookups.push(Lookup { id, order, salt, deadline, place });
+                    let (id, deadline) = (self.next_id, followed.deadline);
+                    self.lookups.push(Lookup { id, order, salt, deadline });
                     self.keep(self.next_id, followed);
                 }
             }

@@ -11,7 +11,7 @@ use super::{
     route::{Message, TICK},
     watches::Watch,
 };
-use crate::{access::Access, detour::SharedPlace, network::Committee, turns::Turns};
+use crate::{access::Access, network::Committee, turns::Turns};
 
 /// An order whose nonce was taken before the attempt that was answered.
 pub(super) struct Lookup {
@@ -21,7 +21,6 @@ pub(super) struct Lookup {
     /// The salt of its batch, if that has one.
     pub(super) salt: Option<[u8; 16]>,
     pub(super) deadline: Instant,
-    pub(super) place: SharedPlace,
 }
 
 /// The turns of one route's lookups.
@@ -55,7 +54,6 @@ impl Lookup {
     pub(super) async fn run(self, access: Access, turns: LookupTurns) -> Message {
         // With a shorter timeout, it would lose its place in a long line.
         let access = access.within(self.deadline.saturating_duration_since(Instant::now()));
-        let access = access.sharing(&self.place);
         loop {
             match self.ask(&access, &turns).await {
                 Ok(Some(message)) => return message,
