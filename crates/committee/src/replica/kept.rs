@@ -54,6 +54,10 @@ impl Replica {
         }
     }
 
+    pub(crate) fn commit_recalled(&mut self) {
+        self.raft.raft_log.commit_to(self.recalled.0);
+    }
+
     /// The lineage of all that has been handed out.
     pub(crate) fn lineage(&self) -> &Lineage {
         &self.lineage
