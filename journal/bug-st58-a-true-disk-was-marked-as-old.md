@@ -33,4 +33,4 @@ The cases were run again on real processes. All three committees served from the
 A lost `identity` beside a sound log was still written again at each of five members.
 
 A third independent tester mounted true disks under halted members in nine runs. Each committee served again, though in most the old members had written a checkpoint or their `lineage` there.
-Copying true disks *over* the old folders leaves `missing-anchor` in place. Unless a checkpoint is past that anchor, all five then stay halted, as they did before ST52. That is [ST67](bug-st67-true-disks-copied-over-old-folders.md).
+Copying true disks *over* the old folders leaves `missing-anchor` in place. Unless a checkpoint is past that anchor, all five then stayed halted, as they did before ST52. That is [ST67](bug-st67-true-disks-copied-over-old-folders.md).

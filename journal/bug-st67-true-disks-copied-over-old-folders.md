@@ -1,6 +1,6 @@
 # ST67. A halted committee stays halted if its true disks are copied over its old folders
 
-**Open.**
+**Narrowed.** It is still open for true disks that stopped between a block's seal and their next write.
 
 ## How it showed
 
@@ -20,9 +20,29 @@ With that one file deleted after the copy, the committee served. That is no reme
 
 ## Fix
 
-None has been tried. [The runbook](../docs/runbook.md#a-committee-has-gone-back-in-time) says never to copy over an old folder.
+Each write to the log records how far the log had committed. A halted member now applies its log that far, with no word from a leader.
+
+What lifts the halt has not changed: the member must have made the anchored block. It is then like any member that has started on that disk. It serves nobody until
+the other committees have shown their newest anchors, and halts again if it lacks one. A member that is not halted starts as before.
+
+## What is left
+
+A disk shows that an entry has committed only with its next write. If all five stopped after sealing the anchored block and before any further write, the committee stays halted.
+Applying the rest of the log would show that it holds the block. That was not done, because a leader may replace those entries, and a member cannot undo what it has applied.
+[The runbook](../docs/runbook.md#a-committee-has-gone-back-in-time) still says never to copy over an old folder.
+
+## Cost
+
+A halted member replays its log at each start. No message or format has changed.
 
 ## Tests
 
-`a_committee_serves_again_once_its_true_disks_are_copied_over_the_old_folders`, in `crates/lab/src/sim/scenarios/rollback.rs`, is expected to fail. It puts only `missing-anchor` on the true disks.
-`a_committee_serves_again_once_its_true_disks_replace_the_old_folders` is the same story without that file, and passes.
+In `crates/lab/src/sim/scenarios/rollback.rs`:
+
+- `a_committee_serves_again_once_its_true_disks_are_copied_over_the_old_folders` fails without the fix.
+- `disks_copied_over_halted_folders_serve_only_if_they_hold_all_that_is_final` leaves every other old file in place too, in a shard and in the main shard.
+  Disks that hold the noted block and lack a later one halt again.
+- `true_disks_from_the_very_moment_of_an_anchor_serve_when_copied_over_the_old_folders` is expected to fail.
+
+The case was run again on real processes, with `cp -a`. A shard and then the main shard stayed halted over a restart on their old disks. After the copy each served, with the same balance
+as before, and the audit passed. With the programs from before the fix, the shard stayed halted.
