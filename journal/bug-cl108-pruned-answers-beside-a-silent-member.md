@@ -1,7 +1,5 @@
 # CL108. Beside a silent member, a call that needs many pruned answers times out
 
-**Open.**
-
 ## How it showed
 
 **Found by** an independent tester, on real processes, while testing [ST66](bug-st66-one-pruner-ends-a-read.md), whose fix brought it in.
@@ -27,14 +25,24 @@ No answer is false, and nothing is lost or paid twice. A member whose machine is
 
 ## Cause
 
-A refusal now takes three members, who are asked in the order of their seats. A silent one among them costs 300 ms. `Access::go_round` remembers only who last gave an answer,
-so every question meets that member afresh. A pipeline puts 16 questions to a committee at a time, which makes about 50 refusals a second, and its other lookups wait in the same line.
+A refusal now takes three members, who are asked in the order of their seats. A silent one among them costs 300 ms. `Access::go_round` remembered only who last gave an answer,
+so every question met that member afresh. A pipeline puts 16 questions to a committee at a time, which makes about 50 refusals a second, and its other lookups wait in the same line.
 A statement asks about its stays one after another.
 
 ## Fix
 
-None has been tried. After the first such refusal, the client could ask all the other members at once. Until then, stop a member that hangs, send smaller batches, or allow more time.
+When a committee refuses a read as no longer kept, the client notes who still had the question. On the way to the next such refusal those members are asked as before, but are not waited for.
+If one of them was the first to be asked, another takes that place. A refusal still takes three members.
+
+Asking all the others at once would be simpler. But a refusal is quicker than a search, so what two healthy members keep would be refused more often. That was not built.
+
+## Cost
+
+A client still waits for a silent member on its way to the first refusal from each committee. No message or format has changed.
 
 ## Tests
 
-`a_pruned_batch_is_refused_whole_while_two_members_are_paused`, in `crates/cli/tests/retention.rs`, is expected to fail. With the two killed, and not paused, every order was refused in time.
+`a_pruned_batch_is_refused_whole_while_two_members_are_paused`, in `crates/cli/tests/retention.rs`, fails without the fix.
+
+The statement of an account with 14 pruned moves was run again, five times, with two members of each shard paused. It gave its cursor in 1.6 to 2.4 s.
+With the programs from before the fix it took about 9 s three times, and timed out twice.

@@ -29,7 +29,7 @@ Once one member has refused a search so, a silent member is given 300 ms before 
 A refusal takes three questions, one after another, where it took one, or two in a checked read. Each paused member that is met adds 300 ms, or the 2 s
 in which a download notices silence. These times are from the code, and were not measured. While fewer than three members answer, a read of pruned history ends as
 unreachable at its timeout, and not at once as pruned. So does a checked read of a record, if only three answer and just one of them keeps it, since that needs a second member's word.
-A call that needs many refusals pays for a silent member each time, and can time out ([CL108](bug-cl108-pruned-answers-beside-a-silent-member.md), open). No message or format has changed.
+A call that needs many refusals paid for a silent member each time, and could time out ([CL108](bug-cl108-pruned-answers-beside-a-silent-member.md), since fixed). No message or format has changed.
 
 ## Tests
 
