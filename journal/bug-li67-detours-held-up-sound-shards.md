@@ -26,7 +26,7 @@ These are the median times of four kinds of read about sound shards, in one run 
 
 ## Cost
 
-While more than about eight calls a second need the stopped shard, a call at the same door that could go round it waits for a turn. It may then fail as unreachable, as it did before LI65's fix. That is open as [LI69](bug-li69-detours-wait-in-line.md).
+While more than about eight calls a second need the stopped shard, a call at the same door that could go round it waits for a turn. It may then fail as unreachable, as it did before LI65's fix. For statements and reads at a height, that is open as [LI69](bug-li69-detours-wait-in-line.md).
 
 ## Tests
 

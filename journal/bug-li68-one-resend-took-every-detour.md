@@ -12,13 +12,13 @@ Since PR44, all the lookups of a batch run at once. Each joined the line for a d
 
 ## Fix
 
-The lookups of a batch share one place in that line. They may still use all eight turns while no other call wants one.
+The lookups of a batch share one place in that line. They may still use all eight turns while no other call wants one. [LI77](bug-li77-a-resend-waits-once-for-each-order.md)'s fix has since replaced this.
 
 ## Cost
 
-A resend of 1,000 orders that all went round took 1.6 and 2.6 s, against 1.1 and 3.5 s before, on a busy machine. Within one batch, orders that could be found still wait behind those that need the stopped shard, at eight a second, and may end as unknown. That is open as [LI69](bug-li69-detours-wait-in-line.md).
+A resend of 1,000 orders that all went round took 1.6 and 2.6 s, against 1.1 and 3.5 s before, on a busy machine. Within one batch, orders that could be found still waited behind those that need the stopped shard, at eight a second, and could end as unknown. That was part of [LI69](bug-li69-detours-wait-in-line.md).
 
-Beside eight or more calls a second that need the stopped shard, most of a resend that could go round now ends as unknown. That is open as [LI77](bug-li77-a-resend-waits-once-for-each-order.md).
+Beside eight or more calls a second that need the stopped shard, most of a resend that could go round then ended as unknown. That was [LI77](bug-li77-a-resend-waits-once-for-each-order.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # LI69. Calls that need a stopped shard keep others from going round it
 
-**This bug is open.** It is what [LI67](bug-li67-detours-held-up-sound-shards.md) and [LI68](bug-li68-one-resend-took-every-detour.md) leave of [LI65](bug-li65-a-stopped-former-home.md). It breaks P12. No answer was wrong.
+**This bug is fixed for lookups and resends, and open for statements and reads at a height.** It is what [LI67](bug-li67-detours-held-up-sound-shards.md) and [LI68](bug-li68-one-resend-took-every-detour.md) leave of [LI65](bug-li65-a-stopped-former-home.md). It breaks P12. No answer was wrong.
 
 ## How it showed
 
@@ -15,19 +15,31 @@ An account paid on shard 0, then on shard 1, and then moved to shard 2. Shard 0 
 ## Cause
 
 A call cannot tell whether it needs the stopped shard until it has searched the others. Searches wait in one line for eight turns, and one that finds nothing keeps its turn for a second.
-So the line moves at eight a second. The lookups of a batch share a place in it, and wait for each other in the same way.
+So the line moves at eight a second. The lookups of a batch shared a place in it, and waited for each other in the same way.
 
-## What was tried
+## Fix
 
-Nothing. With no limit on searches, they held up calls about sound shards, which was LI67.
+The search for an order has left that line, and waits only in a line for each shard. [LI77](bug-li77-a-resend-waits-once-for-each-order.md) has the fix and its cost.
+So lookups and resends neither wait behind other detours nor hold any up.
 
-## Cost
+These are lookups that could go round, at one front door, in one run of each build.
 
-None.
+| Beside lookups that need the stopped shard | Before, release build | With the fix, test build |
+|---|---|---|
+| twenty a second | 2 answered, in 6.4 and 9.6 s | 38 answered, within 0.4 s |
+| 700 callers | all 41 refused as overloaded | 33 of 34 answered, within 0.5 s, and one refused so |
+
+## What is left
+
+The detours of statements and of reads at a height still share the one line. More than about eight of those a second that need the stopped shard hold up the others.
+
+A line for each shard was not tried for them. A statement's search is dear, and the rate of such searches is what [LI67](bug-li67-detours-held-up-sound-shards.md) had to limit.
+The search for a home can also be told that a bucket is on its way, and would then keep a sound shard's turn until its timeout.
 
 ## Tests
 
-These two, in `crates/cli/tests/former_homes.rs`, are expected to fail. Each first checks that the orders are found when nothing else waits.
+In `crates/cli/tests/former_homes.rs`. The first two fail without the fix, and the last is expected to fail.
 
 - `many_calls_that_need_a_stopped_home_do_not_keep_another_from_going_round_it`
 - `orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_round_it`
+- `many_statements_that_need_a_stopped_home_do_not_keep_another_from_going_round_it`

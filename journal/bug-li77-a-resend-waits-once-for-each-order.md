@@ -1,6 +1,6 @@
 # LI77. A resend waits in the line for detours once for each of its orders
 
-**This bug is open.** The fix of [LI68](bug-li68-one-resend-took-every-detour.md) caused it. It breaks P12. No answer was wrong.
+The fix of [LI68](bug-li68-one-resend-took-every-detour.md) caused it. It broke P12. No answer was wrong.
 
 ## How it showed
 
@@ -19,17 +19,24 @@ One run of a test build with the fix gave much the same as the release build.
 
 ## Cause
 
-The lookups of a batch share one place in the line. Each joins it at the back when the one before has its turn. So whenever there is a line, as in [LI69](bug-li69-detours-wait-in-line.md), a resend waits it out once for each order.
+The lookups of a batch shared one place in the line. Each joined it at the back when the one before had its turn. So whenever there was a line, as in [LI69](bug-li69-detours-wait-in-line.md), a resend waited it out once for each order.
 
-## What was tried
+## Fix
 
-Nothing. A lookup that finds its order could hand its turn to the next of its batch.
-LI68's fix stays, since without it a single call made every other detour at its door fail. This bug takes many calls, and hits only resends of several orders.
+The search for an order no longer stands in that line, and the shared place is gone. Each of its questions waits in a line for the committee that it is put to, which is asked 16 at a time.
+So only the stopped shard's line stands still, and a sound shard gets a bounded load, as [LI67](bug-li67-detours-held-up-sound-shards.md) requires.
+
+Single lookups share one set of lines among readers, and one among payers. A resend uses its pipeline's own, so no single lookup waits behind a batch, as [LI68](bug-li68-one-resend-took-every-detour.md) requires.
 
 ## Cost
 
-None.
+Every lookup whose usual way is slow now puts a question to each shard, where eight a second did if they found nothing. One that still has no answer after 0.3 s also reads the roster.
+At a front door it counts twice against the stopped shard's [share](../docs/limits.md#calls-that-wait-for-one-shard), so fewer such calls can wait there. Only three shards were tried.
+
+Resends of 1,000 orders from a second home took 0.5 to 0.8 s, with the first home up or stopped.
 
 ## Tests
 
-`a_resend_waits_only_once_behind_calls_that_need_a_stopped_home`, in `crates/cli/tests/former_homes.rs`, is expected to fail. It was not run without LI68's fix.
+`a_resend_waits_only_once_behind_calls_that_need_a_stopped_home`, in `crates/cli/tests/former_homes.rs`, fails without the fix. The tests of LI67 and LI68 pass unchanged.
+
+LI67's flood of lookups was run again over HTTP, with 700 callers. The median read about a sound shard took 0.04 to 0.05 s, and the slowest 0.12 s. With the programs from before the fix, those were 0.03 to 0.04 s and 0.19 s.
