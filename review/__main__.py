@@ -23,6 +23,7 @@ from .clients import Clients
 from .evidence import Verifier
 from .faults import Faults
 from .historians import Historians
+from .keeper import keep
 from .ledger import DevLedger, NetworkedLedger, SeparateLedger
 from .moves import Moves
 
@@ -153,6 +154,7 @@ def exercise(flags, ledger):
 
 
 def run(flags):
+    keep()
     flags.dev, flags.doctor = flags.dev or flags.quick, flags.doctor or flags.quick
     if not flags.dev and "REVIEW_NAMESPACE" not in os.environ:
         os.environ["REVIEW_NAMESPACE"] = "1"

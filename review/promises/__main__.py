@@ -17,6 +17,7 @@ import traceback
 from contextlib import redirect_stdout
 from pathlib import Path
 
+from ..keeper import keep
 from .load import Load
 from .run import record
 from .stage import APART, HALVES, STORIES
@@ -93,6 +94,7 @@ def save(flags, verdict, seconds):
 
 
 def run(flags):
+    keep()
     if not flags.quick and "REVIEW_NAMESPACE" not in os.environ:
         os.environ["REVIEW_NAMESPACE"] = "1"
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])

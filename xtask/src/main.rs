@@ -112,6 +112,7 @@ fn chaos() -> Result<()> {
 /// Another minute of them, judged by a client and a checker that were written from the documents.
 fn review() -> Result<()> {
     run("cargo build --workspace")?;
+    run(".venv/bin/python -m pytest -p no:cacheprovider tests/review")?;
     run(".venv/bin/python -m review --quick --kedge target/debug/kedge")
 }
 
