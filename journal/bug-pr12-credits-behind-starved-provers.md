@@ -75,10 +75,12 @@ No fix has been tried. Blocks could shrink as proofs slow down, but their fixed 
 ## Tests
 
 `a_return_whose_payer_has_moved_takes_about_as_long_as_any_other` is expected to fail. It is the traced payment, by the check's measure: 12.3 s against 6.3. A delay that two waits do not explain fails it in earnest.
-It shows the second wait alone, and not the failures under a shortage of CPU.
+It shows the second wait alone.
+`credits_take_under_25_seconds_while_all_provers_are_starved` is expected to fail too, and shows the shortage of CPU. Provers get a tenth of a core, and in the third minute a credit takes 47.9 s.
+With a `limits.transfer_proof_ms` of 150 in place of 2,000 the longest takes 23.0 s, so smaller blocks would keep to the check's limit there.
 `the_delay_of_credits_levels_off_while_all_provers_are_starved` passes, and shows that the delay does grow without that limit.
 
-Slow enough provers pass any fixed number of seconds, in any system. To see that failure, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
+Slow enough provers pass any fixed number of seconds, in any system. To see that on real processes, run `python -m review.promises dear_proofs` with a busy loop on each of its cores.
 
 ## Review
 

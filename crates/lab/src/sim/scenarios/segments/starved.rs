@@ -44,3 +44,13 @@ fn the_delay_of_credits_levels_off_while_all_provers_are_starved() -> Check {
     assert!(!is_level(unlimited), "the story shows nothing: {unlimited:?}");
     Ok(())
 }
+
+/// PR12. The check of B22 allows 25 s. These provers get a tenth of a core, and small blocks would keep to that.
+#[test]
+#[should_panic(expected = "starved provers got full blocks")]
+fn credits_take_under_25_seconds_while_all_provers_are_starved() {
+    let [small, full] =
+        [150, 2000].map(|it| longest_by_minute(1000, it).expect("the oracle agrees")[2]);
+    assert!(small < seconds(25), "no size of block would do: {small:?}");
+    assert!(full < seconds(25), "starved provers got full blocks: {full:?}, against {small:?}");
+}
