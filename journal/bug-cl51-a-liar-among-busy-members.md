@@ -20,7 +20,7 @@ It still counts if all the others are down or lack the height. A lone liar looks
 ## What was tried
 
 Nothing was built for the lone liar. Only a proven size would tell it from an honest member, and no header holds one.
-It has no expected failure, because the client sees the same from both until the download ends, and the second half of the test below demands that such a download is kept.
+The client sees the same from both until the download ends, and the second half of the first test below demands that an honest one is kept. So a fix changes the header.
 
 ## Cost
 
@@ -28,7 +28,8 @@ A download of over 8 MiB waits for a second member while any says that it is bus
 
 ## Tests
 
-`one_member_does_not_raise_the_limit_of_a_download_while_the_others_are_only_busy`
+- `one_member_does_not_raise_the_limit_of_a_download_while_the_others_are_only_busy`
+- `a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts` is expected to fail. While the other four are down, `kedge audit` takes in all 524,288 accounts that a liar invents.
 
 ## Review
 
