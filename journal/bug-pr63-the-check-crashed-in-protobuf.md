@@ -36,4 +36,4 @@ or how soon its callers ended, and the later stories did not meet a ledger that 
 
 ## Tests
 
-`test_no_process_outlives_the_check`, in `tests/review`, fails without the keeper. The crash itself has no expected failure, since it could not be made to happen again.
+`test_no_process_outlives_the_check`, in `tests/review`, fails without the keeper. A real check that was sent SIGSEGV in mid-story left none of its 64 processes. The crash itself has no expected failure, since it could not be made to happen again.

@@ -5,31 +5,22 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 17 |
+| not reached | No fix was built. The file may say what one would take. | 8 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 26 |
-| fixed | The file says what the fix cost, and which tests defend it. | 316 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
+| fixed | The file says what the fix cost, and which tests defend it. | 324 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
-| [CL103](bug-cl103-a-space-after-a-comma.md) | `kedge pay --file` takes a space after a comma for part of another payment's reference | not reached |
-| [CL105](bug-cl105-a-spaced-reference-paid-during-a-run.md) | `kedge pay --file` pays a reference again that is paid with spaces round it during the run | not reached |
-| [CL108](bug-cl108-pruned-answers-beside-a-silent-member.md) | Beside a silent member, a call that needs many pruned answers times out | not reached |
 | [LI39](bug-li39-a-long-proof-that-one-member-can-send.md) | A long proof waits while only one prover reaches the verifiers | not reached |
 | [LI60](bug-li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | not reached |
-| [LI69](bug-li69-detours-wait-in-line.md) | Calls that need a stopped shard keep others from going round it | not reached |
 | [LI71](bug-li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | not reached |
-| [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | not reached |
 | [PR12](bug-pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
 | [PR48](bug-pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
 | [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
 | [PR57](bug-pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | not reached |
 | [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | not reached |
-| [RE38](bug-re38-a-killed-file-has-no-nonces.md) | After a restore, the lost lines of a killed file may stay unpaid | not reached |
-| [RE41](bug-re41-still-owed-at-a-second-restore.md) | A second restore passes over a payment that was still owed from the first | not reached |
-| [RE42](bug-re42-a-newer-backup-after-an-older.md) | Giving up a restore for a newer backup misses one payment, and repeats another | not reached |
-| [ST67](bug-st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | not reached |
 | [LI10](bug-li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
 | [LI24](bug-li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | tried and failed |
 | [LI30](bug-li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |
@@ -45,15 +36,16 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CO26](bug-co26-five-old-disks-before-any-anchor.md) | Five equally old disks lose a payment that was not yet final | impossible |
 | [CL51](bug-cl51-a-liar-among-busy-members.md) | One member could raise the limit of a download while the others were busy | narrowed; the rest was not reached |
 | [LI12](bug-li12-expired-nodes-accept-each-other.md) | A node whose certificate has expired accepts other expired certificates | narrowed; the rest was not reached |
+| [LI69](bug-li69-detours-wait-in-line.md) | Calls that need a stopped shard keep others from going round it | narrowed; the rest was not reached |
 | [LI70](bug-li70-a-member-with-room-that-is-cut-off-holds-up-a-bucket.md) | A bucket is frozen at a short shard whose only member with room is cut off | narrowed; the rest was not reached |
 | [LI75](bug-li75-pruned-stays-beside-a-stopped-shard.md) | With a retention, a stopped shard blocks statements of accounts that it never held | narrowed; the rest was not reached |
 | [LI76](bug-li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
 | [PR16](bug-pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
-| [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest was not reached |
 | [SE25](bug-se25-one-frame-passes-the-budget.md) | One frame from a peer can be larger than a member's whole budget | narrowed; the rest was not reached |
 | [SE44](bug-se44-an-authority-too-long-to-read.md) | After twenty to thirty nodes were replaced, no command could read `authority.pem` | narrowed; the rest was not reached |
 | [SE46](bug-se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
 | [ST26](bug-st26-a-short-hole-filled-falsely.md) | A liar can spoil a main member's oldest cuts | narrowed; the rest was not reached |
+| [ST67](bug-st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | narrowed; the rest was not reached |
 | [VA25](bug-va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
 | [ED2](bug-ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
 | [LI34](bug-li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
@@ -63,6 +55,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CO22, CO24](bug-co22-co24-the-last-true-copy.md) | Past the limit, a true copy can be overwritten when it returns | CO24 is fixed. CO22 is narrowed; the rest is impossible |
 | [CO43](bug-co43-a-false-commit-outlasts-the-liar.md) | A false commit or lineage outlasts the liar | narrowed; the rest is impossible |
 | [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) | A client can read a main block that no shard has logged | narrowed; the rest is impossible |
+| [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest is impossible |
 | [SE18](bug-se18-revoked-token-at-a-lone-node.md) | A node that is cut off takes a revoked token | narrowed; the rest is impossible |
 | [SE42](bug-se42-a-renewal-that-replace-cannot-see.md) | `kedge replace` did not revoke a renewal that it could not see | narrowed; the rest is impossible |
 | [SE47](bug-se47-a-revocation-from-an-old-copy.md) | `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good | narrowed; the rest is impossible |
@@ -144,8 +137,12 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CL100](bug-cl100-a-reference-with-spaces-round-it.md) | `kedge pay --file` paid a reference again that had spaces round it | fixed |
 | [CL101](bug-cl101-numbered-references-were-confused.md) | `kedge pay --file` took one hexadecimal reference for another | fixed |
 | [CL102](bug-cl102-a-reference-from-an-earlier-file.md) | `kedge pay --file` takes a reference from an earlier file for one of its own | fixed |
+| [CL103](bug-cl103-a-space-after-a-comma.md) | `kedge pay --file` took a space after a comma for part of another payment's reference | fixed |
 | [CL104](bug-cl104-a-cancellation-that-meets-a-pruned-nonce.md) | The Rust wallet forgot a paid payment when its cancellation met a pruned nonce | fixed |
+| [CL105](bug-cl105-a-spaced-reference-paid-during-a-run.md) | `kedge pay --file` paid a reference again that was paid with spaces round it during the run | fixed |
 | [CL107](bug-cl107-a-thousand-with-a-sign.md) | `kedge pay --stdin` paid 100 for `+100,000` | fixed |
+| [CL108](bug-cl108-pruned-answers-beside-a-silent-member.md) | Beside a silent member, a call that needs many pruned answers times out | fixed |
+| [CL109](bug-cl109-a-thousands-mark-in-a-file.md) | `kedge pay` paid 1 for `1,000€` on stdin, and for `1,000 rent` in a file | fixed |
 | [CO1](bug-co1-vouching.md) | Vouching, as the runbook advised it, lost a payment to one flipped bit | fixed |
 | [CO2](bug-co2-an-old-log-excuses-the-last-copy.md) | Two old disks and a true `kedge switched-off` lost a payment | fixed |
 | [CO3](bug-co3-a-named-leader-wakes.md) | A named leader that was only frozen committed on a forgotten acknowledgement | fixed |
@@ -225,6 +222,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI66](bug-li66-a-statement-after-many-moves.md) | A statement cost the square of its bucket's moves | fixed |
 | [LI67](bug-li67-detours-held-up-sound-shards.md) | Calls that needed a stopped shard held up those about sound ones | fixed |
 | [LI68](bug-li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
+| [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
 | [PR1](bug-pr1-memory-over-budget.md) | A member passed its memory budget while proofs lagged | fixed |
 | [PR2](bug-pr2-borrowed-segment.md) | The forger raised a false alarm over a borrowed segment | fixed |
 | [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) | A receipt that chases its bucket waits for a lagging shard each time | fixed |
@@ -274,8 +272,11 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [RE35](bug-re35-two-payments-one-reference.md) | After a restore, a file passed over the second of two lost payments with one reference | fixed |
 | [RE36](bug-re36-no-feed-after-pruning.md) | The runbook's command saved no feed from a shard that had pruned | fixed |
 | [RE37](bug-re37-an-unknown-end-paid-twice.md) | After a restore, a payment of unknown end was paid again though the backup held it | fixed |
+| [RE38](bug-re38-a-killed-file-has-no-nonces.md) | After a restore, the lost lines of a killed file stayed unpaid | fixed |
 | [RE39](bug-re39-a-refusal-signed-again.md) | After a restore, a refused payment and a lookalike were signed again | fixed |
 | [RE40](bug-re40-one-payment-two-nonces.md) | After a restore, a payment that had had two nonces was paid twice | fixed |
+| [RE41](bug-re41-still-owed-at-a-second-restore.md) | A second restore passes over a payment that was still owed from the first | fixed |
+| [RE42](bug-re42-a-newer-backup-after-an-older.md) | Giving up a restore for a newer backup misses one payment, and repeats another | fixed |
 | [SE1, SE16](bug-se1-se16-memory-for-strangers.md) | A caller with no token could take all of a node's memory | fixed |
 | [SE2](bug-se2-cancelled-calls-spend-the-pace.md) | Calls that one token gave up on kept every other token waiting | fixed |
 | [SE5, SE17](bug-se5-se17-a-revoked-token-goes-on.md) | A revoked token went on acting, and on holding memory | fixed |
