@@ -2,7 +2,7 @@
 
 use kedge_ledger::MAJORITY;
 
-use super::{Check, Run, committee};
+use super::{Check, Plan, RETENTION_BLOCKS, Run, committee};
 use crate::sim::{agenda::seconds, world::Committee};
 
 /// Seats 0 to 2 keep everything. While two of them are down, the third has the only lasting copy.
@@ -39,4 +39,33 @@ fn three_members_with_a_retention_prune_while_the_other_two_are_down() -> Check 
     run.age(0, 20)?;
     assert!(pruners.into_iter().all(|it| run.pruned(it) >= 16));
     Ok(())
+}
+
+/// Seat 0 keeps everything, and so has the only copy of what the others have pruned.
+fn fail_the_reads_of_the_only_keeper(committee: Committee) -> Check {
+    let mut plan = Plan { keepers: 1, ..Plan::quiet(1) };
+    plan.settings.disk.retention_blocks = RETENTION_BLOCKS;
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.disk.scrub_seconds = 4;
+    let mut run = Run::started(plan)?;
+    run.age(0, 30)?;
+    let [keeper, pruners @ ..] = committee.members();
+    assert!(pruners.into_iter().all(|it| run.pruned(it) > 8));
+
+    run.world.machine(keeper).disk.fail_reads(0, u64::MAX);
+    run.run_for(seconds(10))?;
+    run.world.machine(keeper).disk.fail_reads(0, 0);
+    run.calm()?;
+    assert_eq!(run.pruned(keeper), 0, "it has erased what it failed to read");
+    run.finish()
+}
+
+#[test]
+fn a_member_keeps_the_last_copy_of_blocks_that_it_fails_to_read() -> Check {
+    fail_the_reads_of_the_only_keeper(committee(0))
+}
+
+#[test]
+fn a_main_member_keeps_the_last_copy_of_records_that_it_fails_to_read() -> Check {
+    fail_the_reads_of_the_only_keeper(Committee::Main)
 }
