@@ -96,3 +96,28 @@ def test_a_wallet_goes_on_after_an_unknown_payment_that_no_node_will_ever_take(b
             except kedge.KedgeError as error:
                 failures.append(repr(error))
     assert failures == []
+
+
+class FollowsNoCreditAtOneNode(httpx.HTTPTransport):
+    """The first node to get a payment answers as one does that cannot reach the payee's shard."""
+
+    port = None
+
+    def handle_request(self, request):
+        if request.url.path == "/v1/payments":
+            self.port = self.port or request.url.port
+            if request.url.port == self.port:
+                body = request.content.replace(b'"credited"', b'"acknowledged"')
+                headers = {**request.headers, "content-length": str(len(body))}
+                options = {"headers": headers, "content": body, "extensions": request.extensions}
+                request = httpx.Request("POST", request.url, **options)
+        return super().handle_request(request)
+
+
+def test_a_payment_is_followed_elsewhere_if_one_node_cannot_see_its_credit(bank):
+    payer, payee = bank.open(0, funds=10), bank.open(1)
+    authority = kedge.Cluster.load(bank.cluster).authority
+    transport = FollowsNoCreditAtOneNode(verify=ssl.create_default_context(cafile=authority))
+    with kedge.Client(bank.cluster, timeout=PATIENCE, transport=transport) as client:
+        assert kedge.Wallet(client, payer, bank.key).pay(payee, 4).state == "credited"
+    assert bank.balances(payer, payee) == [6, 4]

@@ -24,6 +24,9 @@ from .trust import context
 # These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
 HOLD = 2.0
 PATIENCE = 4.0
+# After a bucket's move, a node looks up each order of a resend by itself, and begins again at each
+# attempt. So a batch for which HOLD was too short gets this for each order, up to the API's limit.
+HOLD_FOR_AN_ORDER, LONGEST_HOLD = 0.015, 60.0
 CONNECT_PATIENCE = 2.0
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
 # No retry begins with less time left. Being cut short would turn a refusal into an unknown.
@@ -80,9 +83,13 @@ class Nodes:
 
     def answers(self, call: Call, model: type[M], deadline: float) -> Iterator[M]:
         """Sends the call again for each answer wanted. It ends only by raising `KedgeError`."""
-        backoff = FIRST_PAUSE
+        backoff, extra = FIRST_PAUSE, 0.0
         while True:
-            answer = self._attempt(call, model, deadline - time.monotonic())
+            node, start = self.current, time.monotonic()
+            answer = self._attempt(node, call, model, deadline - start, extra)
+            # A node that was silent, and so was left, does not show that the call needs longer.
+            if HOLD <= time.monotonic() - start < PATIENCE:
+                extra = _extra_hold(call)
             pause = random.uniform(backoff / 2, backoff)
             backoff = min(2 * backoff, LONGEST_PAUSE)
             if isinstance(answer, Problem):
@@ -95,19 +102,28 @@ class Nodes:
                     raise error
             else:
                 yield answer
+                # It fell short, and this node may be unable to see any further.
+                self._leave(node)
                 error, pause = KedgeError("not_yet", "the deadline came first"), FIRST_PAUSE
             if time.monotonic() + pause + LEAST_FOR_RETRY > deadline:
                 raise error
             time.sleep(pause)
 
-    def _attempt(self, call: Call, model: type[M], time_left: float) -> M | Problem:
-        node, attempt = self.current, object()
+    def _leave(self, node: str) -> None:
+        self.current = self._names[self._names.index(node) - 1]
+
+    def _attempt(
+        self, node: str, call: Call, model: type[M], time_left: float, extra: float
+    ) -> M | Problem:
+        # As with HOLD, half of the time is left for other nodes.
+        extra = max(0.0, min(extra, time_left / 2 - HOLD))
+        attempt, patience = object(), min(PATIENCE + extra, time_left)
         if time_left <= 0:
             return _unsent("there was no time left to send it")
-        request = self._request(node, call, time_left)
+        request = self._request(node, call, time_left, extra)
         call.doubts.add(attempt)
         try:
-            response = _within(min(PATIENCE, time_left), lambda: self._connections.send(request))
+            response = _within(patience, lambda: self._connections.send(request))
             if response.is_success:
                 return model.model_validate_json(response.content)
             problem = Problem.model_validate_json(response.content)
@@ -123,21 +139,26 @@ class Nodes:
         if problem.outcome == "refused":
             call.doubts.remove(attempt)
         if problem.outcome != "refused" or problem.retry_after_ms is not None:
-            self.current = self._names[self._names.index(node) - 1]
+            self._leave(node)
         return problem
 
-    def _request(self, node: str, call: Call, time_left: float) -> httpx.Request:
+    def _request(self, node: str, call: Call, time_left: float, extra: float) -> httpx.Request:
         body = call.body
         if body and "wait_for" in body:
-            body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD, time_left / 2)))}
+            body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD + extra, time_left / 2)))}
         return self._connections.http.build_request(
             "GET" if body is None else "POST",
             f"https://{self._addresses[node]}/v1/{call.path}",
             params=call.query,
             json=body,
-            timeout=httpx.Timeout(PATIENCE, connect=min(CONNECT_PATIENCE, time_left / 2)),
+            timeout=httpx.Timeout(PATIENCE + extra, connect=min(CONNECT_PATIENCE, time_left / 2)),
             extensions={"sni_hostname": node if NODE_NAME.fullmatch(node) else "kedge.internal"},
         )
+
+
+def _extra_hold(call: Call) -> float:
+    orders = (call.body or {}).get("orders", [])
+    return min(LONGEST_HOLD, len(orders) * HOLD_FOR_AN_ORDER) - HOLD
 
 
 def _unsent(detail: str) -> Problem:
