@@ -346,3 +346,22 @@ fn resends_that_wait_for_a_stopped_former_home_hold_up_no_other() {
         }
     });
 }
+
+#[test]
+fn a_stopped_shard_holds_up_no_other_part_of_a_batch_though_no_bucket_has_moved() {
+    let dev = Dev::start(&["--custodial"]);
+    dev.nodes().iter().filter(|node| node.shard == 0).for_each(|node| node.kill());
+    Runtime::new().unwrap().block_on(async {
+        let (client, orders) = (newcomer(&dev), signed(&dev, &[(2, 0, 4), (1, 0, 3)]));
+        let is_paid = async {
+            let id = transfer(1, 0, 3, 1).id();
+            while client.order(id).await.unwrap().is_none() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            fates = client.submit(orders, Stage::Acknowledged) => panic!("it waited: {fates:?}"),
+            () = is_paid => {}
+        }
+    });
+}
