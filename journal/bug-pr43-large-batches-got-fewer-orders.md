@@ -6,6 +6,9 @@
 
 Provers limited a block to 500 orders. Two tokens each kept 1,024 orders waiting at the leader. In 16 s, the one with batches of 32 had 10,400 to 11,776 taken, and the one with batches of 256 had 3,584 to 4,864.
 
+Another independent tester found it with equal batches too. With 32 orders in each, most blocks went wholly to one token, and in seven runs of 16 s the luckier token had from 52% to 70% of the orders.
+With batches of 25, which fill a block exactly, it had at most 52%.
+
 ## Cause
 
 The gateway hands on a batch whenever the shard has any room. The shard refuses one that is too large for the rest of its open block, and its token is charged for the turn all the same.
