@@ -46,3 +46,11 @@ A client still waits for a silent member on its way to the first refusal from ea
 
 The statement of an account with 14 pruned moves was run again, five times, with two members of each shard paused. It gave its cursor in 1.6 to 2.4 s.
 With the programs from before the fix it took about 9 s three times, and timed out twice.
+
+## Review
+
+An independent tester saw the test fail without the fix, with 1,500 orders unanswered, and pass twice with it on two cores.
+On real processes, two members of a shard pruned and three did not. Four pairs were paused in turn, so that refusals noted them as silent, and were resumed.
+No lookup, evidence or resend of what the three kept was refused, in 255 reads and eight resends of 300 orders.
+
+With seats 1 and 3 paused, a door refused 1,871 of 2,000 pruned orders within its 10 s, against 226 before the fix. With none paused, both test builds took about 10 s over such a batch on that busy machine, and sometimes left part of it unknown.

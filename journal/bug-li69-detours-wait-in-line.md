@@ -43,3 +43,7 @@ In `crates/cli/tests/former_homes.rs`. The first two fail without the fix, and t
 - `many_calls_that_need_a_stopped_home_do_not_keep_another_from_going_round_it`
 - `orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_round_it`
 - `many_statements_that_need_a_stopped_home_do_not_keep_another_from_going_round_it`
+
+## Review
+
+An independent tester saw the first two tests fail without the fix. Beside 400 callers that needed the stopped shard, 25 lookups went round it, within 1.7 s. Before the fix one did, in 9.1 s. The fix caused [LI82](bug-li82-refused-lookups-crowd-sound-shards.md).

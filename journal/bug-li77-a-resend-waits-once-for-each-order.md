@@ -31,7 +31,7 @@ Single lookups share one set of lines among readers, and one among payers. A res
 ## Cost
 
 Every lookup whose usual way is slow now puts a question to each shard, where eight a second did if they found nothing. One that still has no answer after 0.3 s also reads the roster.
-At a front door it counts twice against the stopped shard's [share](../docs/limits.md#calls-that-wait-for-one-shard), so fewer such calls can wait there. Only three shards were tried.
+At a front door it counts twice against the stopped shard's [share](../docs/limits.md#calls-that-wait-for-one-shard), so fewer such calls can wait there.
 
 Resends of 1,000 orders from a second home took 0.5 to 0.8 s, with the first home up or stopped.
 
@@ -40,3 +40,11 @@ Resends of 1,000 orders from a second home took 0.5 to 0.8 s, with the first hom
 `a_resend_waits_only_once_behind_calls_that_need_a_stopped_home`, in `crates/cli/tests/former_homes.rs`, fails without the fix. The tests of LI67 and LI68 pass unchanged.
 
 LI67's flood of lookups was run again over HTTP, with 700 callers. The median read about a sound shard took 0.04 to 0.05 s, and the slowest 0.12 s. With the programs from before the fix, those were 0.03 to 0.04 s and 0.19 s.
+
+## Review
+
+An independent tester saw the test fail without the fix, and ran floods at one front door, on test builds. Beside 400 callers that needed the stopped shard, five resends of 200 orders were each answered whole. Before the fix, 199 of 200 ended as unknown.
+With 700 callers, reads about sound shards were refused, which the fix had caused ([LI82](bug-li82-refused-lookups-crowd-sound-shards.md)).
+
+The searches cost the sound shards more. Beside 400 callers and such resends, the median read of an account on the second home took 0.12 s, against 0.02 s before.
+With eight shards, 300 callers and a load average near 190, it took 0.72 s against 0.13 s, and 59 of a resend's 200 orders still ended as unknown. So did 168 of 200 beside 700 callers whose own resends needed the stopped shard, with three shards. More than eight shards were not tried.

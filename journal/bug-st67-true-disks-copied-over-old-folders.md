@@ -46,3 +46,13 @@ In `crates/lab/src/sim/scenarios/rollback.rs`:
 
 The case was run again on real processes, with `cp -a`. A shard and then the main shard stayed halted over a restart on their old disks. After the copy each served, with the same balance
 as before, and the audit passed. With the programs from before the fix, the shard stayed halted.
+
+## Review
+
+An independent tester ran eight rounds on real processes, under load: seven in a shard, and one in the main shard. Three had frequent checkpoints and a retention, and five had small log segments.
+In each, old disks halted and stayed halted over a restart, and the committee served once its true disks were copied over them. Disks that held the noted block and lacked a later one halted again.
+No member said that it was ready meanwhile. No acknowledged order was lost, and each audit passed. With the programs from before the fix, the shard stayed halted in two runs of three. In the third, a member had no `missing-anchor`, and the cause of that was not found.
+
+In four more rounds, true disks were copied over only one or two folders, and ran beside the halted members. With three true disks in all, the shard then served, and had lost nothing.
+
+The new flag of `halt_and_bring_back` leaves both earlier stories as they were.

@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
@@ -332,6 +332,31 @@ fn a_resend_waits_only_once_behind_calls_that_need_a_stopped_home() {
         };
         assert_eq!(acknowledged(&fates), 10, "each waited out the line");
     });
+}
+
+/// LI82. The gate is a front door's, at which the stopped shard's share is full. Shard 1 never answers, so each search keeps its place there.
+#[test]
+#[should_panic(expected = "refused calls took places")]
+fn few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    dev.ask("pay 3 6 1 --wait final");
+    dev.ask("move 3 --to 2");
+    dev.ask("pay 3 5 2");
+    let (proxy, places) = (Proxy::start(&dev), Arc::new(AtomicUsize::new(0)));
+    proxy.fail(|node, _| is_of(node, 1).then(silence));
+    let (client, taken) = (proxy.client().with_timeout(PATIENCE), places.clone());
+    proxy.runtime.block_on(client.account(account(3))).unwrap();
+    let client = client.with_timeout(Duration::from_secs(5)).with_gate(move |awaited| {
+        if awaited == Some(shard(0)) {
+            return Err(silence());
+        }
+        taken.fetch_add(usize::from(awaited == Some(shard(1))), SeqCst);
+        Ok(Box::new(()))
+    });
+    let calls = (0..80).map(|_| client.order(transfer(3, 0, 6, 1).id()));
+    assert!(proxy.runtime.block_on(join_all(calls)).iter().all(Result::is_err));
+    let places = places.load(SeqCst);
+    assert!(places <= 48, "{places} refused calls took places");
 }
 
 /// LI67. It would answer that the bucket is on its way, and be asked again until the time was up.

@@ -1,0 +1,26 @@
+# LI82. Lookups that are refused for a stopped shard crowd out reads about sound ones
+
+**This bug is open.** The fix of [LI77](bug-li77-a-resend-waits-once-for-each-order.md) caused it. It breaks P12. No answer was wrong.
+
+## How it showed
+
+**Found by** an independent tester, on real processes, while testing that fix.
+
+An account had paid on shard 0 and moved on, and shard 0 was killed. Then 700 callers with one token asked one front door for those payments, and rested 0.1 to 0.2 s between calls.
+Reads at that door of an account on shard 1 were refused as overloaded: 43 of 48 in one run, and 29 of 41 in another. So were its statements and its evidence.
+With the programs from before the fix, run side by side, none of 35 and of 40 was refused. Both were test builds, on a busy machine. With 550 callers no such read was refused.
+
+LI77 was not worse. It took fewer callers, but held up only calls about accounts that had left the stopped shard.
+
+## Cause
+
+A door refuses a lookup once the stopped shard's [share](../docs/limits.md#calls-that-wait-for-one-shard) is full. Such a lookup used to end at once, unless one of the eight turns for a detour was free.
+After LI77's fix it needed no turn. It asked every other shard, and counted against each while it waited in that shard's line. So the calls that one share turned away filled the others.
+
+## Fix
+
+None has been made. A search that begins because the usual way has failed could need one of the eight turns again.
+
+## Tests
+
+`few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard`, in `crates/cli/tests/former_homes.rs`, is expected to fail.
