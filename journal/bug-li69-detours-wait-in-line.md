@@ -27,7 +27,7 @@ These are lookups that could go round, at one front door, in one run of each bui
 | Beside lookups that need the stopped shard | Before, release build | With the fix, test build |
 |---|---|---|
 | twenty a second | 2 answered, in 6.4 and 9.6 s | 38 answered, within 0.4 s |
-| 700 callers | all 41 refused as overloaded | 33 of 34 answered, within 0.5 s, and one refused so |
+| 700 callers, before [LI82](bug-li82-refused-lookups-crowd-sound-shards.md)'s fix, after which most are refused so again | all 41 refused as overloaded | 33 of 34 answered, within 0.5 s, and one refused so |
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # LI82. Lookups that are refused for a stopped shard crowd out reads about sound ones
 
-**This bug is open.** The fix of [LI77](bug-li77-a-resend-waits-once-for-each-order.md) caused it. It breaks P12. No answer was wrong.
+The fix of [LI77](bug-li77-a-resend-waits-once-for-each-order.md) caused it. It broke P12. No answer was wrong.
 
 ## How it showed
 
@@ -19,8 +19,14 @@ After LI77's fix it needed no turn. It asked every other shard, and counted agai
 
 ## Fix
 
-None has been made. A search that begins because the usual way has failed could need one of the eight turns again.
+A search that begins because the usual way has failed needs one of the eight turns again. One that begins beside a usual way that waits still needs none.
+
+The flood of 700 was run twice more. Of 198 reads about sound shards, three were refused.
+
+## Cost
+
+While the stopped shard's share is full, most lookups that could go round it are refused as overloaded, as they were before LI77's fix.
 
 ## Tests
 
-`few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard`, in `crates/cli/tests/former_homes.rs`, is expected to fail.
+`few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard`, in `crates/cli/tests/former_homes.rs`, fails without the fix.

@@ -5,18 +5,17 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 9 |
+| not reached | No fix was built. The file may say what one would take. | 8 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
-| fixed | The file says what the fix cost, and which tests defend it. | 324 |
+| fixed | The file says what the fix cost, and which tests defend it. | 325 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
 | [LI39](bug-li39-a-long-proof-that-one-member-can-send.md) | A long proof waits while only one prover reaches the verifiers | not reached |
 | [LI60](bug-li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | not reached |
 | [LI71](bug-li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | not reached |
-| [LI82](bug-li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | not reached |
 | [PR12](bug-pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
 | [PR48](bug-pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
 | [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
@@ -224,6 +223,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI67](bug-li67-detours-held-up-sound-shards.md) | Calls that needed a stopped shard held up those about sound ones | fixed |
 | [LI68](bug-li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
 | [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
+| [LI82](bug-li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | fixed |
 | [PR1](bug-pr1-memory-over-budget.md) | A member passed its memory budget while proofs lagged | fixed |
 | [PR2](bug-pr2-borrowed-segment.md) | The forger raised a false alarm over a borrowed segment | fixed |
 | [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) | A receipt that chases its bucket waits for a lagging shard each time | fixed |

@@ -336,7 +336,6 @@ fn a_resend_waits_only_once_behind_calls_that_need_a_stopped_home() {
 
 /// LI82. The gate is a front door's, at which the stopped shard's share is full. Shard 1 never answers, so each search keeps its place there.
 #[test]
-#[should_panic(expected = "refused calls took places")]
 fn few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
     dev.ask("pay 3 6 1 --wait final");

@@ -22,9 +22,11 @@ pub(crate) const DETOUR_TURNS: usize = 8;
 
 /// Gives the answer of the `usual` way, or what `detour` finds first. The detour begins after `delay`,
 /// or once the usual way is blocked. It is called pruned only if the detour is sure to find nothing.
-/// It needs one of `turns`, if those are given, unless the usual way is pruned.
+/// It needs one of `turns`, unless the usual way is pruned, or it `has_own_lines` and begins beside the usual way.
+/// A call that has been refused holds no share of the stopped shard, so nothing else would bound those.
 pub(crate) async fn with_detour<T>(
-    turns: Option<&Semaphore>,
+    turns: &Semaphore,
+    has_own_lines: bool,
     usual: impl Future<Output = Result<T, Error>>,
     delay: Duration,
     detour: impl Future<Output = Result<Option<T>, Error>>,
@@ -32,7 +34,9 @@ pub(crate) async fn with_detour<T>(
     let (mut usual, mut detour) = (pin!(usual), pin!(detour));
     let beside = async {
         sleep(delay).await;
-        let Some(turns) = turns else { return (&mut detour).await };
+        if has_own_lines {
+            return (&mut detour).await;
+        }
         in_turn(turns.acquire().await.ok(), &mut detour).await
     };
     let (answer, missed) = tokio::select! {
@@ -51,8 +55,8 @@ pub(crate) async fn with_detour<T>(
     let found = match missed {
         Some(missed) => missed,
         None if is_pruned(&blocked) => detour.await,
-        None => match turns.map(Semaphore::try_acquire).transpose() {
-            Ok(turn) => in_turn(turn, detour).await,
+        None => match turns.try_acquire() {
+            Ok(turn) => in_turn(Some(turn), detour).await,
             Err(_) => return Err(blocked),
         },
     };

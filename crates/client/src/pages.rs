@@ -77,7 +77,7 @@ impl Client {
             async move { client.first_lines(account, shard, from.epoch, limit).await }
         };
         let detour = async { remaining().access.canvass(first_lines).await };
-        with_detour(Some(self.access.detour_turns()), in_order.map(settled), SILENCE, detour)
+        with_detour(self.access.detour_turns(), false, in_order.map(settled), SILENCE, detour)
             .await?
     }
 
