@@ -100,7 +100,6 @@ impl Topology {
         VerifierId::new((SEATS - 1 + self.verifiers.len()) as u64).context("too many verifiers")?;
         AccountId::new(self.trial.accounts).context("too many accounts")?;
         self.supply()?;
-        self.check_preferred_zone()?;
         Settings::from_table(self.settings.clone())?;
         let mut taken = BTreeSet::new();
         for (node, address) in self.nodes() {

@@ -42,7 +42,8 @@ impl Topology {
         }
     }
 
-    pub(super) fn check_preferred_zone(&self) -> Result<()> {
+    /// Only a new ledger must pass this. One that is running may lose that zone, and get it back.
+    pub(crate) fn check_preferred_zone(&self) -> Result<()> {
         let unknown = self.preferred_zone.as_ref().filter(|it| !self.zones().contains(it.as_str()));
         unknown.map_or(Ok(()), |zone| bail!("no member is in the preferred zone, {zone}"))
     }
