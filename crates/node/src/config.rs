@@ -23,7 +23,7 @@ pub mod file {
     pub const GENESIS: &str = "genesis.bin";
     /// The seed of the key that the node signs with. It is secret.
     pub const KEY: &str = "node.key";
-    /// The generation of a machine that replaces another. A seat's first machine has no such file.
+    /// The generation of the machine. A seat's first has 0, and so does one with no such file.
     pub const GENERATION: &str = "generation";
     /// The node's key for TLS. It is secret.
     pub const TLS_KEY: &str = "tls.key";
