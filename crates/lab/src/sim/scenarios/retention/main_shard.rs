@@ -383,3 +383,27 @@ fn two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut()
     };
     story().unwrap();
 }
+
+/// The first record has the idle shard's header, so later cuts need it too.
+#[test]
+fn a_cut_that_needs_a_record_which_every_member_has_lost_is_refused_for_good() -> Check {
+    for (place, least_refused) in [(5, 1), (0, 2)] {
+        let (mut run, [asked, ..]) = Run::with_a_pruned_main_shard()?;
+        let members = Committee::Main.members();
+        let before = run.heights_with_cuts(asked)?;
+        for node in members {
+            run.rewrite_stopped(node, |at, round| (at != place).then_some(round))?;
+        }
+        members.iter().try_for_each(|&node| run.world.start(node))?;
+        run.run_for(seconds(20))?;
+        let kept = run.heights_with_cuts(asked)?;
+        let lost = Vec::from_iter(before.into_iter().filter(|it| !kept.contains(it)));
+        assert!(lost.len() >= least_refused, "{lost:?}");
+        for (node, height) in members.iter().flat_map(|&it| lost.iter().map(move |&at| (it, at))) {
+            let told = run.call(node, Request::Cut(Some(MainHeight(height))))?;
+            let due = Refusal::Pruned(Cursor::default());
+            assert_eq!(refusal(&told), Some(due), "{node} at {height}");
+        }
+    }
+    Ok(())
+}
