@@ -16,7 +16,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a colleague has to say whether it leads.
+/// How long a member has to say whether it leads.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -81,6 +81,11 @@ pub(crate) fn drain(DrainArgs { target, node, undo }: DrainArgs) -> Result<()> {
 
 async fn member_status(client: &Client, node: NodeId) -> Result<Status> {
     ensure!(node.seat().is_some(), "{node} is in no committee, so it neither leads nor proves");
+    if let Ok(status) = client.with_timeout(STATUS_TIMEOUT).node(node).status().await {
+        return Ok(status);
+    }
+    // The node may have been added or moved since the cluster file was written. This learns of that.
+    client.status().await;
     client.node(node).status().await.with_context(|| format!("{node} must be running"))
 }
 
