@@ -365,3 +365,21 @@ fn a_stopped_shard_holds_up_no_other_part_of_a_batch_though_no_bucket_has_moved(
         }
     });
 }
+
+#[test]
+fn a_bucket_that_left_and_came_back_moves_to_a_shard_that_has_heard_of_neither() {
+    let dev = Dev::start(&["--shards", "3"]);
+    let members = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-2-{seat}")));
+    let move_to = |bucket, to| succeed(&mut dev.command_line(&format!("move {bucket} --to {to}")));
+    succeed(&mut dev.command_line("wait"));
+    members.iter().for_each(|it| it.kill());
+    let mut running = Vec::new();
+    // Each round races with the destination's catching up.
+    for bucket in [3, 6, 9] {
+        running.clear();
+        move_to(bucket, 1);
+        move_to(bucket, 0);
+        running.extend(members.iter().map(|it| it.restart()));
+        move_to(bucket, 2);
+    }
+}
