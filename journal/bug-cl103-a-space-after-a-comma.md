@@ -27,3 +27,7 @@ A line that shares its payee or its amount with such a payment may be an edit of
 ## Tests
 
 `a_space_after_a_comma_does_not_make_a_line_into_another_payment`, in `crates/cli/tests/payouts.rs`, fails without the fix.
+
+## Review
+
+An independent tester reran the case on real processes. With another payee and amount, the earlier program refused the line, and this one paid it. With the same amount it is still refused, as the cost says. The test fails with the earlier program.

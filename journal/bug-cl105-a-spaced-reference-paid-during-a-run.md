@@ -38,3 +38,8 @@ Both are in `crates/cli/tests/payouts.rs`, and fail without the fix.
 
 - `a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again`
 - `a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_which_it_is`
+
+## Review
+
+An independent tester reran the first case on real processes. The earlier program paid twice in three runs of three, and this one stopped at that line each time. Both tests fail with the earlier program.
+Twenty payers then ran pairs of files at once, with the same 640 payments under random spaces, tabs and quotes, beside single payments with such spaces. The runs were killed, and each line that was refused was taken out. Every payment was made once.

@@ -21,6 +21,7 @@ For the same reason, a file's line that has been paid as it is written is not re
 ## Cost
 
 An amount below 1,000 needs its zeros before a field such as `101`, `123-456` or `123 Main St`. A script that feeds such lines now stops, with nothing wrong sent.
+The field may be a random id that is short or not hexadecimal, such as `123abcd` or `428kq0z7m1xw`. In a file whose payee follows its amount, it may be an account of three digits.
 
 A decimal comma is not caught: `1,2,1,50` is 1 with the reference `50`. Amounts are in minor units, and to refuse that would refuse every short number as a reference.
 
@@ -29,3 +30,10 @@ A decimal comma is not caught: `1,2,1,50` is 1 with the reference `50`. Amounts 
 `a_comma_that_could_be_a_thousands_mark_is_refused_until_the_amount_is_made_plain`, in `crates/cli/tests/lines.rs`, fails without the fix.
 
 On real processes, the earlier program paid 105 random files with spaces, quotes, hexadecimal references and such digits. The new one ran each again, exited 0 and sent nothing.
+
+## Review
+
+An independent tester gave 34 inputs to the command on real processes, with signs, no-break spaces, quotes, a byte order mark, each kind of line break and other orders of columns. The first cases were refused, and the test fails with the earlier program.
+The forms in the documents' examples were paid, and `review.promises` passed `odd_input`, `silent_payees`, `kills` and `a_backup_is_restored`.
+
+Only the comma after the amount is looked at. Under the header `payer,payee,reference,amount`, the line `1,2,1,500` pays 500 with the reference `1`, which is what an honest line of that form means.

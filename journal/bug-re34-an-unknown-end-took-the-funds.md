@@ -35,8 +35,8 @@ Four orders were tried in [RE41's model](bug-re41-still-owed-at-a-second-restore
 | goes last | 121 |
 | goes last, unless all owners' payments, played through on paper, need it in its old place | 0 |
 
-The steps now offer the last. At a first restore some such order exists, since the old ledger ran one. But it takes every owner's books before anybody signs, and a search among the payments of unknown end.
-It can also fail at a later restore, since a payer may have spent the same funds on other payments in between. With four restores it failed in 162 chains of 40,000, and in 361 histories with branches. So the loan stays in the steps.
+The steps now offer the last. At a first restore some such order exists, since the old ledger ran one, provided that each payment whose nonce nobody knows has been settled. But it takes every owner's books before anybody signs, and a search among the payments of unknown end.
+It can also fail at a later restore, since a payer may have spent the same funds on other payments in between. With four restores it failed in 162 chains of 40,000, and in 361 histories with branches. In those, the owners had not signed in such an order at the earlier restores. So the loan stays in the steps.
 
 ## Why the rest cannot be fixed
 
@@ -60,3 +60,7 @@ Neither payment was confirmed to anybody. Both stay owed, and the second is made
 
 Another independent tester reran the first case and the ring, and wrote the ring's test. It restored three more random loads, each with and without payees' books. Of 726 lost payments, no confirmed one was missed, and none was paid twice.
 With no books, one of unknown end stayed unpaid. With commands killed before the backup, it found [RE37](bug-re37-an-unknown-end-paid-twice.md).
+
+A third reran both histories above, and both used the same nonces and had nothing in flight. It agrees that no steps can tell which of the two was paid. The expected failure has only one history, so a rule that passed it would fail the other.
+That argument does not cover confirmed payments that wait at a later restore of a chain. Whether an order on paper at every restore would prevent that was not tried.
+The ring's test fails with the old page, and is stricter than its first form, since a payer now holds back its later payments.

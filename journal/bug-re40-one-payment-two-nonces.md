@@ -28,3 +28,7 @@ Since their fix, the last nonce decides only within one ledger.
 ## Tests
 
 `the_runbook_repeats_no_payment_that_was_signed_again_before_a_second_restore` pays twice with the old page. Its only hold on the page is one phrase. The file's case has no test of its own.
+
+## Review
+
+When RE41 was fixed, this test was rewritten, and then passed even with the page from before this bug's fix. An independent tester saw that, and mended it. It fails with such a page again.

@@ -51,3 +51,11 @@ If the backup holds a signing whose end nobody knows, a payment and a decline le
 
 A script also followed the rule on real processes, through eight random histories of four restores each, with two shards, cancellations and 64 killed commands. Ten of the restores were from an earlier ledger's backup.
 Of 244 payments, none was paid twice, and no confirmed one stayed unpaid. Eleven times one had to be settled, which the script did by what it had seen of the payee's balance.
+
+## Review
+
+An independent tester followed the page with a script of its own, on real processes, from the saved feeds, exports, `settled.csv` and payers' books. It ran nine histories of three restores each, onto one or two shards.
+Backups were taken under load, shards were lost with their feeds, and 364 commands were killed. Five restores were from an earlier ledger's backup, and `settled.csv` had 37 receipts, five of them returned.
+Each of 697 payments had a payee of its own, and no payer lacked funds. None was paid twice, and no confirmed one stayed unpaid. The page left 35 unpaid ones for payer and payee to settle, which the script did by the payee's balance.
+
+The test fails with the old page, and makes the same final demand as its first form.

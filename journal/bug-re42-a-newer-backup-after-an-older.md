@@ -32,3 +32,7 @@ Each is one of the two cases, on real processes. The only hold of each on the pa
 
 - `the_runbook_makes_a_lost_payment_when_a_restore_is_given_up_for_a_newer_backup` leaves the payee unpaid with the old page.
 - `the_runbook_repeats_no_payment_when_a_restore_is_given_up_for_a_newer_backup` pays twice with the old page.
+
+## Review
+
+An independent tester saw both tests fail with the old page. The first makes the same final demand as its first form. Five restores in [RE41's review](bug-re41-still-owed-at-a-second-restore.md#review) gave up a ledger.
