@@ -5,7 +5,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 8 |
+| not reached | No fix was built. The file may say what one would take. | 9 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
@@ -21,6 +21,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
 | [PR57](bug-pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | not reached |
 | [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | not reached |
+| [RE43](bug-re43-two-runs-garble-one-log.md) | Two runs of `kedge pay --file` that share a log garble the nonces that they say | not reached |
 | [LI10](bug-li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
 | [LI24](bug-li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | tried and failed |
 | [LI30](bug-li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |

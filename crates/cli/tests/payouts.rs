@@ -5,6 +5,7 @@ mod common;
 use std::{
     collections::BTreeMap,
     fs,
+    os::{fd::OwnedFd, unix::net::UnixDatagram},
     process::{Command, Stdio},
     thread,
 };
@@ -180,6 +181,24 @@ fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
     drop(turn);
     run.wait();
     assert_paid_once(&dev, 1);
+}
+
+/// RE43. Runs that share a log would mix their pieces. Here each write arrives by itself.
+#[test]
+#[should_panic(expected = "it was said in pieces")]
+fn a_nonce_is_said_in_one_write() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (log, stderr) = UnixDatagram::pair().unwrap();
+    succeed(pay(&dev, "payouts.csv", &sheet(1..=1)).stderr(OwnedFd::from(stderr)));
+
+    log.set_nonblocking(true).unwrap();
+    let (mut writes, mut buffer) = (Vec::new(), [0; 1024]);
+    while let Ok(length) = log.recv(&mut buffer) {
+        writes.push(String::from_utf8_lossy(&buffer[..length]).into_owned());
+    }
+    let line = "line 2: sending 1/0, with reference `run-1`\n";
+    assert!(writes.concat().contains(line), "{writes:?}");
+    assert!(writes.iter().any(|it| it.contains(line)), "it was said in pieces: {writes:?}");
 }
 
 /// CL103. The second line's reference is `1`, and the first's is that with a space before it.

@@ -1,0 +1,22 @@
+# RE43. Two runs of `kedge pay --file` that share a log garble the nonces that they say
+
+**This bug is open.** It is a gap in the fix of [RE38](bug-re38-a-killed-file-has-no-nonces.md), which was worse, since no nonce was said at all.
+
+## How it showed
+
+**Found by** an independent tester, on real processes, while testing RE38.
+
+Two files of 150 lines, with different payers, were run at once with `2>>pay.log`. In three rounds of three, the log had lines such as `sending : sending 1314//138141`.
+[A restore](../docs/runbook.md#restoring) goes by those lines if a run is killed, and cannot read a nonce from such a one.
+
+## Cause
+
+`remark!` writes each piece of its text to stderr by itself.
+
+## Fix
+
+None yet. The macro should format the whole line, and write it once.
+
+## Tests
+
+`a_nonce_is_said_in_one_write`, in `crates/cli/tests/payouts.rs`, is expected to fail.
