@@ -35,4 +35,4 @@ It then pays by what the run printed. Its first form, which was expected to fail
 
 An independent tester killed 284 runs of files across the restores of [RE41's review](bug-re41-still-owed-at-a-second-restore.md#review), and went by what they had said. No line was paid twice.
 The test fails with the earlier program. It did not read the page, and now fails with the old page too. Unlike its first form, it demands nothing for an owner who kept no output. Nothing could serve that owner, as the cause shows.
-Runs that share a log can garble what they say, which is [RE43](bug-re43-two-runs-garble-one-log.md).
+Runs that share a log could garble what they said, which was [RE43](bug-re43-two-runs-garble-one-log.md).

@@ -1,6 +1,6 @@
 # RE43. Two runs of `kedge pay --file` that share a log garble the nonces that they say
 
-**This bug is open.** It is a gap in the fix of [RE38](bug-re38-a-killed-file-has-no-nonces.md), which was worse, since no nonce was said at all.
+It was a gap in the fix of [RE38](bug-re38-a-killed-file-has-no-nonces.md), which was worse, since no nonce was said at all.
 
 ## How it showed
 
@@ -11,12 +11,16 @@ Two files of 150 lines, with different payers, were run at once with `2>>pay.log
 
 ## Cause
 
-`remark!` writes each piece of its text to stderr by itself.
+`remark!` wrote each piece of its text to stderr by itself.
 
 ## Fix
 
-None yet. The macro should format the whole line, and write it once.
+The macro formats the whole line, and writes it once. Three more rounds had no garbled line.
+
+## Cost
+
+None.
 
 ## Tests
 
-`a_nonce_is_said_in_one_write`, in `crates/cli/tests/payouts.rs`, is expected to fail.
+`a_nonce_is_said_in_one_write`, in `crates/cli/tests/payouts.rs`, fails without the fix.

@@ -185,7 +185,6 @@ fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
 
 /// RE43. Runs that share a log would mix their pieces. Here each write arrives by itself.
 #[test]
-#[should_panic(expected = "it was said in pieces")]
 fn a_nonce_is_said_in_one_write() {
     let dev = Dev::start(&["--shards", "1"]);
     let (log, stderr) = UnixDatagram::pair().unwrap();
