@@ -355,6 +355,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ST58](bug-st58-a-true-disk-was-marked-as-old.md) | A halted member marked its true disk as old | fixed |
 | [ST59](bug-st59-advice-to-empty-the-last-copy.md) | A refused node told its operator to empty what could be the last copy | fixed |
 | [ST66](bug-st66-one-pruner-ends-a-read.md) | One member that has pruned ends a read that the others could answer | fixed |
+| [ST80](bug-st80-a-failed-read-of-the-index.md) | A failed read of the index stopped a running member | fixed |
 | [TO5, CO28](bug-to5-co28-an-admitted-and-empty-shard.md) | The main shard, and a shard that is admitted and empty | fixed |
 | [TO6, ED8](bug-to6-ed8-renewing-shuts-a-machine-out.md) | A renewed certificate shut a replacement out | fixed |
 | [TO7](bug-to7-an-older-data-folder.md) | On an older data folder, every shard member rebuilt in a loop | fixed |

@@ -1,18 +1,21 @@
 //! These count blocks and receipts, and never time.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use kedge_ledger::{testing::*, *};
 use kedge_proof::Cpu;
 use kedge_service::{Answer, Failure, MAX_PAGE, Query, RequestId};
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Archive, MemoryDisk, MemoryIndex};
+use kedge_store::{Archive, Direction, Index, MemoryDisk, MemoryIndex, Row, Rows};
 
 use super::*;
 use crate::{
     Done, Effect, Lane, Now,
     effect::Outlet,
-    history::query::reading::REPLY_RECEIPTS,
+    history::{query::reading::REPLY_RECEIPTS, rows},
     job::Outcome,
     replica::{self, Kind, Queries},
 };
@@ -32,10 +35,14 @@ struct Shard {
 
 impl Shard {
     fn new(orders: u64, payee: impl Fn(u64) -> u64) -> Self {
+        Self::with_index(MemoryIndex::new().shared(), orders, payee)
+    }
+
+    fn with_index(index: Arc<dyn Index>, orders: u64, payee: impl Fn(u64) -> u64) -> Self {
         let mut ledger = Setup::new(2, [FUNDS; 256]).build();
         let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) };
         let archive = Archive::open(MemoryDisk::new().shared(), &Default::default()).unwrap();
-        let history = History::open(&kind, archive, Arc::new(MemoryIndex::new())).unwrap();
+        let history = History::open(&kind, archive, index).unwrap();
         let mut state = ledger.origin(shard(0));
         let origin = *state.summary();
         for first in (0..BLOCKS).map(|block| block * orders) {
@@ -151,6 +158,79 @@ fn every_receipt_ever_sent_comes_in_replies_of_a_bounded_size() {
     }
     sequences.sort_unstable();
     assert!(sequences.into_iter().eq(0..BLOCKS * HEAVY));
+}
+
+/// An index on a device that can fail its reads. Clearing then empties it, but reports damage.
+#[derive(Default)]
+struct Unreadable {
+    index: MemoryIndex,
+    is_failing: AtomicBool,
+}
+
+impl Unreadable {
+    fn check(&self) -> kedge_store::Result<()> {
+        if self.is_failing.load(Ordering::Relaxed) { Err(rows::damaged("EIO")) } else { Ok(()) }
+    }
+}
+
+impl Index for Unreadable {
+    fn insert(&self, rows: Rows) -> kedge_store::Result<()> {
+        self.check().and_then(|()| self.index.insert(rows))
+    }
+
+    fn remove(&self, keys: &[Vec<u8>]) -> kedge_store::Result<()> {
+        self.check().and_then(|()| self.index.remove(keys))
+    }
+
+    fn get(&self, key: &[u8]) -> kedge_store::Result<Option<Vec<u8>>> {
+        self.check().and_then(|()| self.index.get(key))
+    }
+
+    fn scan(
+        &self,
+        low: &[u8],
+        high: &[u8],
+        way: Direction,
+        limit: usize,
+    ) -> kedge_store::Result<Vec<Row>> {
+        self.check().and_then(|()| self.index.scan(low, high, way, limit))
+    }
+
+    fn sync(&self) -> kedge_store::Result<()> {
+        self.check().and_then(|()| self.index.sync())
+    }
+
+    fn clear(&self) -> kedge_store::Result<()> {
+        self.index.clear().and_then(|()| self.check())
+    }
+}
+
+#[test]
+fn an_index_that_cannot_be_read_stops_nothing_and_is_built_again_once_it_can() {
+    let index = Arc::new(Unreadable::default());
+    let shard = Shard::with_index(index.clone(), 10, |_| 2);
+    let history = &*shard.history;
+    let ask = |nonce| {
+        let recall = Recall::Order(transfer(0, nonce, 2, 1).id());
+        Search::Recall(recall, Height(BLOCKS)).step(history, None)
+    };
+    history.prune(2).unwrap();
+
+    index.is_failing.store(true, Ordering::Relaxed);
+    for _ in 0..3 {
+        assert!(matches!(ask(50), Err(Refusal::HistoryIncomplete)));
+        assert_eq!(history.index_more(BLOCKS).expect("the member goes on"), 0);
+        history.sync().unwrap();
+        history.prune(2).unwrap();
+    }
+
+    index.is_failing.store(false, Ordering::Relaxed);
+    assert!(matches!(ask(50), Err(Refusal::HistoryIncomplete)));
+    assert!(history.can_index_more(BLOCKS));
+    assert_eq!(history.index_more(BLOCKS).unwrap(), BLOCKS - 2);
+    assert_eq!(rows::extent(&*index).unwrap(), (2, BLOCKS));
+    assert!(matches!(ask(50), Ok(Some(Reply::Record(Some(_))))));
+    assert!(matches!(ask(5), Err(Refusal::NotKept)));
 }
 
 /// A member's queues, with lanes that run only when they are told to.

@@ -51,7 +51,7 @@ pub trait Index: Send + Sync {
     /// Makes every batch so far durable.
     fn sync(&self) -> Result<()>;
 
-    /// Durably removes every row. It works on a damaged index too.
+    /// Durably removes every row. It works on a damaged index too. If it fails, the index is damaged.
     fn clear(&self) -> Result<()>;
 
     /// The row with the lowest key that is not below `key`.

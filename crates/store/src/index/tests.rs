@@ -223,3 +223,20 @@ fn a_panic_condemns_the_index_only_if_it_is_on_the_thread_that_compacts() {
         assert_eq!(whole_batches(&index).unwrap(), batches);
     }
 }
+
+#[test]
+fn an_index_that_failed_to_clear_counts_as_damaged_until_it_is_cleared() {
+    let folder = tempfile::tempdir().unwrap();
+    let index = FjallIndex::open(folder.path(), &settings()).unwrap();
+    let rows = || Rows::from_iter([(b"key", b"value")]);
+    index.insert(rows()).unwrap();
+    let obstacle = folder.path().join("tree.wiped");
+    fs::write(&obstacle, []).unwrap();
+    index.clear().unwrap_err();
+    for result in [index.sync(), index.insert(rows()), index.get(b"key").map(drop)] {
+        assert!(matches!(result, Err(StoreError::Damaged { .. })), "{result:?}");
+    }
+    fs::remove_file(obstacle).unwrap();
+    index.clear().unwrap();
+    assert_eq!(index.get(b"key").unwrap(), None);
+}
