@@ -9,7 +9,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
-| fixed | The file says what the fix cost, and which tests defend it. | 325 |
+| fixed | The file says what the fix cost, and which tests defend it. | 327 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -225,6 +225,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI68](bug-li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
 | [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
 | [LI82](bug-li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | fixed |
+| [LI90](bug-li90-resends-of-a-moved-batch-pile-up.md) | Resends of a moved batch piled up at the leader | fixed |
 | [PR1](bug-pr1-memory-over-budget.md) | A member passed its memory budget while proofs lagged | fixed |
 | [PR2](bug-pr2-borrowed-segment.md) | The forger raised a false alarm over a borrowed segment | fixed |
 | [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) | A receipt that chases its bucket waits for a lagging shard each time | fixed |

@@ -3,7 +3,7 @@
 //! After a failover, clients ask about thousands from the same few blocks. So the blocks that were
 //! last read are kept, and only the first question about each needs the disk.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, ShardId, Stamp, Ticket};
 use kedge_service::{Answer, Recorded, Refusal, Reply};
@@ -11,7 +11,7 @@ use kedge_shard::{Recall, SealedBlock};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::History;
+use super::{History, search::Budget};
 
 /// The most blocks that are kept, and the most records in them together.
 const KEPT_BLOCKS: usize = 16;
@@ -68,17 +68,19 @@ impl History {
         reply.map(Some)
     }
 
-    /// Answers the first order that has no answer, and all others whose blocks are then at hand.
-    /// Tells whether every order has one.
+    /// Answers orders until one needs a block to be read or the step's budget is spent, and then all
+    /// others whose blocks are at hand. Tells whether every order has an answer.
     fn answer_some(&self, orders: &mut [(Order, Option<Answer>)]) -> bool {
-        let mut unanswered = orders.iter_mut().filter(|(_, answer)| answer.is_none());
-        if let Some((first, answer)) = unanswered.next() {
-            let found = self.steadily(|| self.find(Key::Order(first.id()), Height(0)).ok()?);
-            *answer = Some(found.map_or(Answer::Used, |it| Answer::to_repeat(first, it)));
-            for (order, answer) in unanswered.take_while(|_| found.is_some()) {
-                let kept = self.kept.find(Key::Order(order.id()), self.pruned());
-                *answer = kept.map(|it| Answer::to_repeat(order, it));
-            }
+        let (budget, has_read) = (Budget::default(), Cell::new(false));
+        for (order, answer) in orders.iter_mut().filter(|(_, answer)| answer.is_none()) {
+            let key = Key::Order(order.id());
+            *answer = if has_read.get() || budget.is_spent() {
+                self.kept.find(key, self.pruned()).map(|it| Answer::to_repeat(order, it))
+            } else {
+                budget.count_lookup();
+                let found = self.steadily(|| self.find_noting(key, Height(0), &has_read).ok()?);
+                Some(found.map_or(Answer::Used, |it| Answer::to_repeat(order, it)))
+            };
         }
         orders.iter().all(|(_, answer)| answer.is_some())
     }
@@ -100,13 +102,28 @@ impl History {
     }
 
     fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
+        self.find_noting(key, through, &Cell::new(false))
+    }
+
+    /// Finds a record, and sets `has_read` if it went to the archive for a block.
+    fn find_noting(
+        &self,
+        key: Key,
+        through: Height,
+        has_read: &Cell<bool>,
+    ) -> Result<Option<Recorded>, Refusal> {
         self.kept
             .find(key, self.pruned())
-            .map_or_else(|| self.read(key, through), |found| Ok(Some(found)))
+            .map_or_else(|| self.read(key, through, has_read), |found| Ok(Some(found)))
     }
 
     /// A record that is not found may be in a block that was skipped, so nothing is then denied.
-    fn read(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
+    fn read(
+        &self,
+        key: Key,
+        through: Height,
+        has_read: &Cell<bool>,
+    ) -> Result<Option<Recorded>, Refusal> {
         let (height, skipped) = self.look_up(through, |index| {
             let height = match key {
                 Key::Order(id) => index.block_of_order(id)?,
@@ -115,8 +132,16 @@ impl History {
             Ok((height, index.last_skipped_before(height.unwrap_or(Height(u64::MAX)))))
         })?;
         if let Some(height) = height {
-            let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
-            self.kept.add(block.clone());
+            // For a nonce that was used at another home, the index gives a block that lacks it.
+            let block = match self.kept.at(height) {
+                Some(block) => block,
+                None => {
+                    has_read.set(true);
+                    let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
+                    self.kept.add(block.clone());
+                    block
+                }
+            };
             if let Some(found) = block.find(key) {
                 return Ok(Some(found));
             }
@@ -148,6 +173,10 @@ impl Kept {
     /// Pruned blocks are passed over, so that an answer does not depend on what was asked before.
     fn find(&self, key: Key, pruned: Height) -> Option<Recorded> {
         self.0.lock().iter().filter(|block| block.height > pruned).find_map(|block| block.find(key))
+    }
+
+    fn at(&self, height: Height) -> Option<Arc<KeptBlock>> {
+        self.0.lock().iter().find(|block| block.height == height).cloned()
     }
 
     /// The core thread takes this lock too, so the blocks that make way are freed outside it.

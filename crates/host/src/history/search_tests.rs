@@ -111,6 +111,21 @@ fn each_block_is_read_once_for_all_the_accounts_or_orders_of_a_request() {
     assert_eq!(steps, [1; BLOCKS as usize]);
 }
 
+/// As after a move and back, the index points to a later block, which does not have the order.
+#[test]
+fn resent_orders_that_are_not_here_share_their_steps_and_one_read() {
+    let shard = Shard::new(250, |_| 2);
+    shard.history.prune(6).unwrap();
+    let resent = (0..=1500).map(|nonce| (Order::Pay(transfer(0, nonce, 2, 1)), None));
+    let (reply, steps) =
+        shard.run(Search::Recall(Recall::Orders(resent.collect()), Height(BLOCKS)));
+    let Reply::Orders(answers) = reply else { panic!("{reply:?}") };
+    assert!(answers[..1500].iter().all(|it| matches!(it, Answer::Used)));
+    assert!(matches!(answers[1500..], [Answer::Replayed(_)]));
+    assert_eq!(steps.len(), 1 + 1499_usize.div_ceil(STEP_RECORDS / LOOKUP_RECORDS));
+    assert_eq!(steps.iter().sum::<u64>(), 1);
+}
+
 #[test]
 fn no_step_reads_more_than_its_budget_and_the_answers_are_whole() {
     // Account 2 is paid once in each block, and each block also pays an account of its own.
