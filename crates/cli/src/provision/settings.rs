@@ -20,15 +20,20 @@ const LISTEN: &str = "listen";
 const ZONE: &str = "zone";
 const PRIORITY: &str = "priority";
 const LEADERSHIP: &str = "leadership";
+const RETENTION: [&str; 2] = ["disk", "retention_blocks"];
 /// The keys that no node starts without.
 const REQUIRED: [&[&str]; 4] = [&["node"], &["data"], &[LISTEN, "peers"], &[LISTEN, "clients"]];
 
 impl Ledger {
     /// Writes the file afresh, from the topology.
     pub(super) fn write_settings(&self, node: NodeId) -> Result<()> {
-        let text = toml::to_string(&node_file(&self.topology, node)?)?;
-        create_private_folder(&self.node_folder(node))?;
-        write_file(&self.node_folder(node).join(file::SETTINGS), text, PUBLIC)
+        self.write_node_file(&node_file(&self.topology, node)?)
+    }
+
+    fn write_node_file(&self, contents: &NodeFile) -> Result<()> {
+        let folder = self.node_folder(contents.node);
+        create_private_folder(&folder)?;
+        write_file(&folder.join(file::SETTINGS), toml::to_string(contents)?, PUBLIC)
     }
 
     /// Writes into the file what the topology has changed since `before`, and any required key that
@@ -64,14 +69,17 @@ impl Ledger {
     }
 
     /// The topology may have settings that the operator has since taken out of every node's file.
+    /// A retention is left out, because what it deletes cannot be brought back.
     fn remake_settings(&self, node: NodeId) -> Result<()> {
         output::remark!(
             "WARNING: this folder has no node.toml for {node}, so it gets one with the topology's \
-             settings. Compare them with those of a running node before you use it, since a \
-             `retention_blocks` deletes history for good.\n{}",
+             settings, but with no `retention_blocks`, which deletes history for good. Compare it with \
+             that of a running node, and add a retention if this one should prune. The topology has:\n{}",
             self.topology.settings
         );
-        self.write_settings(node)
+        let mut contents = node_file(&self.topology, node)?;
+        forget(&mut contents.settings, &RETENTION);
+        self.write_node_file(&contents)
     }
 
     /// Brings the settings of every node that has been moving into line with the topology, which
@@ -143,7 +151,7 @@ fn take_out(file: &mut dyn TableLike, new: Option<&Table>, path: &[&str]) {
     }
 }
 
-/// Has [`merge`] write the key at `path`, whatever the file says.
+/// Takes out the key at `path`. If [`merge`] is given `old`, it then writes that key, whatever the file says.
 fn forget(old: &mut Table, path: &[&str]) {
     match path {
         [] => {}
