@@ -72,6 +72,31 @@ fn damage_to_a_quiet_members_log_or_checkpoint_is_mended_within_the_time_that_is
     run.finish()
 }
 
+/// The ledger is idle, so no checkpoint falls due by itself.
+#[test]
+fn an_empty_member_is_refilled_though_its_colleagues_newest_checkpoints_were_deleted() -> Check {
+    for of in [committee(0), Committee::Main] {
+        for count in [1, 2] {
+            let mut run = Run::started(forgetful(1000))?;
+            make_blocks(&mut run, 30)?;
+            run.calm()?;
+            run.run_for(seconds(5))?;
+            let (_, [empty, ..]) = run.leader_and_followers(of)?;
+            for node in of.members().into_iter().filter(|&it| it != empty) {
+                let disk = run.world.machine(node).disk.clone();
+                let names = disk.list().unwrap().into_iter().rev();
+                let newest = names.filter(|it| it.starts_with("checkpoint-0")).take(count);
+                newest.for_each(|name| disk.remove(&name).unwrap());
+            }
+            run.restart_empty(empty)?;
+            run.run_for(seconds(20))?;
+            assert!(run.world.is_healthy(empty), "{empty} has not been refilled");
+            run.finish()?;
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn only_a_bit_flipped_in_its_log_since_its_start_excuses_a_stop_over_a_damaged_log() -> Check {
     for (noted, restarts, is_excused) in
