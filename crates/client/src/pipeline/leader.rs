@@ -187,6 +187,10 @@ impl Leader {
         };
         let unopened = self.session.take().filter(|session| !session.has_spoken);
         self.resting_until = now + BRISK;
+        // Not even the follower that names this leader can reach it.
+        if unopened.as_ref().is_some_and(|session| session.relay.is_some()) {
+            self.obstacle = Refusal::NoMajority.into();
+        }
         self.refusal = match unopened.map(|it| it.relay.unwrap_or(it.seat)).zip(error) {
             Some((_, error @ Error::Forbidden(_))) => return News::Barred(error),
             refusal => refusal.filter(|(_, error)| matches!(error, Error::Refused(_))),
@@ -202,7 +206,9 @@ impl Leader {
             Err(error @ Error::Token(_)) => return News::Barred(error),
             Err(_) => return News::Nothing,
         };
-        self.obstacle = Refusal::NoMajority.into();
+        if !knows_leader {
+            self.obstacle = Refusal::NoMajority.into();
+        }
         self.probed_at[seat.index()] = Instant::now();
         if !status.leading {
             return self.consider_relay(seat, &status);

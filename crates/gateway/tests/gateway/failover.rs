@@ -122,6 +122,18 @@ async fn a_shard_with_no_leader_refuses_and_stops_no_other() {
     assert_eq!(stranded.await, [Fate::Refused(Refusal::NoMajority.into())]);
 }
 
+/// The followers answer, and each names a leader. On a very busy machine, one may relay the payment.
+#[tokio::test]
+async fn a_shard_whose_leader_has_yet_to_answer_is_not_said_to_have_no_majority() {
+    let rig = Rig::new();
+    let void = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut cluster = rig.cluster.clone();
+    cluster.nodes.insert(member(0, 0), void.local_addr().unwrap().to_string());
+    let client = Client::connect(&cluster).unwrap().with_timeout(LONG).with_patience(SHORT / 2);
+    let fates = client.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
+    assert_ne!(fates, [Fate::Refused(Refusal::NoMajority.into())]);
+}
+
 /// Gives a payment one attempt in `mood`, and then nothing but refusals until its deadline.
 async fn is_unknown_after(mood: Mood, strike: impl FnOnce(&mut Rig)) {
     let mut rig = Rig::new();
