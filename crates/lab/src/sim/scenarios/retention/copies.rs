@@ -1,9 +1,14 @@
 //! A block stays on three disks until three members' retentions have passed it.
 
 use kedge_ledger::MAJORITY;
+use kedge_service::{Reply, Request};
+use kedge_store::{Direction, Index};
 
 use super::{Check, Plan, RETENTION_BLOCKS, Run, committee};
-use crate::sim::{agenda::seconds, world::Committee};
+use crate::sim::{
+    agenda::seconds,
+    world::{Committee, Stop},
+};
 
 /// Seats 0 to 2 keep everything. While two of them are down, the third has the only lasting copy.
 fn lose_the_one_keeper_that_was_up(committee: Committee) -> Check {
@@ -68,4 +73,40 @@ fn a_member_keeps_the_last_copy_of_blocks_that_it_fails_to_read() -> Check {
 #[test]
 fn a_main_member_keeps_the_last_copy_of_records_that_it_fails_to_read() -> Check {
     fail_the_reads_of_the_only_keeper(Committee::Main)
+}
+
+/// Seat 0 keeps everything, and gets the note of a colleague that prunes.
+#[test]
+fn a_colleagues_note_of_how_far_it_has_pruned_erases_nothing() -> Check {
+    for committee in [committee(0), Committee::Main] {
+        let mut run = Run::pruning(1, 1)?;
+        let [keeper, pruner, ..] = committee.members();
+        run.age(0, 30)?;
+        let note = kedge_store::read_note(&run.world.machine(pruner).disk, "pruned").unwrap();
+        run.world.stop(keeper, Stop::Crash)?;
+        kedge_store::write_note(&run.world.machine(keeper).disk, "pruned", &note.unwrap()).unwrap();
+        run.world.start(keeper)?;
+        run.calm()?;
+        assert_eq!(run.pruned(keeper), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_colleagues_index_erases_nothing() -> Check {
+    let mut run = Run::pruning(1, 1)?;
+    let [keeper, pruner, ..] = committee(0).members();
+    let old = run.pay(1, 2)?.record.order().expect("it is a payment").id();
+    run.age(0, 20)?;
+    let rows =
+        run.world.machine(pruner).index.scan(b"a", b"z", Direction::Ascending, 9999).unwrap();
+    run.world.stop(keeper, Stop::Crash)?;
+    let index = &run.world.machine(keeper).index;
+    index.clear().unwrap();
+    index.insert(rows.into_iter().collect()).unwrap();
+    run.world.start(keeper)?;
+    run.calm()?;
+    assert_eq!(run.pruned(keeper), 0);
+    assert!(matches!(run.insist(keeper, Request::Order(old))?, Reply::Record(Some(_))));
+    Ok(())
 }
