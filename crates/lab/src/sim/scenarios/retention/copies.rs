@@ -2,7 +2,7 @@
 
 use kedge_ledger::MAJORITY;
 use kedge_service::{Reply, Request};
-use kedge_store::{Direction, Index};
+use kedge_store::{Direction, Disk, Index};
 
 use super::{Check, Plan, RETENTION_BLOCKS, Run, committee};
 use crate::sim::{
@@ -108,5 +108,22 @@ fn a_colleagues_index_erases_nothing() -> Check {
     run.calm()?;
     assert_eq!(run.pruned(keeper), 0);
     assert!(matches!(run.insist(keeper, Request::Order(old))?, Reply::Record(Some(_))));
+    Ok(())
+}
+
+/// Seats 0 and 1 keep everything. Seat 1 asks the three that prune first, and upkeep is frequent.
+#[test]
+fn a_lost_first_file_is_fetched_from_the_one_colleague_that_has_not_pruned_it() -> Check {
+    let mut run = Run::pruning(1, 2)?;
+    let node = committee(0).members()[1];
+    run.age(0, 20)?;
+    run.world.stop(node, Stop::Crash)?;
+    let disk = &run.world.machine(node).disk;
+    let files = disk.list().unwrap().into_iter().filter(|it| it.starts_with("archive"));
+    disk.remove(&files.min().unwrap()).unwrap();
+    run.world.settings.disk.upkeep_ms = 50;
+    run.world.start(node)?;
+    run.calm()?;
+    assert_eq!(run.pruned(node), 0);
     Ok(())
 }

@@ -1,0 +1,30 @@
+# ST82. A member gave up a lost first file that one colleague still had
+
+## How it showed
+
+**Found by** an independent tester, on real processes.
+
+Three members had a retention, and two kept everything. One of the two lost its first archive file, and the other was down for 4 s as it started. It gave those blocks up, reported healthy,
+and never fetched them. When the same then befell the other, no member had them. That happened in both runs. With no member down, the file was fetched in both.
+In the simulator no member need be down, if upkeep comes between the third answer and the fourth.
+
+## Cause
+
+A member stopped waiting for its first records as soon as three colleagues had said that they had pruned them.
+
+## Fix
+
+It gives them up at once only if all four colleagues lack them. Otherwise it goes on asking for 10 s.
+
+It does not wait for ever, since a replacement must become healthy without what three colleagues have pruned (D48), even while the fourth is dead or lies.
+So a colleague that is away for longer is not asked again. Blocks that three retentions have passed are not promised three copies, and the runbook now says what follows from that.
+
+## Cost
+
+While one colleague is silent, a replacement in a committee that has pruned is healthy up to 10 s later. That is from the code, and was not measured. No message or format has changed.
+
+## Tests
+
+- `a_lost_first_file_is_fetched_from_the_one_colleague_that_has_not_pruned_it`
+
+The tester's case was run again twice, and both members fetched the file.
