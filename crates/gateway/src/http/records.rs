@@ -24,7 +24,8 @@ pub(super) fn given<M: Default, T: From<M>>(field: Option<M>) -> T {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Payment {
     /// - `credited`: the payee can spend it.
-    /// - `in_flight`: the payer is debited, and the money is between shards.
+    /// - `in_flight`: the payer is debited, and the money was sent to another shard. It may have arrived or come
+    ///   back since: only reading the payment, and paying with a wait for `credited`, follow it there.
     /// - `declined`, `returned`, `cancelled`: the nonce is used, and the payer has the money.
     /// - `conflict`: a different order took the nonce. The record is that order's.
     /// - `lookalike`: the batch is salted, and an identical transfer with no salt took the nonce. It is your
