@@ -222,3 +222,8 @@ def test_a_bill_with_no_reference_is_not_taken_for_an_earlier_payment_with_none(
     bill = kedge.Transfer(payer=shop.customer, nonce=0, payee=shop.till, amount=5)
     with pytest.raises(kedge.InvalidArgument):
         bank.client.transfer_for(bill)
+
+
+def test_a_price_of_nothing_does_not_use_up_the_orders_name(shop, bank):
+    assert [shop.sell("tea", 0), shop.sell("tea", 5)] == [1, 0]
+    assert bank.balances(shop.till) == [5]
