@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `whoever_resubmits_a_saved_batch_as_the_guide_says_does_not_pay_again` pays twice with the old page. Its only hold on the page is one phrase.
+
+## Review
+
+An independent tester saw the test fail with the old page, and ran the first program again. It paid once when it heeded only the first order, and twice when it heeded the salt. The run of 30,336 bills was the finder's, and was not repeated.

@@ -21,3 +21,9 @@ Such a batch whose first shard is down used to be refused whole. Now its other p
 ## Tests
 
 `a_stopped_shard_holds_up_no_other_part_of_a_batch_though_no_bucket_has_moved` fails without the fix.
+
+## Review
+
+An independent tester saw the test fail without the fix, and ran the first case again on real processes. The orders on sound shards were paid in four calls of four, just as after a move.
+Then 15 callers sent batches over three shards for 80 s, with no move, while 18 times a shard lost its majority by kills or pauses.
+The 2,456 orders that were reported paid were each paid once, and no other was. None of the 26 whose first call was refused was paid.

@@ -21,3 +21,8 @@ To deny an account now takes one more read, which needs its shard to have a lead
 ## Tests
 
 `evidence_of_a_balance_waits_for_an_account_that_has_just_been_opened` fails without the fix.
+
+## Review
+
+An independent tester saw the test fail without the fix, and ran the first case again on real processes: the evidence came five times of five. It also came over HTTP, and for four accounts that were opened as their buckets moved.
+An account that did not exist was denied within 0.1 s. While the main shard or the account's own had no majority, the call ended as `no_majority`, and denied nothing.

@@ -21,3 +21,10 @@ A payment that takes over 2 s now goes from node to node. It can so meet a silen
 ## Tests
 
 `test_a_payment_is_followed_elsewhere_if_one_node_cannot_see_its_credit` fails without the fix. It cuts no link, but has one node give the answers that such a node gives.
+
+## Review
+
+An independent tester saw the test fail without the fix, and ran the first case again with the links cut. At three doors of three the payment was `credited` after 2.2 s, and the client then stayed at its new node.
+
+The cost was measured with a quarter of the nodes paused, and credits that took 3 to 6 s. With a timeout of 30 s, the slowest of 12 payments took 8.2 s, and the fastest 4.9 s.
+With a timeout of 6 s, three of 12 ended `Pending`, and none did with the old client.

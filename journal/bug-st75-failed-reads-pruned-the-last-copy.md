@@ -23,3 +23,10 @@ A member whose disk never again delivers such a record is not healthy until its 
 ## Tests
 
 `a_member_keeps_the_last_copy_of_blocks_that_it_fails_to_read` and `a_main_member_keeps_the_last_copy_of_records_that_it_fails_to_read` fail without the fix.
+
+## Review
+
+An independent tester saw both tests fail without the fix, and ran the first case again on real processes. The member kept everything in four runs of four: on a shard and on the main shard, with the errors met by its scrub or by a reader.
+It also kept every outcome or cut when reads failed on and off, and when it was restarted and lost its index meanwhile (two runs each).
+With its first file deleted and the rest unreadable, it gave up that file's records alone. A member with an empty disk still gave up what the others had pruned.
+While reads went on failing it was `filling-history`, made a majority with two others, and pruned by its own retention.
