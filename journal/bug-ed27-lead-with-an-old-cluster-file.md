@@ -21,3 +21,8 @@ They take a few seconds longer to fail if the member hangs.
 ## Tests
 
 - `an_old_cluster_file_gives_the_lead_to_a_member_that_has_moved_and_drains_it`
+
+## Review
+
+An independent tester reran the case on real processes, and all 11 calls with the old file succeeded. On the program from before the fix, the test's `lead` failed at each of 1,559 tries.
+Beside a paused member, the commands failed after 2 s for a dead member and 6 s for the paused one, even with `--timeout 3`.

@@ -22,3 +22,8 @@ One more read for each move.
 ## Tests
 
 - `a_bucket_that_left_and_came_back_moves_to_a_shard_that_has_heard_of_neither`. Without the fix it fails only if it wins a race, so it tries three times.
+
+## Review
+
+An independent tester reran the case on real processes, and none of 8 moves failed. In 45 further calls under load, with the home or the destination killed and restarted before every fifth,
+each gave the true shards and epoch, and the balances were exact. The test failed on the program from before the fix.

@@ -30,3 +30,9 @@ While the stopped shard's share is full, most lookups that could go round it are
 ## Tests
 
 `few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard`, in `crates/cli/tests/former_homes.rs`, fails without the fix.
+
+## Review
+
+An independent tester reran the flood of 700 on a busy machine, with shard 0 killed and with it paused. One of 308 reads about sound shards was refused, and all 7 resends of 200 orders went round.
+With 900 and 1,200 callers, a quarter to a half of those reads were refused. Most were about shard 2, which each of these lookups asks first, as the payer's present home. The build from before LI77's fix
+had also refused 19 of 23 reads about that shard, in the first tester's run with 1,200 callers.

@@ -22,3 +22,7 @@ A zone that is misspelt later, in `operator/topology.toml`, no longer stops each
 ## Tests
 
 - `the_last_machine_of_the_preferred_zone_can_go_to_another_and_come_back`
+
+## Review
+
+An independent tester reran the case on real processes. Both machines were replaced in another zone, and became healthy. The test fails on the program from before the fix.

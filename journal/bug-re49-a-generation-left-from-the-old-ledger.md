@@ -23,3 +23,9 @@ That machine then needs its own folder again.
 ## Tests
 
 - `a_new_folder_that_is_copied_over_a_replacements_leaves_none_of_its_generation`
+
+## Review
+
+An independent tester reran the case on real processes, and the restored ledger started. The test fails on the program from before the fix.
+`renew` and `prepare` left a replacement's number alone in the copy that made it. A replaced machine that was given a 0 and a good certificate stayed fenced.
+A folder from an older copy does lower a replacement's generation, which is [RE50](bug-re50-an-old-folder-takes-a-generation-back.md).

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 - `a_cut_that_needs_a_record_which_every_member_has_lost_is_refused_for_good`
+
+## Review
+
+An independent tester reran the case on real processes. The question and `kedge audit --at` were both refused at once as no longer kept. The test fails without the fix.
