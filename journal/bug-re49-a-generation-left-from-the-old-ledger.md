@@ -28,4 +28,4 @@ That machine then needs its own folder again.
 
 An independent tester reran the case on real processes, and the restored ledger started. The test fails on the program from before the fix.
 `renew` and `prepare` left a replacement's number alone in the copy that made it. A replaced machine that was given a 0 and a good certificate stayed fenced.
-A folder from an older copy does lower a replacement's generation, which is [RE50](bug-re50-an-old-folder-takes-a-generation-back.md).
+A folder from an older copy did lower a replacement's generation, which was [RE50](bug-re50-an-old-folder-takes-a-generation-back.md).

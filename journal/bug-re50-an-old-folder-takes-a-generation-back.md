@@ -1,6 +1,6 @@
 # RE50. A folder from an old copy takes a replacement's generation back to 0
 
-**This bug is open.** The fix of [RE49](bug-re49-a-generation-left-from-the-old-ledger.md) caused it. RE49 was worse, since it kept a whole ledger down. Nothing is lost.
+The fix of [RE49](bug-re49-a-generation-left-from-the-old-ledger.md) caused it. Nothing was lost.
 
 ## How it showed
 
@@ -10,16 +10,20 @@ A member was replaced from one copy of the operator's folder. `kedge renew` was 
 The member ran on. At its next restart it exited, saying that its data folder belongs to another generation. With an empty data folder it said that it had been replaced.
 It came back when its number was written into `generation` again.
 
-The same steps did no harm before RE49's fix. Nor do they now if only `tls.key` and `certificate.pem` are copied, as `renew` says, or if the folder is from the copy that ran `replace`.
+The same steps did no harm before RE49's fix. Nor did they after it if only `tls.key` and `certificate.pem` were copied, as `renew` says, or if the folder was from the copy that ran `replace`.
 
 ## Cause
 
-The older copy has a `generation` of 0 for that member, where it used to have no such file. `renew` learns of the replacement, but mends only the certificate.
+The older copy has a `generation` of 0 for that member, where it used to have no such file. `renew` learnt of the replacement, but mended only the certificate.
 
 ## Fix
 
-None has been made. `renew` could remove that file when it holds 0 and the member has been replaced.
+`renew` removes that file when it holds 0 and the member is known to have been replaced. The same steps then left the member healthy, and RE49's case still passed.
+
+## Cost
+
+None. An old folder that has not been renewed since the replacement still carries its 0, beside a certificate that is no good for that machine either.
 
 ## Tests
 
-`a_folder_that_an_old_copy_has_renewed_leaves_a_replacement_its_generation`, in `crates/cli/tests/grow.rs`, is expected to fail.
+`a_folder_that_an_old_copy_has_renewed_leaves_a_replacement_its_generation`, in `crates/cli/tests/grow.rs`, fails without the fix.
