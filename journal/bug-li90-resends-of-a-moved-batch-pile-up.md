@@ -27,3 +27,13 @@ A submission that a front door has passed on is still searched to its end after 
 
 The tester's case was run again on real processes, with a debug build on a busy machine. In both rounds the leader held no order at the end, and the other payer waited
 0.3 s at most. A resend with a timeout of 10 s was answered whole, in 7.5 s and 2.5 s. This fix does not change how the outcomes are then fetched from the other home.
+
+## Review
+
+An independent tester ran the first case again, with a debug build on a busy machine, and also after the account had paid again at home. The leader held no order at the end, and the other payer waited 0.1 s at most.
+The test fails without the fix.
+
+An account then paid 2,727 orders between six moves. 233 resends covered random runs of those nonces, and a tenth of their orders were different ones.
+All 41,936 true repeats got their first record, and all 4,578 others were told of the conflict, with that record. No resend in the storms of [ST80](bug-st80-a-failed-read-of-the-index.md#review) got a false answer.
+
+The search that outlasts its caller breaks D70, and is [LI91](bug-li91-a-resend-is-searched-after-its-caller-has-gone.md). A batch whose orders lie in many blocks still takes a step for each block.

@@ -31,3 +31,13 @@ As before, one failed read costs the whole index, and a node whose index cannot 
 
 The tester's case was run again on real processes, once with all reads failing on five disks, and once with only those of the index. No member exited,
 a payment became final meanwhile, and statements were refused. Six seconds after reads worked again, all five were healthy and gave the same statement as before.
+
+## Review
+
+An independent tester ran the first case again, and no member exited. Both tests fail without the fix.
+
+Two storms failed from 5% to all of the reads on one, two or five disks, under load. One had a retention and failed only the index, and the other failed all files. In 23 rounds, 730 new indexes could not be made,
+and 13 members lost power while their reads failed. 726 outcomes, 760 pages of statements and 86,528 resent orders agreed with the first answers. Nothing within the retention was called not kept,
+no member's pruned height fell, and none exited.
+
+With the reads of all five indexes failing for 72 s under load, no member's open files, threads or memory grew, and blocks were archived as usual. Each log grew by about 1 KB a second.

@@ -227,3 +227,22 @@ async fn a_search_is_asked_of_three_members_at_most_and_they_hear_when_its_calle
     }
     rig.until(|world| world.hoard.iter().all(|(_, call)| call.responder.is_abandoned())).await;
 }
+
+/// LI91. On a busy machine a call can end before it is passed on, so there are several.
+#[tokio::test]
+#[should_panic(expected = "the leader would search on")]
+async fn a_leader_hears_when_the_caller_of_a_resend_has_timed_out() {
+    let rig = Rig::new();
+    let order = transfer(0, 0, 2, 1);
+    rig.pay(order).await;
+    rig.set_mood(member(0, 0), Mood::Hoards);
+    let mut door = LedgerClient::new(rig.channel(member(1, 4)));
+    for _ in 0..10 {
+        let orders = Some((&rig.signed(order)).into());
+        let resend = proto::PayRequest { orders, timeout_ms: 500, ..Default::default() };
+        door.pay(rig.authorized(resend)).await.unwrap_err();
+        sleep(SHORT / 2).await;
+        let has_heard = rig.world().hoard.iter().all(|(_, call)| call.responder.is_abandoned());
+        assert!(has_heard, "the leader would search on");
+    }
+}
