@@ -41,3 +41,5 @@ and 13 members lost power while their reads failed. 726 outcomes, 760 pages of s
 no member's pruned height fell, and none exited.
 
 With the reads of all five indexes failing for 72 s under load, no member's open files, threads or memory grew, and blocks were archived as usual. Each log grew by about 1 KB a second.
+
+A member still exited if listing a folder of its index failed too. That is [ST88](bug-st88-a-failed-listing-of-the-index.md).

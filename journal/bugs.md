@@ -9,7 +9,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
-| fixed | The file says what the fix cost, and which tests defend it. | 327 |
+| fixed | The file says what the fix cost, and which tests defend it. | 328 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -358,6 +358,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ST59](bug-st59-advice-to-empty-the-last-copy.md) | A refused node told its operator to empty what could be the last copy | fixed |
 | [ST66](bug-st66-one-pruner-ends-a-read.md) | One member that has pruned ends a read that the others could answer | fixed |
 | [ST80](bug-st80-a-failed-read-of-the-index.md) | A failed read of the index stopped a running member | fixed |
+| [ST88](bug-st88-a-failed-listing-of-the-index.md) | A failed listing of the index's folder stopped a running member | fixed |
 | [TO5, CO28](bug-to5-co28-an-admitted-and-empty-shard.md) | The main shard, and a shard that is admitted and empty | fixed |
 | [TO6, ED8](bug-to6-ed8-renewing-shuts-a-machine-out.md) | A renewed certificate shut a replacement out | fixed |
 | [TO7](bug-to7-an-older-data-folder.md) | On an older data folder, every shard member rebuilt in a loop | fixed |

@@ -240,3 +240,17 @@ fn an_index_that_failed_to_clear_counts_as_damaged_until_it_is_cleared() {
     index.clear().unwrap();
     assert_eq!(index.get(b"key").unwrap(), None);
 }
+
+#[test]
+fn a_folder_that_the_device_fails_to_list_counts_as_damage_and_a_forbidden_one_does_not() {
+    use rustix::io::Errno;
+    let folder = tempfile::tempdir().unwrap();
+    let index = FjallIndex::open(folder.path(), &settings()).unwrap();
+    index.insert(Rows::from_iter([(b"key", b"value")])).unwrap();
+    let failed = index.clear_with(|_| Err(Errno::IO.into()));
+    assert!(matches!(failed, Err(StoreError::Damaged { .. })), "{failed:?}");
+    let forbidden = index.clear_with(|_| Err(Errno::ACCESS.into()));
+    assert!(matches!(forbidden, Err(StoreError::Io { .. })), "{forbidden:?}");
+    index.clear().unwrap();
+    assert_eq!(index.get(b"key").unwrap(), None);
+}
