@@ -23,3 +23,11 @@ A call that ends just after a majority is lost, while the survivors still name t
 
 `a_shard_whose_leader_has_yet_to_answer_is_not_said_to_have_no_majority` failed without the fix. `a_shard_with_no_leader_refuses_and_stops_no_other` still demands the old reason where it is true.
 With the fix, none of the same 162 runs gave that reason, and a shard with three members killed still did.
+
+## Review
+
+An independent tester paid 100 times on a healthy ledger with timeouts of 4 to 50 ms. None gave that reason, and 24 did with the earlier program.
+With three or four members killed, three followers paused, or three disks emptied, it was given within about half a second, or at the first call after 3 s for the disks. `kedge cancel` also gave it with the leader and two others paused.
+The test fails without the fix.
+
+One member's word is enough. Beside a member that was cut off from its colleagues, 9 of 100 such calls still gave that reason, which is true of that member alone.

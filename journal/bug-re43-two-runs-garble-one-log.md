@@ -24,3 +24,7 @@ None.
 ## Tests
 
 `a_nonce_is_said_in_one_write`, in `crates/cli/tests/payouts.rs`, fails without the fix.
+
+## Review
+
+An independent tester ran four files of 150 lines at once into one log, three times. All 1,800 nonces were on whole lines.

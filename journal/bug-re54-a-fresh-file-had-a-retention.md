@@ -24,3 +24,9 @@ A `node.toml` that is there, in an old copy of the folder, still has the setting
 ## Tests
 
 `a_file_that_had_to_be_made_afresh_has_the_topologys_settings_but_no_retention` runs the commands. It failed without the fix.
+
+## Review
+
+An independent tester ran `replace` and `relocate` on a running ledger with a node's folder or file missing, and then `replace` from an old copy of the folder that had to follow that move.
+Each of the three remade files had the topology's other setting and no retention, where the earlier program gave each a retention. The two that were started served. A file that was there kept its retention.
+The test fails with the earlier program.
