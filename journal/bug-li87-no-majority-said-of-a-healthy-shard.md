@@ -14,6 +14,7 @@ While the client looked for a shard's leader, it took any member's answer to mea
 ## Fix
 
 The client gives that reason only once a member knows of no leader, or a follower has failed to relay a stream to the leader that it names. Otherwise the shard has not answered in time.
+Since [LI94](bug-li94-a-shard-that-answered-was-called-silent.md), it also gives it if the elected member does not lead.
 
 ## Cost
 

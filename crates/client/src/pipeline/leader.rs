@@ -206,7 +206,8 @@ impl Leader {
             Err(error @ Error::Token(_)) => return News::Barred(error),
             Err(_) => return News::Nothing,
         };
-        if !knows_leader {
+        // One that is elected may be kept from leading for as long as the main shard is down.
+        if !knows_leader || (status.leader == Some(seat) && !status.leading) {
             self.obstacle = Refusal::NoMajority.into();
         }
         self.probed_at[seat.index()] = Instant::now();

@@ -134,6 +134,16 @@ async fn a_shard_whose_leader_has_yet_to_answer_is_not_said_to_have_no_majority(
     assert_ne!(fates, [Fate::Refused(Refusal::NoMajority.into())]);
 }
 
+/// As when a shard restarts while the main shard is down. All five answer, and name that member.
+#[tokio::test]
+async fn a_shard_whose_elected_member_cannot_lead_is_not_said_to_be_silent() {
+    let rig = Rig::new();
+    rig.set_mood(member(0, 0), Mood::Unready);
+    let impatient = rig.client.with_patience(SHORT);
+    let fates = impatient.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
+    assert_eq!(fates, [Fate::Refused(Refusal::NoMajority.into())]);
+}
+
 /// Gives a payment one attempt in `mood`, and then nothing but refusals until its deadline.
 async fn is_unknown_after(mood: Mood, strike: impl FnOnce(&mut Rig)) {
     let mut rig = Rig::new();

@@ -25,6 +25,8 @@ pub(crate) enum Mood {
     Forgetful,
     /// It answers about the past as of genesis.
     Stale,
+    /// It does not lead, even if it has been elected.
+    Unready,
 }
 
 pub(crate) struct World {
@@ -176,7 +178,8 @@ impl World {
             waiting_for: None,
             alarms: Vec::new(),
             leader: shard.leader,
-            leading: shard.leader == node.seat(),
+            leading: shard.leader == node.seat()
+                && !matches!(self.moods.get(&node), Some(Mood::Unready)),
             term: shard.term,
             sealed: shard.state.summary().height,
             anchored: finality.height,
