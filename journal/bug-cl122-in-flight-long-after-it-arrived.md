@@ -22,3 +22,7 @@ None.
 ## Tests
 
 None, since only documents changed.
+
+## Review
+
+An independent tester ran the case again. `Cancel` said `in_flight` of a credited and of a returned payment between shards, and `GetPayment` told which was which, as the documents now say.

@@ -227,3 +227,13 @@ def test_a_bill_with_no_reference_is_not_taken_for_an_earlier_payment_with_none(
 def test_a_price_of_nothing_does_not_use_up_the_orders_name(shop, bank):
     assert [shop.sell("tea", 0), shop.sell("tea", 5)] == [1, 0]
     assert bank.balances(shop.till) == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what is left of CL123")
+def test_a_customer_whose_key_it_lacks_does_not_use_up_the_orders_name(shop, bank):
+    customer, shop.customer = shop.customer, 0
+    if shop.sell("tea", 5) != 1:
+        pytest.fail("it charged an account that is not its own")
+    shop.customer = customer
+    assert shop.sell("tea", 5) == 0
+    assert bank.balances(shop.till) == [5]

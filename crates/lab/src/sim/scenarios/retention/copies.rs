@@ -1,6 +1,6 @@
 //! A block stays on three disks until three members' retentions have passed it.
 
-use kedge_ledger::MAJORITY;
+use kedge_ledger::{MAJORITY, NodeId};
 use kedge_service::{Reply, Request};
 use kedge_store::{Direction, Disk, Index};
 
@@ -126,4 +126,79 @@ fn a_lost_first_file_is_fetched_from_the_one_colleague_that_has_not_pruned_it() 
     run.calm()?;
     assert_eq!(run.pruned(node), 0);
     Ok(())
+}
+
+/// The same, but the other member that keeps everything is down for half a minute.
+#[test]
+#[should_panic(expected = "it has given up what a colleague has")]
+fn a_lost_first_file_is_fetched_from_a_colleague_that_was_down_for_long() {
+    let pruned = || -> Check<u64> {
+        let mut run = Run::pruning(1, 2)?;
+        let [other, node, ..] = committee(0).members();
+        run.age(0, 20)?;
+        run.cut_power(&[other, node])?;
+        let first = run.files_by_age(node).remove(0);
+        run.world.machine(node).disk.remove(&first).unwrap();
+        run.world.start(node)?;
+        run.run_for(seconds(30))?;
+        run.calm()?;
+        run.run_for(seconds(10))?;
+        Ok(run.pruned(node))
+    };
+    assert_eq!(pruned().unwrap(), 0, "it has given up what a colleague has");
+}
+
+impl Run {
+    fn files_by_age(&mut self, node: NodeId) -> Vec<String> {
+        let mut files = self.world.machine(node).disk.list().unwrap();
+        files.retain(|it| it.starts_with("archive"));
+        files.sort();
+        files
+    }
+}
+
+/// Seat 0 has the only copy of its two oldest files. Their names lead nowhere for a while.
+fn hide_the_files_of_the_only_keeper(committee: Committee) -> Check<(Run, Vec<String>)> {
+    let mut plan = Plan { keepers: 1, ..Plan::quiet(1) };
+    plan.settings.disk.retention_blocks = RETENTION_BLOCKS;
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    plan.settings.disk.scrub_seconds = 4;
+    let mut run = Run::started(plan)?;
+    run.age(0, 30)?;
+    let [keeper, pruners @ ..] = committee.members();
+    assert!(pruners.into_iter().all(|it| run.pruned(it) > 8));
+
+    let hidden = run.files_by_age(keeper)[..2].to_vec();
+    for name in &hidden {
+        run.world.machine(keeper).disk.rename(name, &format!("away-{name}")).unwrap();
+    }
+    run.run_for(seconds(10))?;
+    for name in &hidden {
+        run.world.machine(keeper).disk.rename(&format!("away-{name}"), name).unwrap();
+    }
+    run.run_for(seconds(10))?;
+    Ok((run, hidden))
+}
+
+#[test]
+fn a_start_keeps_the_last_copy_of_files_that_were_out_of_reach() -> Check {
+    for committee in [committee(0), Committee::Main] {
+        let (mut run, hidden) = hide_the_files_of_the_only_keeper(committee)?;
+        let keeper = committee.members()[0];
+        run.world.stop(keeper, Stop::Crash)?;
+        run.world.start(keeper)?;
+        run.calm()?;
+        assert!(run.files_by_age(keeper).starts_with(&hidden), "it has erased the last copy");
+        assert_eq!(run.pruned(keeper), 0);
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it counts files that it has as pruned")]
+fn a_running_member_takes_back_files_that_were_out_of_reach() {
+    let (run, _) = hide_the_files_of_the_only_keeper(committee(0)).unwrap();
+    let keeper = committee(0).members()[0];
+    assert_eq!(run.pruned(keeper), 0, "it counts files that it has as pruned");
 }
