@@ -26,6 +26,10 @@ pub enum StoreError {
     #[error("{} holds data but no legible identity file. Delete nothing, since this may be the last copy. If `kedge status` shows a leader and three healthy members in its committee, start the node on a new, empty folder. If not, see \"A folder without its identity\" in the runbook", folder.display())]
     Unidentified { folder: PathBuf },
 
+    /// The folder has archive files that hold different numbers of heights.
+    #[error("{} and {} were made with different values of store.archive_segment_heights; move the files that came from another disk out of the data folder", files[0], files[1])]
+    MixedArchives { files: [String; 2] },
+
     /// There is no room left.
     #[error("the disk is full (writing {file}); free some space")]
     Full { file: String },
