@@ -156,7 +156,23 @@ impl Stakes {
 mod tests {
     use kedge_ledger::testing::shard;
 
+    use super::*;
     use crate::room::{Holdings, ROOMS, Room};
+
+    #[test]
+    fn a_shard_is_silent_only_until_it_serves_a_call() {
+        let (tally, awaited) = (Arc::<Tally>::default(), Some(shard(0)));
+        let call = || Stakes::new(vec![Stake::own(tally.clone(), 1, || 0)]);
+        let mut calls = [call(), call(), call()];
+        calls.iter_mut().for_each(|it| it.wait_for(&[awaited].into(), false).unwrap());
+        tally.0.lock().get_mut(&awaited).unwrap().served_at -= SILENCE;
+        assert!(!call().has_room(awaited));
+
+        calls[0].wait_for(&BTreeSet::new(), false).unwrap();
+        assert!(!call().has_room(awaited), "a call that gave up counts as served");
+        calls[1].wait_for(&BTreeSet::new(), true).unwrap();
+        assert!(call().has_room(awaited));
+    }
 
     #[test]
     fn each_stopped_shard_leaves_room_for_the_next_and_gives_back_what_it_held() {
