@@ -93,6 +93,51 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
     run.finish()
 }
 
+/// No member finds its second file while it is asked about a payment there. Then all files are back.
+fn mislay_a_file_everywhere() -> Check<(Run, Recorded)> {
+    let mut run = Run::started(pruning_nothing())?;
+    let payment = make_blocks(&mut run, 40)?[5];
+    run.calm()?;
+    let members = committee(0).members();
+    // That closes their files.
+    for node in members {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.start(node)?;
+        run.calm()?;
+    }
+    let name = archive_files(&run.world.machine(members[0]).disk).remove(1);
+    members.iter().for_each(|&it| run.world.machine(it).disk.rename(&name, "away").unwrap());
+    members.iter().try_for_each(|&it| run.call(it, outcome(payment)).map(drop))?;
+    members.iter().for_each(|&it| run.world.machine(it).disk.rename("away", &name).unwrap());
+    run.run_for(seconds(60))?;
+    Ok((run, payment))
+}
+
+/// ST98, which is open.
+#[test]
+#[should_panic(expected = "a block that five disks have is said to be lost")]
+fn a_file_that_nobody_found_for_a_moment_is_read_again() {
+    let (mut run, payment) = mislay_a_file_everywhere().unwrap();
+    let told = run.call(committee(0).members()[0], outcome(payment)).unwrap();
+    let is_denied = refusal(&told) == Some(Refusal::NotKept);
+    assert!(!is_denied, "a block that five disks have is said to be lost");
+    assert!(matches!(told, Some(Ok(Reply::Record(Some(_))))), "{told:?}");
+}
+
+#[test]
+fn one_restart_brings_back_a_file_that_nobody_found_for_a_moment() -> Check {
+    let (mut run, payment) = mislay_a_file_everywhere()?;
+    let members = committee(0).members();
+    run.world.stop(members[0], Stop::Crash)?;
+    run.world.start(members[0])?;
+    run.calm()?;
+    for node in members {
+        assert!(matches!(run.insist(node, outcome(payment))?, Reply::Record(Some(_))));
+    }
+    run.world.keepers = members.len();
+    run.finish()
+}
+
 #[test]
 fn whichever_file_is_lost_no_answer_about_an_account_that_moves_is_wrong() -> Check {
     (0..10).try_for_each(|nth| ask_about_a_mover_without(&[nth]))
