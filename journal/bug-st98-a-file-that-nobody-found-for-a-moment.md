@@ -10,6 +10,7 @@ The data folders of all five members were out of reach for 0.1 s, while each was
 ## Cause
 
 An open that fails with "not found" makes `Catalog::drop_file` forget the file, and a running member never looks for it again. Other failed reads are tried again ([ST7](bug-st7-failed-read-erases.md)).
+What is left of [ST93](bug-st93-files-out-of-reach-were-erased.md) has the same cause. This case needs no retention.
 
 ## Fix
 
