@@ -52,3 +52,5 @@ The first replacement also missed a planted bug that the old test caught, so the
 | No payment ever counts as served | passed | passes | fails |
 
 The second test still needs each 33 calls to reach the leader within 3 s, and to end within its calls' 60 s. Starved as above, it took 27 s.
+
+The author of the first replacement then read the review's two tests against the old one, and found them together as strict.

@@ -5,24 +5,26 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 10 |
+| not reached | No fix was built. The file may say what one would take. | 12 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 28 |
-| fixed | The file says what the fix cost, and which tests defend it. | 328 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 33 |
+| fixed | The file says what the fix cost, and which tests defend it. | 350 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
 | [LI39](bug-li39-a-long-proof-that-one-member-can-send.md) | A long proof waits while only one prover reaches the verifiers | not reached |
 | [LI60](bug-li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | not reached |
 | [LI71](bug-li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | not reached |
+| [LI85](bug-li85-only-short-members-reach-the-third-with-room.md) | Payments stop if no member with room reaches two others with room | not reached |
+| [LI86](bug-li86-a-drained-leader-chose-a-member-that-is-cut-off.md) | A drained leader hands the lead back to a member that is cut off | not reached |
 | [LI91](bug-li91-a-resend-is-searched-after-its-caller-has-gone.md) | A resend is searched to its end after its caller has timed out | not reached |
 | [PR12](bug-pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
 | [PR48](bug-pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
 | [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
 | [PR57](bug-pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | not reached |
 | [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | not reached |
-| [RE43](bug-re43-two-runs-garble-one-log.md) | Two runs of `kedge pay --file` that share a log garble the nonces that they say | not reached |
+| [ST98](bug-st98-a-file-that-nobody-found-for-a-moment.md) | A file that no member found for a moment is called lost until one restarts | not reached |
 | [LI10](bug-li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
 | [LI24](bug-li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | tried and failed |
 | [LI30](bug-li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |
@@ -37,18 +39,24 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CO21](bug-co21-clones.md) | A cloned machine can lose a payment | impossible |
 | [CO26](bug-co26-five-old-disks-before-any-anchor.md) | Five equally old disks lose a payment that was not yet final | impossible |
 | [CL51](bug-cl51-a-liar-among-busy-members.md) | One member could raise the limit of a download while the others were busy | narrowed; the rest was not reached |
+| [CL117](bug-cl117-a-large-batch-after-a-move.md) | After a bucket's move, Python could never settle a large batch | narrowed; the rest was not reached |
+| [ED28](bug-ed28-few-listed-nodes-are-left.md) | A cluster file of which few nodes were left failed half the time | narrowed; the rest was not reached |
 | [LI12](bug-li12-expired-nodes-accept-each-other.md) | A node whose certificate has expired accepts other expired certificates | narrowed; the rest was not reached |
 | [LI69](bug-li69-detours-wait-in-line.md) | Calls that need a stopped shard keep others from going round it | narrowed; the rest was not reached |
 | [LI70](bug-li70-a-member-with-room-that-is-cut-off-holds-up-a-bucket.md) | A bucket is frozen at a short shard whose only member with room is cut off | narrowed; the rest was not reached |
 | [LI75](bug-li75-pruned-stays-beside-a-stopped-shard.md) | With a retention, a stopped shard blocks statements of accounts that it never held | narrowed; the rest was not reached |
 | [LI76](bug-li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
 | [PR16](bug-pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
+| [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest was not reached |
 | [SE25](bug-se25-one-frame-passes-the-budget.md) | One frame from a peer can be larger than a member's whole budget | narrowed; the rest was not reached |
 | [SE44](bug-se44-an-authority-too-long-to-read.md) | After twenty to thirty nodes were replaced, no command could read `authority.pem` | narrowed; the rest was not reached |
 | [SE46](bug-se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
 | [ST26](bug-st26-a-short-hole-filled-falsely.md) | A liar can spoil a main member's oldest cuts | narrowed; the rest was not reached |
 | [ST67](bug-st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | narrowed; the rest was not reached |
+| [ST82](bug-st82-given-up-before-the-fourth-was-heard.md) | A member gave up a lost first file that one colleague still had | narrowed; the rest was not reached |
+| [ST93](bug-st93-files-out-of-reach-were-erased.md) | A data folder that was out of reach for a moment made a member delete the last copy of its history | narrowed; the rest was not reached |
 | [VA25](bug-va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
+| [CL123](bug-cl123-a-price-of-nothing.md) | A price of 0 used up an order's name in the example shop | narrowed; the rest was tried and failed |
 | [ED2](bug-ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
 | [LI34](bug-li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
 | [SE19](bug-se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest was tried and failed |
@@ -57,7 +65,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CO22, CO24](bug-co22-co24-the-last-true-copy.md) | Past the limit, a true copy can be overwritten when it returns | CO24 is fixed. CO22 is narrowed; the rest is impossible |
 | [CO43](bug-co43-a-false-commit-outlasts-the-liar.md) | A false commit or lineage outlasts the liar | narrowed; the rest is impossible |
 | [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) | A client can read a main block that no shard has logged | narrowed; the rest is impossible |
-| [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest is impossible |
 | [SE18](bug-se18-revoked-token-at-a-lone-node.md) | A node that is cut off takes a revoked token | narrowed; the rest is impossible |
 | [SE42](bug-se42-a-renewal-that-replace-cannot-see.md) | `kedge replace` did not revoke a renewal that it could not see | narrowed; the rest is impossible |
 | [SE47](bug-se47-a-revocation-from-an-old-copy.md) | `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good | narrowed; the rest is impossible |
@@ -145,6 +152,11 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CL107](bug-cl107-a-thousand-with-a-sign.md) | `kedge pay --stdin` paid 100 for `+100,000` | fixed |
 | [CL108](bug-cl108-pruned-answers-beside-a-silent-member.md) | Beside a silent member, a call that needs many pruned answers times out | fixed |
 | [CL109](bug-cl109-a-thousands-mark-in-a-file.md) | `kedge pay` paid 1 for `1,000€` on stdin, and for `1,000 rent` in a file | fixed |
+| [CL118](bug-cl118-the-salts-conflict.md) | The guide's step for a saved batch paid twice | fixed |
+| [CL119](bug-cl119-parts-waited-until-a-bucket-had-moved.md) | A stopped shard held up the other parts of a batch, unless some bucket had moved | fixed |
+| [CL120](bug-cl120-evidence-denied-a-new-account.md) | Evidence of a balance denied an account that had just been opened | fixed |
+| [CL121](bug-cl121-python-stayed-at-a-node-that-was-cut-off.md) | Python never left a node that could not reach the payee's shard | fixed |
+| [CL122](bug-cl122-in-flight-long-after-it-arrived.md) | The API said that `in_flight` money is between shards, though it may have arrived | fixed |
 | [CO1](bug-co1-vouching.md) | Vouching, as the runbook advised it, lost a payment to one flipped bit | fixed |
 | [CO2](bug-co2-an-old-log-excuses-the-last-copy.md) | Two old disks and a true `kedge switched-off` lost a payment | fixed |
 | [CO3](bug-co3-a-named-leader-wakes.md) | A named leader that was only frozen committed on a forgotten acknowledgement | fixed |
@@ -189,6 +201,8 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ED20](bug-ed20-drafts-of-killed-backups.md) | Each backup that was killed left a hidden folder for good | fixed |
 | [ED22](bug-ed22-a-noted-time-overruled-a-right-clock.md) | A time that a wrong clock had noted overruled the clock once it was right | fixed |
 | [ED23](bug-ed23-a-frame-that-the-tap-did-not-know.md) | The independent check's tap did not know a new message | fixed |
+| [ED27](bug-ed27-lead-with-an-old-cluster-file.md) | `kedge lead` and `kedge drain` did not find a member that was added or moved | fixed |
+| [ED29](bug-ed29-a-move-names-an-old-epoch.md) | `kedge move` blamed another order when there was none | fixed |
 | [LI1](bug-li1-a-stopped-shard-shuts-the-door.md) | Calls that waited for a stopped shard shut the door to all others | fixed |
 | [LI2, CO13](bug-li2-co13-the-log-outruns-a-fetch.md) | A member that returned under load fetched checkpoints for ever | fixed |
 | [LI3](bug-li3-channel-stops.md) | A channel stopped for good after a failed transfer of the lead | fixed |
@@ -226,7 +240,9 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI68](bug-li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
 | [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
 | [LI82](bug-li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | fixed |
+| [LI87](bug-li87-no-majority-said-of-a-healthy-shard.md) | A call with a tiny timeout said that a healthy shard had no majority | fixed |
 | [LI90](bug-li90-resends-of-a-moved-batch-pile-up.md) | Resends of a moved batch piled up at the leader | fixed |
+| [LI94](bug-li94-a-shard-that-answered-was-called-silent.md) | A shard that waited for the main shard was said not to answer | fixed |
 | [PR1](bug-pr1-memory-over-budget.md) | A member passed its memory budget while proofs lagged | fixed |
 | [PR2](bug-pr2-borrowed-segment.md) | The forger raised a false alarm over a borrowed segment | fixed |
 | [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) | A receipt that chases its bucket waits for a lagging shard each time | fixed |
@@ -248,6 +264,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [PR44](bug-pr44-lookups-behind-a-stopped-home.md) | Resends that waited for a stopped former home held up the other resends | fixed |
 | [PR47](bug-pr47-a-drained-member-was-given-the-lead.md) | The fix of PR18 gave a shard's lead to drained members | fixed |
 | [PR50](bug-pr50-the-check-blamed-money-for-its-own-copy.md) | The check of the promises said that money was in flight when its own copy of a feed had stopped | fixed |
+| [PR64](bug-pr64-a-test-that-needed-speed.md) | A test of the front door failed on a starved machine | fixed |
 | [RE1](bug-re1-added-shard-called-pruned.md) | What an added shard kept was called pruned, and was paid again | fixed |
 | [RE2](bug-re2-confirmation-never-lapsed.md) | `--after-pruning` waived the check for ever | fixed |
 | [RE3](bug-re3-old-cursors.md) | After a restore, a saved cursor hid every new payment | fixed |
@@ -281,6 +298,13 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [RE40](bug-re40-one-payment-two-nonces.md) | After a restore, a payment that had had two nonces was paid twice | fixed |
 | [RE41](bug-re41-still-owed-at-a-second-restore.md) | A second restore passes over a payment that was still owed from the first | fixed |
 | [RE42](bug-re42-a-newer-backup-after-an-older.md) | Giving up a restore for a newer backup misses one payment, and repeats another | fixed |
+| [RE43](bug-re43-two-runs-garble-one-log.md) | Two runs of `kedge pay --file` that share a log garble the nonces that they say | fixed |
+| [RE48](bug-re48-a-lost-preferred-zone.md) | The last machine of a lost preferred zone could not be replaced in another | fixed |
+| [RE49](bug-re49-a-generation-left-from-the-old-ledger.md) | A restored ledger did not start on a machine that had been a replacement | fixed |
+| [RE50](bug-re50-an-old-folder-takes-a-generation-back.md) | A folder from an old copy takes a replacement's generation back to 0 | fixed |
+| [RE54](bug-re54-a-fresh-file-had-a-retention.md) | A `node.toml` that was made afresh had a retention that the operator had given up | fixed |
+| [RE57](bug-re57-a-failed-read-reset-the-token.md) | A failed read of `cluster.toml` put token 0 back into it | fixed |
+| [RE58](bug-re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | fixed |
 | [SE1, SE16](bug-se1-se16-memory-for-strangers.md) | A caller with no token could take all of a node's memory | fixed |
 | [SE2](bug-se2-cancelled-calls-spend-the-pace.md) | Calls that one token gave up on kept every other token waiting | fixed |
 | [SE5, SE17](bug-se5-se17-a-revoked-token-goes-on.md) | A revoked token went on acting, and on holding memory | fixed |
@@ -357,8 +381,13 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ST58](bug-st58-a-true-disk-was-marked-as-old.md) | A halted member marked its true disk as old | fixed |
 | [ST59](bug-st59-advice-to-empty-the-last-copy.md) | A refused node told its operator to empty what could be the last copy | fixed |
 | [ST66](bug-st66-one-pruner-ends-a-read.md) | One member that has pruned ends a read that the others could answer | fixed |
+| [ST73](bug-st73-a-lost-main-block-is-asked-for-again.md) | A height that every main member had lost was refused as if it would come back | fixed |
+| [ST75](bug-st75-failed-reads-pruned-the-last-copy.md) | A few seconds of failed reads made a member delete the last copy of its history | fixed |
+| [ST76](bug-st76-a-deleted-checkpoint-stalls-a-refill.md) | Deleted checkpoints stalled a colleague's refill | fixed |
 | [ST80](bug-st80-a-failed-read-of-the-index.md) | A failed read of the index stopped a running member | fixed |
+| [ST81](bug-st81-a-colleagues-index-erased-the-archive.md) | A colleague's index, or its file `pruned`, made a member erase its archive | fixed |
 | [ST88](bug-st88-a-failed-listing-of-the-index.md) | A failed listing of the index's folder stopped a running member | fixed |
+| [ST94](bug-st94-a-file-of-another-size-erased-the-archive.md) | One archive file with another number of heights made a member erase all its others | fixed |
 | [TO5, CO28](bug-to5-co28-an-admitted-and-empty-shard.md) | The main shard, and a shard that is admitted and empty | fixed |
 | [TO6, ED8](bug-to6-ed8-renewing-shuts-a-machine-out.md) | A renewed certificate shut a replacement out | fixed |
 | [TO7](bug-to7-an-older-data-folder.md) | On an older data folder, every shard member rebuilt in a loop | fixed |
