@@ -36,3 +36,4 @@ While the stopped shard's share is full, most lookups that could go round it are
 An independent tester reran the flood of 700 on a busy machine, with shard 0 killed and with it paused. One of 308 reads about sound shards was refused, and all 7 resends of 200 orders went round.
 With 900 and 1,200 callers, a quarter to a half of those reads were refused. Most were about shard 2, which each of these lookups asks first, as the payer's present home. The build from before LI77's fix
 had also refused 19 of 23 reads about that shard, in the first tester's run with 1,200 callers.
+That is open as [LI96](bug-li96-lookups-crowd-the-present-home.md).

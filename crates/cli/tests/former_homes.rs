@@ -22,7 +22,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Cursor, Opened, Query, Refusal, Request};
 use proxy::Proxy;
-use tokio::{join, runtime::Runtime};
+use tokio::{join, runtime::Runtime, sync::Semaphore};
 
 /// It knows only the genesis map.
 fn newcomer(dev: &Dev) -> Client {
@@ -356,6 +356,32 @@ fn few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard
     assert!(proxy.runtime.block_on(join_all(calls)).iter().all(Result::is_err));
     let places = places.load(SeqCst);
     assert!(places <= 48, "{places} refused calls took places");
+}
+
+/// LI96. The gate is a front door's, at which the stopped shard's share is full and the present home's has 16 places.
+/// Each call takes its place when it is first polled, and the read is polled last.
+#[test]
+#[should_panic(expected = "they crowded out a read")]
+fn lookups_that_are_refused_for_a_stopped_home_leave_room_for_a_read_at_the_present_one() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("pay 3 6 1 --wait final");
+    dev.ask("move 3 --to 0");
+    dev.ask("pay 3 5 2");
+    Runtime::new().unwrap().block_on(async {
+        let (client, share) = (newcomer(&dev), Arc::new(Semaphore::new(16)));
+        client.account(account(3)).await.unwrap();
+        let client = client.with_gate(move |awaited| match awaited {
+            None => Ok(Box::new(())),
+            Some(it) if it == shard(1) => Err(silence()),
+            Some(_) => Ok(Box::new(share.clone().try_acquire_owned().map_err(|_| silence())?)),
+        });
+        let lookup = || client.order(transfer(3, 0, 6, 1).id());
+        lookup().await.expect_err("only the stopped home has it");
+        client.account(account(3)).await.expect("alone, it has room");
+        let lookups = join_all((0..24).map(|_| lookup()));
+        let (_, read) = join!(biased; lookups, client.account(account(3)));
+        assert!(read.is_ok(), "they crowded out a read");
+    });
 }
 
 /// LI67. It would answer that the bucket is on its way, and be asked again until the time was up.
