@@ -25,3 +25,8 @@ A call that runs out of time between an election and the new leader's first comm
 
 `a_shard_whose_elected_member_cannot_lead_is_not_said_to_be_silent` fails without the fix. With the fix, the first case gave `no_majority` on real processes,
 and none of 100 calls with tiny timeouts gave it on a healthy ledger.
+
+## Review
+
+Another independent tester reran the case on real processes, and all three calls gave `no_majority`. None of 100 calls with tiny timeouts gave it on a healthy ledger.
+Beside one member that was cut off, 9 of 100 did, as before this fix. The test fails without the fix.

@@ -27,3 +27,12 @@ None. An old folder that has not been renewed since the replacement still carrie
 ## Tests
 
 `a_folder_that_an_old_copy_has_renewed_leaves_a_replacement_its_generation`, in `crates/cli/tests/grow.rs`, fails without the fix.
+
+## Review
+
+Another independent tester reran this case and RE49's on real processes, and both passed. The test fails without the fix.
+
+A replaced machine stayed fenced with the renewed folder copied over it, and with no `generation` file. So did a new machine that was made from that folder. `replace` from the older copy then gave a later generation.
+A ledger was restored with a topology that named a retired certificate, renewed, and copied over the old machines. `renew` left every 0 in place, and it started.
+
+`renew` removes only a 0. A copy that made an earlier replacement keeps that one's number, so its folder must still not be copied whole over a later machine.

@@ -25,3 +25,8 @@ That of ST80. A device's error in renaming, syncing or removing the old folder i
 
 The tester's case was run again on five disks, and no member exited. Nor did one in a storm with a retention, in which 805 new indexes could not be made and 13 members lost power meanwhile.
 No answer was false. The tester wrote this fix.
+
+## Review
+
+Another independent tester reran the case on five disks. No member exited, and three did with the fix taken out. The test fails without the fix.
+In a storm of 40 s with a retention, 311 new indexes could not be made and members were killed four times. No member exited, and no answer about the 10,647 payments was false.
