@@ -5,7 +5,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 12 |
+| not reached | No fix was built. The file may say what one would take. | 13 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 33 |
@@ -19,6 +19,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI85](bug-li85-only-short-members-reach-the-third-with-room.md) | Payments stop if no member with room reaches two others with room | not reached |
 | [LI86](bug-li86-a-drained-leader-chose-a-member-that-is-cut-off.md) | A drained leader hands the lead back to a member that is cut off | not reached |
 | [LI91](bug-li91-a-resend-is-searched-after-its-caller-has-gone.md) | A resend is searched to its end after its caller has timed out | not reached |
+| [LI96](bug-li96-lookups-crowd-the-present-home.md) | Lookups that need a stopped shard crowd out reads about the payer's present home | not reached |
 | [PR12](bug-pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
 | [PR48](bug-pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
 | [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
