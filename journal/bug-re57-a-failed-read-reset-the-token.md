@@ -22,3 +22,9 @@ None.
 ## Tests
 
 `a_cluster_file_that_cannot_be_read_does_not_get_the_first_token_again`, in `crates/cli/src/provision/mod.rs`, fails without the fix.
+
+## Review
+
+An independent tester ran `kedge renew`, `kedge replace`, `kedge prepare` and `kedge dev-grow` against a running ledger, with token 7 in `cluster.toml`. All succeeded, and the token stayed.
+`renew` and `replace` also worked from a copy of `operator/` alone. With the file cut short, `renew`, `prepare` and `dev-grow` failed and changed no file, as they did before the fix.
+A failure between the two reads was not tried on real processes.

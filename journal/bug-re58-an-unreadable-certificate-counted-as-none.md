@@ -13,7 +13,7 @@ After a failed read of it, `kedge replace` could choose too low a generation, an
 
 ## Fix
 
-Only "not found" means that. If the file cannot be read, or holds no certificate, both commands fail and name it.
+Only "not found" means that. If the file cannot be read, or has no certificate in valid PEM, both commands fail and name it. Damage inside valid PEM still goes unnoticed: see the review.
 
 ## Cost
 
@@ -22,3 +22,15 @@ A damaged `certificate.pem` in the operator's folder must be put back or removed
 ## Tests
 
 `a_certificate_that_cannot_be_read_is_not_taken_for_none`, in `crates/cli/tests/provision.rs`, fails without the fix.
+
+## Review
+
+An independent tester ran both commands against a running ledger. They worked with sound certificates, and from a copy of `operator/` alone. `renew` also worked from a copy older than
+a growth, with a node that was only prepared, and with a certificate that had CRLF line ends or the authority's appended.
+
+With an empty certificate, `replace` failed and changed no file. With one that was empty or cut short, a `renew` of all 15 nodes stopped at that node, after it had renewed and listed 8.
+Both succeeded once the file was removed.
+
+**What is left.** A file that is valid PEM, but whose content is no certificate, still counts as generation 0, because `kedge_client`'s `certified_generation` gives 0 for what it cannot parse.
+With one line lost from a certificate of a future generation, `renew` succeeded and wrote a lower one, as it did before the fix. With the sound file it kept the generation.
+That certificate was made by editing the `generation` file, in place of a clock that was ahead.
