@@ -22,6 +22,7 @@ A damaged `certificate.pem` in the operator's folder must be put back or removed
 ## Tests
 
 `a_certificate_that_cannot_be_read_is_not_taken_for_none`, in `crates/cli/tests/provision.rs`, fails without the fix.
+`a_certificate_that_has_lost_a_line_is_not_taken_for_none` is expected to fail. No fix was built for that case.
 
 ## Review
 

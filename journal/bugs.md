@@ -8,8 +8,8 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | not reached | No fix was built. The file may say what one would take. | 13 |
 | tried and failed | A fix was built and taken out. | 7 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 33 |
-| fixed | The file says what the fix cost, and which tests defend it. | 350 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 34 |
+| fixed | The file says what the fix cost, and which tests defend it. | 349 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -49,6 +49,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI76](bug-li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
 | [PR16](bug-pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
 | [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest was not reached |
+| [RE58](bug-re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | narrowed; the rest was not reached |
 | [SE25](bug-se25-one-frame-passes-the-budget.md) | One frame from a peer can be larger than a member's whole budget | narrowed; the rest was not reached |
 | [SE44](bug-se44-an-authority-too-long-to-read.md) | After twenty to thirty nodes were replaced, no command could read `authority.pem` | narrowed; the rest was not reached |
 | [SE46](bug-se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
@@ -305,7 +306,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [RE50](bug-re50-an-old-folder-takes-a-generation-back.md) | A folder from an old copy takes a replacement's generation back to 0 | fixed |
 | [RE54](bug-re54-a-fresh-file-had-a-retention.md) | A `node.toml` that was made afresh had a retention that the operator had given up | fixed |
 | [RE57](bug-re57-a-failed-read-reset-the-token.md) | A failed read of `cluster.toml` put token 0 back into it | fixed |
-| [RE58](bug-re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | fixed |
 | [SE1, SE16](bug-se1-se16-memory-for-strangers.md) | A caller with no token could take all of a node's memory | fixed |
 | [SE2](bug-se2-cancelled-calls-spend-the-pace.md) | Calls that one token gave up on kept every other token waiting | fixed |
 | [SE5, SE17](bug-se5-se17-a-revoked-token-goes-on.md) | A revoked token went on acting, and on holding memory | fixed |
