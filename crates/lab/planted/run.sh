@@ -14,7 +14,7 @@
 #     SCRATCH  a folder in which to keep the copy, its build and the logs; without it, none is kept
 set -euo pipefail
 
-# Every patch applies to this commit, and journal/016-planted-bugs.md has its results.
+# Every patch applies to this commit, and journal/decisions/016-planted-bugs.md has its results.
 recorded=269cfff
 
 here=$(cd "$(dirname "$0")" && pwd)

@@ -37,7 +37,7 @@ pub struct RuntimeSettings {
     // default, because all other work keeps off those processors: acknowledgement p99 went from 55
     // ms to 53 and 136, and on separate machines the runs were too few to show a gain. Set it to
     // half where nodes share a machine and proofs need about that much, as `kedge dev` does. See
-    // journal/031-sharing-one-machine.md and journal/041-segments.md.
+    // journal/decisions/031-sharing-one-machine.md and journal/decisions/041-segments.md.
     pub prover_processors: Option<usize>,
 }
 

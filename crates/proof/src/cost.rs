@@ -17,7 +17,7 @@ pub struct Cost {
     // Off (0) by default, because it only adds cost, and gains a ledger nothing: 200 took credit
     // p99 from 975 ms to 1,084, or from 1,600 to 1,942 with whole proofs (docs/performance.md). Set
     // it to see how a ledger behaves with a prover whose cost grows with the block.
-    // journal/011-backpressure.md says what that does to sealing.
+    // journal/decisions/011-backpressure.md says what that does to sealing.
     pub cpu_us_per_transfer: u32,
     /// The most segments that a block is proved in. With 1, every block is proved whole.
     pub segments: u8,

@@ -55,7 +55,7 @@ pub(crate) struct Args {
     // It imitates payers who give up, so that retries do not pile up; no gain was measured. Off by
     // default, because it needs a list of nonces for each payer, which once took 29% of the
     // generator's time in `bulk`. Turn it on for a run past the ledger's capacity. See
-    // journal/052-a-cheaper-generator.md.
+    // journal/decisions/052-a-cheaper-generator.md.
     #[arg(long, value_name = "G")]
     give_up_ms: Option<u32>,
     /// How long to go on retrying and waiting after the last payment was due
@@ -68,7 +68,7 @@ pub(crate) struct Args {
     // It shows that the run left every balance right, and gains no speed. Off by default, because
     // it reads every account twice, and needs a ledger at rest; that cost was not measured. Turn it
     // on for any figure that will be quoted. No journal entry covers the choice, but
-    // journal/bug-cl44-reconcile-before-the-anchor.md says why it waits.
+    // journal/bugs/cl44-reconcile-before-the-anchor.md says why it waits.
     #[arg(long, conflicts_with = "part")]
     check: bool,
     /// The length of a step of the JSON's timeline

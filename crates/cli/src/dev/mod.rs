@@ -62,14 +62,14 @@ pub(crate) struct Args {
     proof_ms: Option<u32>,
     /// More CPU time for each transfer in the block, in microseconds [default: 0]
     // Off by default, because it only adds cost. Set it to imitate a prover whose cost grows with
-    // the block. `Cost::cpu_us_per_transfer` has the figures, and see journal/011-backpressure.md.
+    // the block. `Cost::cpu_us_per_transfer` has the figures, and see journal/decisions/011-backpressure.md.
     #[arg(long, value_name = "U")]
     proof_us_per_transfer: Option<u32>,
     /// The most segments that a block is proved in; 1 proves blocks whole [default: 4 if there are
     /// five cores for each shard, or else 1]
     // Four segments took credit p99 from about 1,590 ms to 950, and the CPU a block from 1,016 ms
     // to 1,448 (docs/performance.md). That CPU is why they are off on a small machine. Turn them on
-    // there only if cores are idle. See journal/041-segments.md.
+    // there only if cores are idle. See journal/decisions/041-segments.md.
     #[arg(long, value_name = "N")]
     proof_segments: Option<u32>,
     /// Change a setting of every node, for this run and later ones
@@ -92,12 +92,12 @@ struct Shape {
     /// How many verifiers to add to the main shard's five [default: 0]
     // None by default, because the main members alone met the target at 64 shards. A gain on one
     // machine was not measured. Add some to try a ledger that has them.
-    // journal/013-where-verification-runs.md has the gain on separate machines.
+    // journal/decisions/013-where-verification-runs.md has the gain on separate machines.
     #[arg(long, value_name = "V")]
     verifiers: Option<u16>,
     /// Give all the accounts one owner, who can sign for many at once
     // Off by default, because one key then spends from every trial account. Turn it on to run
-    // `bulk`. `TrialAccounts::custodial` has the gain, and journal/019-indexing-blocks.md covers
+    // `bulk`. `TrialAccounts::custodial` has the gain, and journal/decisions/019-indexing-blocks.md covers
     // that workload.
     #[arg(long)]
     custodial: bool,

@@ -35,14 +35,14 @@ pub(crate) struct Topology {
     // None by default, because each is another machine, and the main members alone met the target
     // at 64 shards: a p99 of 79 ms from proof to anchor. At 256 shards they never kept up, and 20
     // verifiers in all gave 129 ms. Add them in proportion past 64 shards. See
-    // journal/013-where-verification-runs.md.
+    // journal/decisions/013-where-verification-runs.md.
     #[serde(default)]
     pub(crate) verifiers: Vec<Address>,
     /// The zone that leaders are kept in. Without one, they are spread over all zones.
     // Off by default, because losing that zone loses every leader at once: the longest credit was
     // then 3,726 ms. With zones 30 to 60 ms apart and the clients in that one, credit p99 was 1,811
     // ms, against 2,059 with leaders spread (docs/failover.md). Set it if zones are far apart and
-    // the clients are in one. See journal/048-lost-provers.md.
+    // the clients are in one. See journal/decisions/048-lost-provers.md.
     pub(crate) preferred_zone: Option<String>,
     #[serde(default = "default_treasury")]
     pub(crate) treasury: Amount,
@@ -75,7 +75,7 @@ pub(crate) struct TrialAccounts {
     // It lets one signature cover many payers: one shard did 398,660 and 432,555 payments a second
     // in `bulk`, and about 38,000 singly signed (docs/peers.md). Off by default, because one key
     // then spends from every trial account. Turn it on to run `bulk`. No journal entry covers the
-    // switch, but journal/019-indexing-blocks.md covers that workload.
+    // switch, but journal/decisions/019-indexing-blocks.md covers that workload.
     #[serde(default)]
     pub(crate) custodial: bool,
 }

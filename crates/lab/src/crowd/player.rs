@@ -34,7 +34,7 @@ pub struct Manner {
     /// Ask only the first so many verifiers, as if there were no others.
     // Off by default, because it leaves verifiers idle, and gains no speed: at 64 shards, five gave
     // a p99 of 79 ms and ten gave 84, but at 256 five never kept up. Set it to compare numbers of
-    // verifiers on one ledger. See journal/013-where-verification-runs.md.
+    // verifiers on one ledger. See journal/decisions/013-where-verification-runs.md.
     #[arg(long, value_name = "VERIFIERS", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(2..))]
     pub ask: Option<usize>,
 }

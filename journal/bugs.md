@@ -1,424 +1,0 @@
-# Every bug that was known at 38db579, or has been found since
-
-A row is one file of this journal, and ids that share a row share a cause. The gaps in the numbering are ids that were merged or not used. TO4 was a fault in the first fix of RE3, which was taken out.
-Those that are not fixed come first. Each of them is in the README's [known issues](../README.md#known-issues), and each but PR63 has a test that is expected to fail.
-
-| End state | Means | Rows |
-|---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 13 |
-| tried and failed | A fix was built and taken out. | 7 |
-| impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 34 |
-| fixed | The file says what the fix cost, and which tests defend it. | 349 |
-
-| Bug | What went wrong | End state |
-|---|---|---|
-| [LI39](bug-li39-a-long-proof-that-one-member-can-send.md) | A long proof waits while only one prover reaches the verifiers | not reached |
-| [LI60](bug-li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | not reached |
-| [LI71](bug-li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | not reached |
-| [LI85](bug-li85-only-short-members-reach-the-third-with-room.md) | Payments stop if no member with room reaches two others with room | not reached |
-| [LI86](bug-li86-a-drained-leader-chose-a-member-that-is-cut-off.md) | A drained leader hands the lead back to a member that is cut off | not reached |
-| [LI91](bug-li91-a-resend-is-searched-after-its-caller-has-gone.md) | A resend is searched to its end after its caller has timed out | not reached |
-| [LI96](bug-li96-lookups-crowd-the-present-home.md) | Lookups that need a stopped shard crowd out reads about the payer's present home | not reached |
-| [PR12](bug-pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
-| [PR48](bug-pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
-| [PR56](bug-pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
-| [PR57](bug-pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | not reached |
-| [PR58](bug-pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | not reached |
-| [ST98](bug-st98-a-file-that-nobody-found-for-a-moment.md) | A file that no member found for a moment is called lost until one restarts | not reached |
-| [LI10](bug-li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
-| [LI24](bug-li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | tried and failed |
-| [LI30](bug-li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |
-| [LI36](bug-li36-a-disk-that-takes-more-than-it-reports.md) | A checkpoint is put off on a disk that takes more than it reports | tried and failed |
-| [PR43](bug-pr43-large-batches-got-fewer-orders.md) | In overload, a token that sends large batches gets fewer orders | tried and failed |
-| [PR54](bug-pr54-a-survey-chose-a-drained-member.md) | A leader that had lost links passed the lead to a drained member | tried and failed |
-| [PR55](bug-pr55-a-transfer-for-disk-chose-a-drained-member.md) | A transfer for disk chose a drained member when it had no favourite | tried and failed |
-| [CL53](bug-cl53-a-resend-with-no-salt-takes-a-twin.md) | A resend with no salt takes another caller's identical payment for its own | impossible |
-| [CO7](bug-co7-the-price-of-excuses.md) | Four running members with sound disks can stay stopped | impossible |
-| [CO15](bug-co15-a-snapshot-of-memory.md) | A machine that goes back to a snapshot of its memory can lose a payment | impossible |
-| [CO20](bug-co20-a-named-seat-beside-two-old-disks.md) | A named seat beside two old disks can lose a payment | impossible |
-| [CO21](bug-co21-clones.md) | A cloned machine can lose a payment | impossible |
-| [CO26](bug-co26-five-old-disks-before-any-anchor.md) | Five equally old disks lose a payment that was not yet final | impossible |
-| [CL51](bug-cl51-a-liar-among-busy-members.md) | One member could raise the limit of a download while the others were busy | narrowed; the rest was not reached |
-| [CL117](bug-cl117-a-large-batch-after-a-move.md) | After a bucket's move, Python could never settle a large batch | narrowed; the rest was not reached |
-| [ED28](bug-ed28-few-listed-nodes-are-left.md) | A cluster file of which few nodes were left failed half the time | narrowed; the rest was not reached |
-| [LI12](bug-li12-expired-nodes-accept-each-other.md) | A node whose certificate has expired accepts other expired certificates | narrowed; the rest was not reached |
-| [LI69](bug-li69-detours-wait-in-line.md) | Calls that need a stopped shard keep others from going round it | narrowed; the rest was not reached |
-| [LI70](bug-li70-a-member-with-room-that-is-cut-off-holds-up-a-bucket.md) | A bucket is frozen at a short shard whose only member with room is cut off | narrowed; the rest was not reached |
-| [LI75](bug-li75-pruned-stays-beside-a-stopped-shard.md) | With a retention, a stopped shard blocks statements of accounts that it never held | narrowed; the rest was not reached |
-| [LI76](bug-li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
-| [PR16](bug-pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
-| [RE34](bug-re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest was not reached |
-| [RE58](bug-re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | narrowed; the rest was not reached |
-| [SE25](bug-se25-one-frame-passes-the-budget.md) | One frame from a peer can be larger than a member's whole budget | narrowed; the rest was not reached |
-| [SE44](bug-se44-an-authority-too-long-to-read.md) | After twenty to thirty nodes were replaced, no command could read `authority.pem` | narrowed; the rest was not reached |
-| [SE46](bug-se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
-| [ST26](bug-st26-a-short-hole-filled-falsely.md) | A liar can spoil a main member's oldest cuts | narrowed; the rest was not reached |
-| [ST67](bug-st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | narrowed; the rest was not reached |
-| [ST82](bug-st82-given-up-before-the-fourth-was-heard.md) | A member gave up a lost first file that one colleague still had | narrowed; the rest was not reached |
-| [ST93](bug-st93-files-out-of-reach-were-erased.md) | A data folder that was out of reach for a moment made a member delete the last copy of its history | narrowed; the rest was not reached |
-| [VA25](bug-va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
-| [CL123](bug-cl123-a-price-of-nothing.md) | A price of 0 used up an order's name in the example shop | narrowed; the rest was tried and failed |
-| [ED2](bug-ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
-| [LI34](bug-li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
-| [SE19](bug-se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest was tried and failed |
-| [VA3, CO23](bug-va3-co23-a-false-seating.md) | One false seating ended a committee | VA3 is fixed. CO23 is narrowed; the rest was tried and failed |
-| [CL16, ED6](bug-cl16-bootstrap-from-a-backup.md) | A copy of the operator's folder started a used committee again | narrowed; the rest is impossible |
-| [CO22, CO24](bug-co22-co24-the-last-true-copy.md) | Past the limit, a true copy can be overwritten when it returns | CO24 is fixed. CO22 is narrowed; the rest is impossible |
-| [CO43](bug-co43-a-false-commit-outlasts-the-liar.md) | A false commit or lineage outlasts the liar | narrowed; the rest is impossible |
-| [CO53](bug-co53-a-main-block-that-no-shard-has-logged.md) | A client can read a main block that no shard has logged | narrowed; the rest is impossible |
-| [SE18](bug-se18-revoked-token-at-a-lone-node.md) | A node that is cut off takes a revoked token | narrowed; the rest is impossible |
-| [SE42](bug-se42-a-renewal-that-replace-cannot-see.md) | `kedge replace` did not revoke a renewal that it could not see | narrowed; the rest is impossible |
-| [SE47](bug-se47-a-revocation-from-an-old-copy.md) | `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good | narrowed; the rest is impossible |
-| [ST6](bug-st6-false-log-entry.md) | A false log entry was answered from | narrowed; the rest is impossible |
-| [VA30](bug-va30-a-disk-that-has-just-filled.md) | A bucket that is sent to a shard whose disks have just filled is frozen | narrowed; the rest is impossible |
-| [PR63](bug-pr63-the-check-crashed-in-protobuf.md) | The check of the promises crashed in Python's protobuf library | narrowed; the cause of the crash was not found |
-| [CL1](bug-cl1-refused-resend.md) | A refused resend said that the payment would never be made | fixed |
-| [CL2](bug-cl2-cancel-too-late.md) | `kedge cancel` ended alike for "paid" and for "nothing is known" | fixed |
-| [CL3](bug-cl3-lost-salt.md) | The salt and the nonce died with the process | fixed |
-| [CL4](bug-cl4-dropped-lines.md) | `pay --stdin` dropped lines in silence | fixed |
-| [CL5](bug-cl5-empty-fields.md) | `pay --stdin` skipped empty fields, and paid the wrong account or amount | fixed |
-| [CL6](bug-cl6-stray-quote.md) | A stray quote hid the rest of a file of payouts | fixed |
-| [CL7](bug-cl7-exit-codes.md) | Exit 5 for what was credited or declined, and exit 1 for what was paid | fixed |
-| [CL8](bug-cl8-wait-for-main-members.md) | `kedge wait` called a main member ready too early | fixed |
-| [CL9](bug-cl9-half-an-admission.md) | An `admit` that stopped half way blocked every backup | fixed |
-| [CL10](bug-cl10-commands-at-once.md) | Commands that ran at once lost keys, or made twins | fixed |
-| [CL11](bug-cl11-python-wallet-wedges.md) | The Python wallet refused every payment from some point on | fixed |
-| [CL12](bug-cl12-parted-batch.md) | A batch over two shards stayed unknown for ever | fixed |
-| [CL13](bug-cl13-stale-nonce.md) | A new payment was reported as "not kept" | fixed |
-| [CL14](bug-cl14-feed-without-main.md) | The feed of an added shard could not be saved once the main shard was lost | fixed |
-| [CL15](bug-cl15-relocating-a-running-node.md) | `kedge relocate` moved a running node | fixed |
-| [CL17](bug-cl17-rebalance-false-failure.md) | `kedge rebalance` reported a false failure | fixed |
-| [CL18](bug-cl18-gap-below-unknown.md) | The Rust wallet could not settle a payment behind a refused one | fixed |
-| [CL19](bug-cl19-bench-silence.md) | `kedge bench` hid the worst silence | fixed |
-| [CL20](bug-cl20-shop.md) | The example shop charged twice, charged what it could not ship, and charged after a cancellation | fixed |
-| [CL21](bug-cl21-false-export.md) | One member could falsify an export, and fail an audit | fixed |
-| [CL22](bug-cl22-evidence-of-another-payment.md) | `kedge evidence payment` accepted another payment's evidence | fixed |
-| [CL23](bug-cl23-old-height-as-newest.md) | One main member could pass an old height off as the newest | fixed |
-| [CL24](bug-cl24-dead-token.md) | `kedge token --id` issued a token that was revoked already | fixed |
-| [CL25](bug-cl25-final-then-returned.md) | `--wait final` exited 0 for a payment that was then returned | fixed |
-| [CL26](bug-cl26-a-last-line-cut-short.md) | A last line that was cut short was paid as it stood | fixed |
-| [CL27](bug-cl27-one-member-denies.md) | One member could deny a final payment to a caller who asked for evidence | fixed |
-| [CL28](bug-cl28-final-and-then-returned.md) | `--wait final` exited 0 for a payment that a silent shard would return | fixed |
-| [CL29](bug-cl29-resends-with-and-without-the-salt.md) | A resend with the salt took an earlier resend without it for another's payment | fixed |
-| [CL30](bug-cl30-a-copy-of-the-shops-key.md) | The example shop charged again from a copy of its key | fixed |
-| [CL31](bug-cl31-one-member-puts-off-a-read.md) | One member could put off a checked read until it timed out | fixed |
-| [CL32](bug-cl32-a-lone-refusal-is-lost.md) | A checked read lost the refusal of the only member that answered | fixed |
-| [CL33](bug-cl33-a-resend-with-other-terms.md) | A resend that left the reference out called its own payment unpaid | fixed |
-| [CL34](bug-cl34-a-cancellation-that-had-been-made.md) | A second `kedge cancel` said that "it had already been made" | fixed |
-| [CL35](bug-cl35-the-shops-books-after-a-restore.md) | After a restore, the shop's books charged an order again | fixed |
-| [CL36](bug-cl36-a-resend-after-a-restore.md) | A resend from before a restore called a paid payment unpaid | fixed |
-| [CL37](bug-cl37-a-salt-that-nobody-heard.md) | A command took another nonce when it could no longer say so | fixed |
-| [CL38](bug-cl38-copies-of-the-shop-disagree.md) | The shop called an order unpaid that a copy had charged, or went on to charge | fixed |
-| [CL39](bug-cl39-a-bill-with-no-reference.md) | A bill with no reference was taken for paid | fixed |
-| [CL40](bug-cl40-a-bare-nonce-after-a-restore.md) | A bare `--nonce` from before a restore paid a second time | fixed |
-| [CL41](bug-cl41-a-resend-with-a-lost-nonce.md) | A resend with a nonce that the first run had lost called a paid payment unpaid | fixed |
-| [CL42](bug-cl42-a-resend-beside-its-first-run.md) | A resend called a payment unpaid that its first run could still make | fixed |
-| [CL43](bug-cl43-too-many-trial-accounts.md) | A cluster file with too many trial accounts gave exit 0 for a payment that came back | fixed |
-| [CL44](bug-cl44-reconcile-before-the-anchor.md) | `kedge reconcile` judged a ledger by a height that lacked its last payments | fixed |
-| [CL45](bug-cl45-a-download-that-never-ends.md) | One member could hold an audit until it timed out | fixed |
-| [CL46](bug-cl46-invented-accounts-in-a-download.md) | One member could fill an auditor's memory with invented accounts | fixed |
-| [CL47](bug-cl47-false-finality-outlasts-the-liar.md) | One false status made a client call every later payment final | fixed |
-| [CL48](bug-cl48-a-wallet-that-dies.md) | A program that died while its Rust wallet was paying could not find the payment | fixed |
-| [CL49](bug-cl49-a-copied-folder-of-links.md) | A copy of the command's folder of links passed for the original | fixed |
-| [CL50](bug-cl50-an-emptied-folder-of-links.md) | Emptying the temporary folder freed a stopped run, and stopped a free one | fixed |
-| [CL52](bug-cl52-a-saved-batch-beside-its-wallet.md) | A saved batch was called a conflict while its wallet went on to pay | fixed |
-| [CL54](bug-cl54-an-old-salt-and-a-lookalike.md) | A resend with an earlier version's salt was told to pay anew after a lookalike | fixed |
-| [CL55](bug-cl55-a-queue-that-all-left-at-once.md) | Commands that waited for their turns all went on at once, and nearly all failed | fixed |
-| [CL56](bug-cl56-another-users-lock.md) | Another user of the machine could hold up every payment of a payer | fixed |
-| [CL57](bug-cl57-two-removers-of-one-lock.md) | Commands that removed a stuck lock together removed each other's too | fixed |
-| [CL60](bug-cl60-a-closed-client-writes-to-other-files.md) | A Python client that had been closed could write into the program's own files | fixed |
-| [CL71](bug-cl71-a-fork-takes-the-wrong-answer.md) | A forked Python process could take another process's answer for its own | fixed |
-| [CL72](bug-cl72-a-submission-forgets-an-answer.md) | A Python submission that was shared or interrupted could give a wrong outcome | fixed |
-| [CL73](bug-cl73-a-fork-just-after-a-call.md) | A Python process that was forked just after a call could hang for ever | fixed |
-| [CL74](bug-cl74-out-of-threads.md) | A Python wallet that ran out of threads lost hold of a payment that it had sent | fixed |
-| [CL75](bug-cl75-a-python-keys-name.md) | Python's `Key.save` did not sync the name of the key's file | fixed |
-| [CL76](bug-cl76-a-late-resend-unsettles.md) | A Rust wallet listed a payment as unsettled again after it had been settled | fixed |
-| [CL77](bug-cl77-a-cancelled-payment-is-listed.md) | A Rust wallet listed a payment as unsettled after its cancellation had won | fixed |
-| [CL80](bug-cl80-a-place-in-a-later-home.md) | A record's place repeated the statement of an account that had moved | fixed |
-| [CL81](bug-cl81-cursors-that-name-no-home.md) | Other cursors that name no home still repeated a statement | fixed |
-| [CL85](bug-cl85-a-line-on-its-way-back.md) | `kedge pay --file` called a line paid whose money was on its way back | fixed |
-| [CL86](bug-cl86-a-late-cancellation-said-unpaid.md) | Python said that paying again was safe when a cancellation had come too late | fixed |
-| [CL87](bug-cl87-a-salted-transfer-signed-again.md) | A salted transfer that was signed again was called a conflict | fixed |
-| [CL88](bug-cl88-salts-that-did-not-count.md) | The salts of a batch of several transfers were passed over | fixed |
-| [CL89](bug-cl89-a-salt-that-was-passed-over.md) | `kedge pay --stdin --salt` dropped the salt, and paid again | fixed |
-| [CL90](bug-cl90-a-thousand-with-decimals.md) | `kedge pay --stdin` paid 1 for `1,000.00` | fixed |
-| [CL91](bug-cl91-a-thousand-with-a-word-behind-it.md) | `kedge pay --stdin` paid 1 for `1,000 rent` | fixed |
-| [CL96](bug-cl96-a-rerun-that-cannot-help.md) | `kedge pay --file` advised a rerun that could never help | fixed |
-| [CL100](bug-cl100-a-reference-with-spaces-round-it.md) | `kedge pay --file` paid a reference again that had spaces round it | fixed |
-| [CL101](bug-cl101-numbered-references-were-confused.md) | `kedge pay --file` took one hexadecimal reference for another | fixed |
-| [CL102](bug-cl102-a-reference-from-an-earlier-file.md) | `kedge pay --file` takes a reference from an earlier file for one of its own | fixed |
-| [CL103](bug-cl103-a-space-after-a-comma.md) | `kedge pay --file` took a space after a comma for part of another payment's reference | fixed |
-| [CL104](bug-cl104-a-cancellation-that-meets-a-pruned-nonce.md) | The Rust wallet forgot a paid payment when its cancellation met a pruned nonce | fixed |
-| [CL105](bug-cl105-a-spaced-reference-paid-during-a-run.md) | `kedge pay --file` paid a reference again that was paid with spaces round it during the run | fixed |
-| [CL107](bug-cl107-a-thousand-with-a-sign.md) | `kedge pay --stdin` paid 100 for `+100,000` | fixed |
-| [CL108](bug-cl108-pruned-answers-beside-a-silent-member.md) | Beside a silent member, a call that needs many pruned answers times out | fixed |
-| [CL109](bug-cl109-a-thousands-mark-in-a-file.md) | `kedge pay` paid 1 for `1,000€` on stdin, and for `1,000 rent` in a file | fixed |
-| [CL118](bug-cl118-the-salts-conflict.md) | The guide's step for a saved batch paid twice | fixed |
-| [CL119](bug-cl119-parts-waited-until-a-bucket-had-moved.md) | A stopped shard held up the other parts of a batch, unless some bucket had moved | fixed |
-| [CL120](bug-cl120-evidence-denied-a-new-account.md) | Evidence of a balance denied an account that had just been opened | fixed |
-| [CL121](bug-cl121-python-stayed-at-a-node-that-was-cut-off.md) | Python never left a node that could not reach the payee's shard | fixed |
-| [CL122](bug-cl122-in-flight-long-after-it-arrived.md) | The API said that `in_flight` money is between shards, though it may have arrived | fixed |
-| [CO1](bug-co1-vouching.md) | Vouching, as the runbook advised it, lost a payment to one flipped bit | fixed |
-| [CO2](bug-co2-an-old-log-excuses-the-last-copy.md) | Two old disks and a true `kedge switched-off` lost a payment | fixed |
-| [CO3](bug-co3-a-named-leader-wakes.md) | A named leader that was only frozen committed on a forgotten acknowledgement | fixed |
-| [CO4](bug-co4-replaced-without-a-leader.md) | A machine that was replaced without a leader woke, and a payment was lost | fixed |
-| [CO5, CO6, CO12](bug-co5-co6-co12-five-old-disks-after-one-second.md) | Five old disks served after one second | fixed |
-| [CO9](bug-co9-a-slow-link-is-flooded.md) | A follower on a slow link fell ever further behind | fixed |
-| [CO10](bug-co10-two-named-seats.md) | Naming two dead machines lost a payment to one flipped bit | fixed |
-| [CO11](bug-co11-healthy-while-nothing-commits.md) | All looked healthy while nothing committed | fixed |
-| [CO14, CO19](bug-co14-co19-three-empty-folders.md) | Three empty folders went on with no alarm, and overwrote the true disks | fixed |
-| [CO17](bug-co17-slow-disks-elect-nobody.md) | Slow disks elected nobody | fixed |
-| [CO18](bug-co18-slow-syncs-never-ready.md) | A member with slow syncs never became ready under load | fixed |
-| [CO25](bug-co25-bootstrap-beside-a-wiped-committee.md) | `kedge bootstrap` exited 0 beside a committee that had just been wiped | fixed |
-| [CO27](bug-co27-old-disks-beside-a-member-that-stayed-up.md) | Old disks beside a member that stayed up denied a final payment | fixed |
-| [CO29](bug-co29-a-last-resort-that-was-not-needed.md) | The last resort was taken when it was not needed | fixed |
-| [CO30](bug-co30-a-shard-restored-with-the-main-shard.md) | A shard that went back together with the main shard denied a final payment | fixed |
-| [CO31](bug-co31-a-mistaken-bootstrap-starts-an-old-shard.md) | A main shard that is bootstrapped by mistake starts a shard whose disks are old | fixed |
-| [CO36, CO39](bug-co36-co39-wiped-disks-that-did-not-count.md) | Some wiped disks did not stop a committee | fixed |
-| [CO37](bug-co37-a-false-append-blocks-a-checkpoint.md) | One false append kept a member from its leader's checkpoint | fixed |
-| [CO38](bug-co38-a-leader-that-has-not-halted.md) | A halted committee overwrote the last true copy, through a leader that had not halted | fixed |
-| [CO40](bug-co40-a-forgotten-refusal.md) | A false append made a member forget that it had refused its leader | fixed |
-| [CO41](bug-co41-a-halted-leader-hands-over-once.md) | A leader that alone had halted tried only once to hand over | fixed |
-| [CO42](bug-co42-one-term-used-twice.md) | Past the limit, one term can be used twice | fixed |
-| [CO44](bug-co44-a-foreign-lineage.md) | The lineage of another committee was taken for a member's own | fixed |
-| [CO45](bug-co45-another-block-at-a-final-height.md) | Old main disks took another block for the one that was final at its height | fixed |
-| [CO46](bug-co46-another-block-at-an-amendments-height.md) | Old main disks signed another block at the height of an amendment | fixed |
-| [CO47](bug-co47-a-doubt-settled-before-the-log-came.md) | A leader's check settled the doubt of followers that lacked its log | fixed |
-| [CO55](bug-co55-a-cut-built-at-every-event.md) | A main member built each waiting cut again at every event | fixed |
-| [CO56](bug-co56-main-blocks-fill-a-short-disk.md) | Main blocks that were logged for cuts could fill a shard's disks | fixed |
-| [CO57](bug-co57-a-new-cut-holds-up-an-old-one.md) | Readers of a cut that no shard could log held up earlier cuts | fixed |
-| [CO58](bug-co58-an-added-shard-with-an-empty-block.md) | An added shard vouched for cuts and amendments on the strength of an empty block | fixed |
-| [CO70](bug-co70-compare-overlooked-damage.md) | `compare` said that a log held all, where it could not see | fixed |
-| [CO71](bug-co71-an-overwritten-payment-was-not-listed.md) | A payment that a liar overwrote was not listed | fixed |
-| [CO72](bug-co72-a-late-doubt-stops-the-main-shard.md) | The main shard falls into doubt long after its restarts, and waits for a stopped shard | fixed |
-| [ED1](bug-ed1-admitted-and-never-started.md) | A shard that was admitted could be impossible to start | fixed |
-| [ED3](bug-ed3-one-generation-twice.md) | A wrong clock at one `replace` made twins of later ones | fixed |
-| [ED4](bug-ed4-an-expired-leader.md) | A leader whose certificate had expired kept the lead | fixed |
-| [ED5](bug-ed5-prepared-nodes.md) | A node that waits to be admitted never hears of a revocation | fixed |
-| [ED10, ED11](bug-ed10-ed11-admitting-again.md) | A second `kedge admit` did not finish what the first had begun | fixed |
-| [ED12](bug-ed12-dev-waited-in-silence.md) | `kedge dev` waited in silence after its data was deleted | fixed |
-| [ED18](bug-ed18-admit-beside-five-empty-disks.md) | `kedge admit` succeeds while an added shard has five empty disks | fixed |
-| [ED19](bug-ed19-a-restore-without-its-list.md) | An interrupted restore could leave a ledger without its list of settled receipts | fixed |
-| [ED20](bug-ed20-drafts-of-killed-backups.md) | Each backup that was killed left a hidden folder for good | fixed |
-| [ED22](bug-ed22-a-noted-time-overruled-a-right-clock.md) | A time that a wrong clock had noted overruled the clock once it was right | fixed |
-| [ED23](bug-ed23-a-frame-that-the-tap-did-not-know.md) | The independent check's tap did not know a new message | fixed |
-| [ED27](bug-ed27-lead-with-an-old-cluster-file.md) | `kedge lead` and `kedge drain` did not find a member that was added or moved | fixed |
-| [ED29](bug-ed29-a-move-names-an-old-epoch.md) | `kedge move` blamed another order when there was none | fixed |
-| [LI1](bug-li1-a-stopped-shard-shuts-the-door.md) | Calls that waited for a stopped shard shut the door to all others | fixed |
-| [LI2, CO13](bug-li2-co13-the-log-outruns-a-fetch.md) | A member that returned under load fetched checkpoints for ever | fixed |
-| [LI3](bug-li3-channel-stops.md) | A channel stopped for good after a failed transfer of the lead | fixed |
-| [LI4, CO16](bug-li4-co16-slow-chunks.md) | No checkpoint arrived if a chunk took over half a second | fixed |
-| [LI5](bug-li5-busy-for-ever.md) | A source declined payments as busy, though all its receipts were credited | fixed |
-| [LI6](bug-li6-deputy-aborts.md) | A rise in the cost of proofs aborted the deputy | fixed |
-| [LI7](bug-li7-openings-not-relayed.md) | Openings and moves failed for a client that could not reach the leader | fixed |
-| [LI8, CO8](bug-li8-co8-a-hung-disk-fills-the-memory.md) | A hung disk filled a follower's memory | fixed |
-| [LI9](bug-li9-a-lead-moved-twice.md) | The main shard's lead moved twice for one slow link | fixed |
-| [LI11](bug-li11-a-fetch-far-slower-than-the-log.md) | A member whose fetch was far slower than the log grew never caught up | fixed |
-| [LI17](bug-li17-a-queue-that-the-leader-did-not-see.md) | The leader did not see that a prover had fallen behind | fixed |
-| [LI18](bug-li18-a-shortage-that-came-and-went.md) | A steady shortage of CPU was seen to come and go | fixed |
-| [LI19](bug-li19-a-lost-segment-and-dead-verifiers.md) | A block that had lost a segment tried dead verifiers one by one | fixed |
-| [LI20](bug-li20-a-healthy-member-sat-out.md) | A member that was healthy again sat out one more block | fixed |
-| [LI21](bug-li21-a-late-seal-after-a-replay.md) | A leader that has just replayed its log seals one block late | fixed |
-| [LI22](bug-li22-a-prover-that-never-finished.md) | A prover that never finished kept its turns | fixed |
-| [LI23](bug-li23-a-draft-that-filled-the-disk.md) | A checkpoint that could not fit filled the disk | fixed |
-| [LI25](bug-li25-a-far-provers-turns.md) | The farthest prover takes turns, or not, by chance | fixed |
-| [LI26](bug-li26-an-audition-that-was-forgotten.md) | A prover that has mended can sit out while a colleague stays slow | fixed |
-| [LI27](bug-li27-a-block-for-a-prover-known-to-be-slow.md) | A block went to a prover that was known to be very slow | fixed |
-| [LI28](bug-li28-a-false-claim-to-have-finished.md) | A prover that falsely said that it had finished kept its turns | fixed |
-| [LI29](bug-li29-distance-taken-for-a-shortage.md) | Distance kept a shortage of CPU flagged after it had ended | fixed |
-| [LI31](bug-li31-patience-after-a-slow-proof.md) | After one very slow proof, a stuck prover kept its block for three times as long | fixed |
-| [LI32](bug-li32-a-block-without-a-prover.md) | A block had no prover while those who had not failed it were stuck | fixed |
-| [LI33](bug-li33-four-stuck-provers.md) | The leader did not prove when all four followers were stuck | fixed |
-| [LI35](bug-li35-asking-a-dead-shard.md) | A stream of payments kept its client's processors busy while a shard was dead | fixed |
-| [LI37](bug-li37-turns-at-a-distant-shard.md) | A stream's questions for a sound but distant shard waited for each other | fixed |
-| [LI38](bug-li38-a-long-proof-with-one-prover.md) | A long proof was never judged while the leader was its shard's only prover | fixed |
-| [LI40](bug-li40-a-long-proof-beside-a-stuck-prover.md) | A long proof got no second prover while the leader's fellow provers were stuck | fixed |
-| [LI41](bug-li41-a-prover-that-finishes-again-and-again.md) | One member could stop its shard's credits by finishing a task again and again | fixed |
-| [LI42](bug-li42-two-stuck-segments.md) | Two provers that stuck on one block's segments kept them | fixed |
-| [LI65](bug-li65-a-stopped-former-home.md) | A stopped shard blocked calls about accounts that had left it | fixed |
-| [LI66](bug-li66-a-statement-after-many-moves.md) | A statement cost the square of its bucket's moves | fixed |
-| [LI67](bug-li67-detours-held-up-sound-shards.md) | Calls that needed a stopped shard held up those about sound ones | fixed |
-| [LI68](bug-li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
-| [LI77](bug-li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
-| [LI82](bug-li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | fixed |
-| [LI87](bug-li87-no-majority-said-of-a-healthy-shard.md) | A call with a tiny timeout said that a healthy shard had no majority | fixed |
-| [LI90](bug-li90-resends-of-a-moved-batch-pile-up.md) | Resends of a moved batch piled up at the leader | fixed |
-| [LI94](bug-li94-a-shard-that-answered-was-called-silent.md) | A shard that waited for the main shard was said not to answer | fixed |
-| [PR1](bug-pr1-memory-over-budget.md) | A member passed its memory budget while proofs lagged | fixed |
-| [PR2](bug-pr2-borrowed-segment.md) | The forger raised a false alarm over a borrowed segment | fixed |
-| [PR6](bug-pr6-a-receipt-that-chases-its-bucket.md) | A receipt that chases its bucket waits for a lagging shard each time | fixed |
-| [PR7](bug-pr7-a-race-in-the-independent-check.md) | The independent check looked at a node that it was killing | fixed |
-| [PR8](bug-pr8-a-leaders-own-proof.md) | A block that a shard's leader had proved itself was never anchored over a lost link | fixed |
-| [PR9](bug-pr9-moves-over-a-lost-link.md) | What only a leader can use never came over a lost link | fixed |
-| [PR10](bug-pr10-a-move-just-after-a-link-is-lost.md) | A move that is ordered just after two leaders have lost their link can leave for full disks | fixed |
-| [PR11](bug-pr11-only-the-leader-is-below-the-line.md) | A bucket is frozen at a short shard though only its leader has less than half of its reserve | fixed |
-| [PR13](bug-pr13-a-new-leader-knew-of-no-shortage.md) | A new leader sent a bucket to disks that had long been full | fixed |
-| [PR14](bug-pr14-a-waiting-order-was-not-checked-again.md) | An order that had waited for a block sent its bucket to disks known to be full | fixed |
-| [PR15](bug-pr15-a-move-just-after-a-restart.md) | A shard that had just restarted sent a bucket to disks that had long been full | fixed |
-| [PR17](bug-pr17-a-lead-that-stuck-or-went-to-and-fro.md) | The lead of a short shard stuck at a member that was cut off, or went to and fro | fixed |
-| [PR18](bug-pr18-the-only-member-with-room-is-cut-off.md) | A shard's lead stays with the only member that has room, though that is cut off | fixed |
-| [PR30](bug-pr30-an-old-map-beside-a-silent-shard.md) | `Describe` could give an old map while a shard is silent | fixed |
-| [PR31](bug-pr31-a-hang-up-after-an-early-refusal.md) | After an early refusal, a node could hang up without saying so | fixed |
-| [PR32](bug-pr32-openings-refused-by-an-old-map.md) | Openings of one shard were refused as being of several | fixed |
-| [PR33](bug-pr33-one-liar-falsified-the-map.md) | One member could falsify the map that an honest node gave | fixed |
-| [PR42](bug-pr42-evidence-refused-as-pruned.md) | Evidence of a payment was refused as `pruned`, and not as `not_kept` | fixed |
-| [PR44](bug-pr44-lookups-behind-a-stopped-home.md) | Resends that waited for a stopped former home held up the other resends | fixed |
-| [PR47](bug-pr47-a-drained-member-was-given-the-lead.md) | The fix of PR18 gave a shard's lead to drained members | fixed |
-| [PR50](bug-pr50-the-check-blamed-money-for-its-own-copy.md) | The check of the promises said that money was in flight when its own copy of a feed had stopped | fixed |
-| [PR64](bug-pr64-a-test-that-needed-speed.md) | A test of the front door failed on a starved machine | fixed |
-| [RE1](bug-re1-added-shard-called-pruned.md) | What an added shard kept was called pruned, and was paid again | fixed |
-| [RE2](bug-re2-confirmation-never-lapsed.md) | `--after-pruning` waived the check for ever | fixed |
-| [RE3](bug-re3-old-cursors.md) | After a restore, a saved cursor hid every new payment | fixed |
-| [RE4](bug-re4-signed-again.md) | The runbook had credited payments signed again after a restore | fixed |
-| [RE5](bug-re5-safe-to-stop.md) | "Safe to stop" took no account of full disks | fixed |
-| [RE6](bug-re6-wait-for-a-generation.md) | The old machine could satisfy the wait for its replacement | fixed |
-| [RE7](bug-re7-statement-breaks-off.md) | A statement that broke off lost its first lines | fixed |
-| [RE8](bug-re8-payments-in-no-feed.md) | The runbook forbade signing again the lost payments that no feed shows | fixed |
-| [RE9](bug-re9-cursors-at-the-node-service.md) | A member that was asked directly took a cursor from before a restore | fixed |
-| [RE10](bug-re10-folders-that-were-never-synced.md) | A loss of power could take a new key, a ledger's folder or a backup | fixed |
-| [RE11](bug-re11-a-second-run-kept-the-old-address.md) | A move that was run again left the node with its old address | fixed |
-| [RE12](bug-re12-a-renewal-that-was-killed.md) | A renewal that was killed left a key and a certificate that did not match | fixed |
-| [RE13](bug-re13-a-preparation-that-was-run-again.md) | A preparation that was killed and run again prepared its nodes twice | fixed |
-| [RE14](bug-re14-a-move-that-was-given-up.md) | A move that was killed and given up leaves the node's settings at the new address | fixed |
-| [RE18](bug-re18-a-setting-that-came-back.md) | A setting that the operator took out came back, and deleted history | fixed |
-| [RE19](bug-re19-credited-on-a-lost-shard.md) | The runbook missed a payment that a lost shard had credited and the restore returned | fixed |
-| [RE20](bug-re20-a-move-that-told-nobody.md) | A move back to the roster's address told nobody | fixed |
-| [RE21](bug-re21-a-backup-without-the-cluster-file.md) | The documented backup of the operator's folder could not renew or replace | fixed |
-| [RE22](bug-re22-a-revoked-token-and-no-leader.md) | With a revoked token, `kedge replace` said that a working committee had no leader | fixed |
-| [RE23](bug-re23-one-source-of-the-roster.md) | One member could hide an added shard from an old cluster file | fixed |
-| [RE29](bug-re29-cancelled-and-signed-again.md) | The runbook had a cancelled payment signed again after a restore | fixed |
-| [RE30](bug-re30-signed-again-too-early.md) | The runbook gave a lost payment one try, which could come before its funds | fixed |
-| [RE31](bug-re31-the-winner-struck-out.md) | The runbook could be read to strike out the payment that had won a nonce | fixed |
-| [RE32](bug-re32-signed-again-out-of-order.md) | Lost payments that were signed again out of order waited for each other for good | fixed |
-| [RE33](bug-re33-a-whole-file-after-a-restore.md) | The runbook gave the flag for a file without saying what to take out of it | fixed |
-| [RE35](bug-re35-two-payments-one-reference.md) | After a restore, a file passed over the second of two lost payments with one reference | fixed |
-| [RE36](bug-re36-no-feed-after-pruning.md) | The runbook's command saved no feed from a shard that had pruned | fixed |
-| [RE37](bug-re37-an-unknown-end-paid-twice.md) | After a restore, a payment of unknown end was paid again though the backup held it | fixed |
-| [RE38](bug-re38-a-killed-file-has-no-nonces.md) | After a restore, the lost lines of a killed file stayed unpaid | fixed |
-| [RE39](bug-re39-a-refusal-signed-again.md) | After a restore, a refused payment and a lookalike were signed again | fixed |
-| [RE40](bug-re40-one-payment-two-nonces.md) | After a restore, a payment that had had two nonces was paid twice | fixed |
-| [RE41](bug-re41-still-owed-at-a-second-restore.md) | A second restore passes over a payment that was still owed from the first | fixed |
-| [RE42](bug-re42-a-newer-backup-after-an-older.md) | Giving up a restore for a newer backup misses one payment, and repeats another | fixed |
-| [RE43](bug-re43-two-runs-garble-one-log.md) | Two runs of `kedge pay --file` that share a log garble the nonces that they say | fixed |
-| [RE48](bug-re48-a-lost-preferred-zone.md) | The last machine of a lost preferred zone could not be replaced in another | fixed |
-| [RE49](bug-re49-a-generation-left-from-the-old-ledger.md) | A restored ledger did not start on a machine that had been a replacement | fixed |
-| [RE50](bug-re50-an-old-folder-takes-a-generation-back.md) | A folder from an old copy takes a replacement's generation back to 0 | fixed |
-| [RE54](bug-re54-a-fresh-file-had-a-retention.md) | A `node.toml` that was made afresh had a retention that the operator had given up | fixed |
-| [RE57](bug-re57-a-failed-read-reset-the-token.md) | A failed read of `cluster.toml` put token 0 back into it | fixed |
-| [SE1, SE16](bug-se1-se16-memory-for-strangers.md) | A caller with no token could take all of a node's memory | fixed |
-| [SE2](bug-se2-cancelled-calls-spend-the-pace.md) | Calls that one token gave up on kept every other token waiting | fixed |
-| [SE5, SE17](bug-se5-se17-a-revoked-token-goes-on.md) | A revoked token went on acting, and on holding memory | fixed |
-| [SE6](bug-se6-one-token-holds-every-connection.md) | One token could hold every connection of a node | fixed |
-| [SE7](bug-se7-nodes-are-shown-the-operators-token.md) | Any node could instruct every other with the operator's token | fixed |
-| [SE8](bug-se8-a-false-map-outlasts-the-liar.md) | One false map stopped an honest front door for good | fixed |
-| [SE9](bug-se9-payers-are-not-metered.md) | A payer's calls had no limit on memory, and unread streams never ended | fixed |
-| [SE10, ED9](bug-se10-ed9-a-replaced-machine-takes-its-seat-back.md) | A replaced machine could take its seat back | fixed |
-| [SE11](bug-se11-half-sent-frames.md) | Any node's certificate could pin 1.4 GB at any other node | fixed |
-| [SE12](bug-se12-a-relay-outlives-its-caller.md) | A stuck relay left its stream at the leader | fixed |
-| [SE14](bug-se14-revocations-use-up-amendments.md) | Revocations used up a ledger's amendments | fixed |
-| [SE15, ED7](bug-se15-ed7-a-false-generation.md) | One node's lie gave two machines of a seat one generation | fixed |
-| [SE20](bug-se20-any-node-for-python.md) | Any node could pose as any other to the Python client | fixed |
-| [SE21](bug-se21-a-recorded-instruction.md) | A signed instruction could be sent again, or held back, for as long as its node ran | fixed |
-| [SE22](bug-se22-instructions-called-unreachable.md) | An instruction or an amendment that may have taken effect was said to have had none | fixed |
-| [SE23](bug-se23-requests-dearer-than-their-pages.md) | A `read` token could make a node hold gigabytes that no limit counted | fixed |
-| [SE24](bug-se24-unread-streams-pass-the-budget.md) | One `pay` token's streams could hold more memory than a node has | fixed |
-| [SE26](bug-se26-remembered-headers.md) | A caller with no token could make each connection hold over a megabyte | fixed |
-| [SE27](bug-se27-questions-for-many-balances.md) | Questions for many balances cost far more than they were charged | fixed |
-| [SE28](bug-se28-emptying-a-clients-table.md) | Emptying a client's table of headers turned honest clients away, and could be evaded | fixed |
-| [SE29](bug-se29-unread-streams-keep-the-window.md) | Streams that were left unread stopped every other call on their connection | fixed |
-| [SE30](bug-se30-head-with-a-body.md) | An answer to `HEAD` could have a body over HTTP/2 | fixed |
-| [SE31](bug-se31-revocations-were-not-relayed.md) | A revocation did not pass from one shard to another | fixed |
-| [SE32](bug-se32-a-renewal-from-the-future.md) | `kedge replace` did not revoke a certificate that was renewed by a clock that was ahead | fixed |
-| [SE33](bug-se33-prepared-with-a-revoked-certificate.md) | `kedge prepare` could issue a certificate that was already revoked | fixed |
-| [SE36](bug-se36-bursts-of-long-headers.md) | Bursts of calls with long headers filled a node's memory, with no token | fixed |
-| [SE38](bug-se38-a-gatherer-vouches-for-a-liar.md) | One stolen member could have an honest colleague bear out its long proof | fixed |
-| [SE39](bug-se39-one-lease-takes-all-buffers.md) | One token could take all of the gateway's buffers | fixed |
-| [SE40](bug-se40-two-large-leases-at-once.md) | Two large charges at once could take a token past its share | fixed |
-| [SE43](bug-se43-a-follower-reads-before-it-has-heard.md) | A follower that had been cut off answered reads before it heard of a revocation | fixed |
-| [SE45](bug-se45-a-renewal-without-the-main-shard.md) | A renewal while the main shard was down shut a replacement out | fixed |
-| [SI1](bug-si1-a-leader-that-commits-nothing.md) | A leader that could commit nothing stayed in office | fixed |
-| [SI2](bug-si2-stale-follower.md) | A destination pulled for ever from a follower that was behind | fixed |
-| [SI3](bug-si3-unheard-fetch.md) | A moved bucket stayed frozen behind a lost link | fixed |
-| [SI4](bug-si4-a-main-leader-that-nobody-doubts.md) | A main leader that no shard could reach stayed in office | fixed |
-| [SI5](bug-si5-a-fault-that-outlasted-the-calm.md) | A slow processor outlasted the simulator's calm | fixed |
-| [SI6](bug-si6-a-slow-disk-leaves-a-read-waiting.md) | A member with a slow disk left a question about the past unanswered | fixed |
-| [SI7](bug-si7-said-to-need-a-disk-and-went-on.md) | A committee that was said to need a disk did not wait for one | fixed |
-| [SI10](bug-si10-a-cut-that-lost-no-answer.md) | A test cut a link that the answer did not take | fixed |
-| [SI11](bug-si11-a-bound-that-no-leader-could-keep.md) | A test asked the leader to foresee a slow prover | fixed |
-| [SI12](bug-si12-a-third-checkpoint-on-a-disk-for-two.md) | A test took a third checkpoint for fetched history | fixed |
-| [SI13](bug-si13-too-few-proofs-to-show-a-share.md) | A test judged a verifier's share by too few proofs | fixed |
-| [SI14](bug-si14-a-far-prover-that-sat-out-by-chance.md) | A test's figure held only if a far prover sat out | fixed |
-| [SI15](bug-si15-a-stop-on-a-disk-counted-as-good.md) | The simulator did not expect a member to find a flipped bit in its own log | fixed |
-| [ST1](bug-st1-healthy-with-damaged-archive.md) | A member whose archive was damaged said that it was healthy | fixed |
-| [ST2](bug-st2-one-disk-loses-blocks.md) | One lost disk lost final blocks for good | fixed |
-| [ST3](bug-st3-stray-index-or-archive.md) | Another ledger's index, or another shard's archive file, was answered from | fixed |
-| [ST5](bug-st5-false-past-from-a-colleague.md) | One colleague could give a refilling member a false past | fixed |
-| [ST7](bug-st7-failed-read-erases.md) | A read that failed once erased a block, an archive file or the whole log | fixed |
-| [ST8](bug-st8-scrub-never-came-round.md) | The scrub never came round | fixed |
-| [ST9, TO1](bug-st9-pruned-height-lost.md) | The pruned height was lost with the index | fixed |
-| [ST10](bug-st10-pruning-stops-archiving.md) | Pruning made upkeep slow, and slow upkeep stopped all archiving | fixed |
-| [ST11](bug-st11-one-lost-block-costs-all.md) | One block that nobody had cost all later history | fixed |
-| [ST12](bug-st12-one-colleague-fills-the-memory.md) | One colleague could make a member hold 16 GiB | fixed |
-| [ST13](bug-st13-false-anchored-height.md) | One colleague could give a block a later anchored height | fixed |
-| [ST14](bug-st14-main-archive-never-pruned.md) | The main shard's archive was never pruned | fixed |
-| [ST15](bug-st15-reserve-without-hysteresis.md) | Work stops and starts while the free space hovers at the reserve | fixed |
-| [ST16](bug-st16-statement-begins-too-late.md) | A statement silently left out lines while lost blocks were returning | fixed |
-| [ST17](bug-st17-lonely-follower-never-checkpoints.md) | A follower that reached only its leader never cut its log | fixed |
-| [ST18](bug-st18-scrub-exits-on-a-failed-read.md) | A read that failed while the log was checked stopped a sound node | fixed |
-| [ST19](bug-st19-damaged-record-taken-back.md) | A record that could not be read was taken back though it was damaged | fixed |
-| [ST20](bug-st20-two-looks-at-the-index.md) | A statement could begin with the lines of an earlier stay | fixed |
-| [ST24, ST25](bug-st24-st25-a-false-start-to-a-refill.md) | A false start to a refill spoiled later records, or kept the refill from ending | fixed |
-| [ST27](bug-st27-a-main-member-that-missed-signatures.md) | A main member that missed one block's signatures stood still for ever | fixed |
-| [ST28](bug-st28-a-liar-made-the-main-shard-leave.md) | One false entry made most of the main shard leave together | fixed |
-| [ST29](bug-st29-a-leader-that-lacks-signatures.md) | A main leader that lacks a block's signatures keeps the lead, and certifies nothing | fixed |
-| [ST40](bug-st40-a-late-answer-takes-a-colleagues-turn.md) | A liar's late answer costs an honest colleague its turn | fixed |
-| [ST41](bug-st41-records-that-no-member-supplies.md) | Members that pruned left a block on one disk | fixed |
-| [ST50](bug-st50-a-lost-archive-file-that-is-open.md) | An archive file that was lost while it was open went unnoticed | fixed |
-| [ST51](bug-st51-appends-to-a-replaced-log-file.md) | A log file that was replaced with an exact copy passed the scrub | fixed |
-| [ST52](bug-st52-small-files-were-never-checked.md) | A running member never checked its small files | fixed |
-| [ST56](bug-st56-another-folder-was-given-our-identity.md) | Another node's folder was given this node's identity | fixed |
-| [ST57](bug-st57-a-full-disk-was-taken-for-damage.md) | A small file that a full disk could not replace was taken for damaged | fixed |
-| [ST58](bug-st58-a-true-disk-was-marked-as-old.md) | A halted member marked its true disk as old | fixed |
-| [ST59](bug-st59-advice-to-empty-the-last-copy.md) | A refused node told its operator to empty what could be the last copy | fixed |
-| [ST66](bug-st66-one-pruner-ends-a-read.md) | One member that has pruned ends a read that the others could answer | fixed |
-| [ST73](bug-st73-a-lost-main-block-is-asked-for-again.md) | A height that every main member had lost was refused as if it would come back | fixed |
-| [ST75](bug-st75-failed-reads-pruned-the-last-copy.md) | A few seconds of failed reads made a member delete the last copy of its history | fixed |
-| [ST76](bug-st76-a-deleted-checkpoint-stalls-a-refill.md) | Deleted checkpoints stalled a colleague's refill | fixed |
-| [ST80](bug-st80-a-failed-read-of-the-index.md) | A failed read of the index stopped a running member | fixed |
-| [ST81](bug-st81-a-colleagues-index-erased-the-archive.md) | A colleague's index, or its file `pruned`, made a member erase its archive | fixed |
-| [ST88](bug-st88-a-failed-listing-of-the-index.md) | A failed listing of the index's folder stopped a running member | fixed |
-| [ST94](bug-st94-a-file-of-another-size-erased-the-archive.md) | One archive file with another number of heights made a member erase all its others | fixed |
-| [TO5, CO28](bug-to5-co28-an-admitted-and-empty-shard.md) | The main shard, and a shard that is admitted and empty | fixed |
-| [TO6, ED8](bug-to6-ed8-renewing-shuts-a-machine-out.md) | A renewed certificate shut a replacement out | fixed |
-| [TO7](bug-to7-an-older-data-folder.md) | On an older data folder, every shard member rebuilt in a loop | fixed |
-| [VA1](bug-va1-frozen-move.md) | A move froze its bucket and its channel for good | fixed |
-| [VA2](bug-va2-dear-witness.md) | A legal block took 2.5 GB to prove | fixed |
-| [VA4](bug-va4-the-last-term.md) | One message with a huge term ended a committee | fixed |
-| [VA5, VA24, TO2](bug-va5-unanchored-blocks.md) | A leader could leave any number of blocks to be proved | fixed |
-| [VA6](bug-va6-a-false-hello.md) | A false hello retired a colleague | fixed |
-| [VA7, VA21](bug-va7-swelling-pieces.md) | A proof, or an archived block, swelled 24 times in the decoder | fixed |
-| [VA10](bug-va10-false-pull.md) | One false pull lifted a channel's limit for the term | fixed |
-| [VA11, VA22](bug-va11-dropped-anchors.md) | A main checkpoint could drop anchors that a shard still needed | fixed |
-| [VA12](bug-va12-staging-past-its-limit.md) | Staging went past its limit | fixed |
-| [VA13](bug-va13-credits-quarter.md) | Credits did not get their quarter of a block | fixed |
-| [VA14](bug-va14-false-leader.md) | A follower that named itself leader held up a channel | fixed |
-| [VA15](bug-va15-a-checkpoint-without-end.md) | A checkpoint's source could take for ever | fixed |
-| [VA16, VA20](bug-va16-liar-fills-the-room.md) | A liar in any shard kept a moved bucket frozen | fixed |
-| [VA17](bug-va17-late-parcel.md) | One well-timed parcel stopped a channel | fixed |
-| [VA18, VA23, TO3](bug-va18-move-to-a-full-disk.md) | A bucket was sent to a shard that was short of disk, and frozen | fixed |
-| [VA19](bug-va19-anchor-not-in-the-log.md) | A checkpoint with an anchor that the log lacked stopped a shard | fixed |
-| [VA26](bug-va26-two-slow-moves.md) | Two slow moves to one shard froze each other for good | fixed |
-| [VA27](bug-va27-a-pause-outlasts-the-liar.md) | A pause that a liar had made long kept a moved bucket frozen | fixed |
-| [VA28](bug-va28-a-move-that-cannot-go.md) | A move that could not go was said to finish by itself | fixed |
-| [VA29](bug-va29-bystanders-in-a-witness.md) | Accounts that a block left alone took its proof past the memory budget | fixed |
-| [VA31](bug-va31-five-full-segments.md) | Each segment of a false proof could take a block's worth of memory | fixed |
-| [VA32](bug-va32-five-full-witnesses.md) | Each segment of a false proof could still hold a block's worth of accounts | fixed |
-| [VA43](bug-va43-a-false-index-to-read-at.md) | One false index to read at kept other committees from starting | fixed |
-| [VA45](bug-va45-an-early-order-skipped-its-checks.md) | An order that came too early skipped the checks of a move | fixed |
-| [VA46](bug-va46-a-checkpoint-took-the-rest-of-the-reserve.md) | A bucket and its checkpoint could take the whole reserve of all five members | fixed |
-| [VA47](bug-va47-a-block-waits-for-a-stuck-prover.md) | The oldest block waited for ever for a prover that was stuck with a later one | fixed |
-| [VA48](bug-va48-a-prover-that-hears-only-its-leader.md) | A prover that heard only its leader could never begin | fixed |
-| [VA49](bug-va49-a-shifted-tag.md) | Followers put off the wrong kind of entry | fixed |
-| [VA50](bug-va50-a-parcel-logged-twice.md) | A late parcel went into the log again, and could freeze a bucket that would have fitted | fixed |
-| [VA51](bug-va51-a-first-attempt-called-a-replay.md) | An order whose payer was just arriving was called a replay at its first attempt | fixed |
