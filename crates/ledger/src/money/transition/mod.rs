@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use crate::{
     Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Busy, Checked, Decline,
-    Delivery, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Piece, PublicKey, Receipt,
-    Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer, overlay::Overlay,
+    Delivery, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Overlay, Piece, PublicKey,
+    Receipt, Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer,
 };
 
 /// Some accounts.

@@ -1,13 +1,20 @@
 //! A shard's whole state, as its members hold it.
 
+mod executor;
+mod overlay;
+mod residents;
+mod snapshot;
+mod trees;
+
 use std::io;
 
 use borsh::BorshDeserialize;
 
+pub(crate) use self::overlay::Overlay;
+pub use self::{executor::*, overlay::Touched, residents::*, snapshot::*, trees::*};
 use crate::{
-    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Executor, Flaws,
-    Genesis, Hash, Height, LeftOut, OpenBlock, Parcel, Piece, ShardId, Snapshot, Spoiled, Summary,
-    ThisThread, Trees, Void, Witness,
+    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Flaws, Genesis, Hash,
+    Height, OpenBlock, Piece, ShardId, Summary, ThisThread, Void, Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
     Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
-    Snapshot, Spoiled, Staging, Touched, Trees, Void, hand_overs, residents::Staged, trees::Update,
+    Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void, hand_overs,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
