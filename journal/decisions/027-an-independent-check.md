@@ -2,7 +2,7 @@
 
 The simulator and the fault runner were written beside the ledger, share its client, and may share its
 misunderstandings. Neither had put the HTTP API through faults. So a reviewer who had written none of the code
-listed what the documents promise, and wrote [a client and a checker](../../review/README.md) from them, the
+listed what the documents promise, and wrote [a client and a checker](../../testing/review/README.md) from them, the
 schemas and `--help`. Of the code, only the messages between nodes and their framing were read first, to forge them.
 A second such reviewer made the list again, and added the rows from `retention` to `bytes`. A third added those from `replay` on, and read the code
 of the messages, of the check for old disks, of cutting blocks and of `kedge bootstrap` to aim them. A fourth added those from `stall` on, and read

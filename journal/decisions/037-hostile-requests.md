@@ -23,7 +23,7 @@ remembers which nonces it reserved, and releases only those.
 
 ## The fuzzer
 
-[It](../../fuzz/README.md#requests) is one more client of the simulator, and reads each decision from a byte. So it has whole ledgers, exact
+[It](../../testing/fuzz/README.md#requests) is one more client of the simulator, and reads each decision from a byte. So it has whole ledgers, exact
 replay and the oracle for nothing, and a seed and libFuzzer drive the same code. The real gateway has threads and sockets, so only its
 conversions and its check of signatures are in the loop. A separate test sends edge values through a real gateway's JSON.
 

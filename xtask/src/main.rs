@@ -23,7 +23,7 @@ const STEPS: &[Step] = &[
     ("test", || run_from_readme("cargo test --workspace")),
     ("web", web),
     ("python", python),
-    ("tutorial", || run(".venv/bin/python -m pytest -p no:cacheprovider tests/tutorial")),
+    ("tutorial", || run(".venv/bin/python -m pytest -p no:cacheprovider testing/tutorial")),
     ("simulation", || run("cargo run --release --package kedge-lab -- sim --seeds 0..2000")),
     ("harsh", || run("cargo run --release --package kedge-lab -- sim --harsh --seeds 0..400")),
     ("hostile", || run("cargo run --release --package kedge-lab -- sim --hostile --seeds 0..1000")),
@@ -74,9 +74,9 @@ fn lock_file() -> Result<()> {
     run("cargo fetch --locked")
 }
 
-/// Every planted bug still applies. `crates/lab/planted/run.sh` is what tests them, and is slow.
+/// Every planted bug still applies. `testing/lab/planted/run.sh` is what tests them, and is slow.
 fn planted() -> Result<()> {
-    for entry in fs::read_dir("crates/lab/planted")? {
+    for entry in fs::read_dir("testing/lab/planted")? {
         let path = entry?.path();
         if path.extension().is_some_and(|it| it == "patch") {
             run(&format!("git apply --check {}", path.display()))?;
@@ -88,7 +88,7 @@ fn planted() -> Result<()> {
 /// All that is served over HTTP, tried by clients that share no code with it.
 fn web() -> Result<()> {
     run("cargo build --workspace")?;
-    run(".venv/bin/python -m pytest tests/web")
+    run(".venv/bin/python -m pytest testing/web")
 }
 
 /// The Python client and its shop, as pip installs them.
@@ -112,8 +112,8 @@ fn chaos() -> Result<()> {
 /// Another minute of them, judged by a client and a checker that were written from the documents.
 fn review() -> Result<()> {
     run("cargo build --workspace")?;
-    run(".venv/bin/python -m pytest -p no:cacheprovider tests/review")?;
-    run(".venv/bin/python -m review --quick --kedge target/debug/kedge")
+    run(".venv/bin/python -m pytest -p no:cacheprovider testing/review/tests")?;
+    run(".venv/bin/python -m testing.review --quick --kedge target/debug/kedge")
 }
 
 /// A minute of users who do what the clients advise, while leaders fail. The judge's own test is
@@ -121,7 +121,9 @@ fn review() -> Result<()> {
 fn promises() -> Result<()> {
     run("cargo build --workspace --example obedient_wallet")?;
     run("cargo build --workspace")?;
-    run(".venv/bin/python -m review.promises --quick --no-falsify --kedge target/debug/kedge")
+    run(
+        ".venv/bin/python -m testing.review.promises --quick --no-falsify --kedge target/debug/kedge",
+    )
 }
 
 /// Runs a command that the README must give, word for word, on a line of its own.

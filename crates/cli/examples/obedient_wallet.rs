@@ -1,4 +1,4 @@
-//! Users of the Rust wallet, who do what its documentation says. `python -m review.promises` runs this.
+//! Users of the Rust wallet, who do what its documentation says. `python -m testing.review.promises` runs this.
 //!
 //! Its arguments are `CLUSTER KEY STOP-FILE PAYER PAYEE...`, and it prints a line of JSON for each payment.
 

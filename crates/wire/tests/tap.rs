@@ -2,7 +2,7 @@
 //! name. A rare message would fail that only now and then, so the lists are compared here.
 
 const WIRE: &str = include_str!("../src/lib.rs");
-const TAP: &str = include_str!("../../../review/impostor.py");
+const TAP: &str = include_str!("../../../testing/review/impostor.py");
 
 fn between<'a>(text: &'a str, start: &str, end: &str) -> &'a str {
     let (_, rest) = text.split_once(start).unwrap_or_else(|| panic!("cannot find {start:?}"));
@@ -34,7 +34,7 @@ fn the_reviews_tap_knows_every_message_in_order() {
         assert_eq!(
             listed(list),
             variants(name),
-            "{list} in review/impostor.py must name each variant of `{name}`, in order"
+            "{list} in testing/review/impostor.py must name each variant of `{name}`, in order"
         );
     }
 }

@@ -1,0 +1,172 @@
+//! Which entries have been synced where, and what they hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kedge_committee::{Entry, LogIndex, Position, Term};
+use kedge_ledger::{
+    Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, MAJORITY, NodeId,
+    OrderId, Record, Sequence, ShardId, Ticket,
+};
+use kedge_service::Request;
+
+use super::{Anchors, Check, Question, broken, require};
+use crate::{liars, world::Committee};
+
+/// Something that an entry can hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Item {
+    Order(OrderId),
+    Opening(AccountId),
+    Receipt(Ticket),
+    Header(Hash),
+    /// The move that begins this epoch.
+    Move(BucketId, Epoch),
+}
+
+#[derive(Default)]
+struct Copies {
+    payload: Option<Bytes>,
+    /// All that have ever synced it. That some have since lost their disks is not their fault.
+    holders: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub(super) struct Logs {
+    entries: BTreeMap<(Committee, Position), Copies>,
+    /// The term of the entry at each index in each election, which has only one winner.
+    terms: BTreeMap<(Committee, u64, LogIndex), Term>,
+    positions: BTreeMap<(Committee, Item), Vec<Position>>,
+    /// How far each receipt's source was anchored when the receipt first got into any log.
+    pub(super) source_heights: BTreeMap<Ticket, Height>,
+}
+
+impl Logs {
+    #[cfg(test)]
+    pub(super) fn forget_elections(&mut self) {
+        self.terms.clear();
+    }
+
+    /// Gives the anchors in the entry, the first time that it is seen.
+    pub(super) fn synced(
+        &mut self,
+        node: NodeId,
+        entry: &Entry,
+        anchors: &Anchors,
+    ) -> Check<Vec<Anchor>> {
+        let Some(committee) = Committee::of(node) else { broken!("contract", "{node} has a log") };
+        let Entry { position, payload } = entry;
+        let copies = self.entries.entry((committee, *position)).or_default();
+        copies.holders.insert(node);
+        if copies.payload.as_ref() == Some(payload) || liars::is_corrupted(payload) {
+            return Ok(Vec::new());
+        }
+        let Position { term, index } = *position;
+        let first_term = *self.terms.entry((committee, term.number(), index)).or_insert(term);
+        let is_first = copies.payload.replace(payload.clone()).is_none() && first_term == term;
+        require!(is_first, "P3", "{node} has synced another entry {position} than a colleague has");
+
+        let (items, shown) = contents(committee, payload);
+        for item in items {
+            self.positions.entry((committee, item)).or_default().push(*position);
+            if let Item::Receipt(ticket) = item {
+                self.source_heights.entry(ticket).or_insert(anchors.height(ticket.source));
+            }
+        }
+        Ok(shown)
+    }
+
+    pub(super) fn check_durable(&self, shard: ShardId, record: &Record) -> Check {
+        let item = match *record {
+            Record::Opened(opening) => Item::Opening(opening.account),
+            Record::Cancelled(id) => Item::Order(id),
+            Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
+                Item::Order(it.id())
+            }
+            Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
+            Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
+        };
+        self.check_item(shard, item)
+    }
+
+    pub(super) fn check_opened(
+        &self,
+        shard: ShardId,
+        question: &Question,
+        origins: &[BTreeMap<AccountId, Account>],
+    ) -> Check {
+        let Request::Submit(input) = &question.request else { return Ok(()) };
+        let Input::Openings(signed) = input.as_ref() else { return Ok(()) };
+        let accounts = signed.body.0.iter().map(|opening| opening.account);
+        let mut new = accounts.filter(|account| origins.iter().all(|it| !it.contains_key(account)));
+        new.try_for_each(|account| {
+            // It may have been opened before its bucket first moved, or since.
+            let (item, first_move) =
+                (Item::Opening(account), Item::Move(account.bucket(), Epoch(1)));
+            let has = |shard, item| self.copies(Committee::Shard(shard), item) >= MAJORITY;
+            let anywhere = |item| ShardId::first(origins.len()).any(|shard| has(shard, item));
+            if anywhere(first_move) && anywhere(item) {
+                Ok(())
+            } else {
+                self.check_item(shard, item)
+            }
+        })
+    }
+
+    pub(super) fn is_in_main_log(&self, header: Hash) -> bool {
+        self.copies(Committee::Main, Item::Header(header)) >= MAJORITY
+    }
+
+    fn check_item(&self, shard: ShardId, item: Item) -> Check {
+        let copies = self.copies(Committee::Shard(shard), item);
+        require!(copies >= MAJORITY, "P1", "{item:?} is acknowledged, and is on {copies} disks");
+        Ok(())
+    }
+
+    /// The most disks that any one entry with `item` has reached.
+    fn copies(&self, committee: Committee, item: Item) -> usize {
+        let positions = self.positions.get(&(committee, item)).into_iter().flatten();
+        positions.map(|&at| self.entries[&(committee, at)].holders.len()).max().unwrap_or(0)
+    }
+}
+
+fn contents(committee: Committee, payload: &[u8]) -> (Vec<Item>, Vec<Anchor>) {
+    let (mut items, mut anchors) = (Vec::new(), Vec::new());
+    match committee {
+        Committee::Main => {
+            if let Ok(kedge_anchor::Entry::Anchor(candidates)) = Format::decode(payload) {
+                items.extend(candidates.iter().map(|it| Item::Header(it.header.hash())));
+            }
+        }
+        Committee::Shard(shard) => match <kedge_shard::Entry>::decode(payload) {
+            Ok(kedge_shard::Entry::Anchors(all)) => anchors = all,
+            Ok(kedge_shard::Entry::Piece(piece)) => {
+                items.extend(piece.inputs.iter().flat_map(|input| items_of(shard, input)));
+            }
+            _ => {}
+        },
+    }
+    (items, anchors)
+}
+
+fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
+    match input {
+        Input::Orders(signed) => signed.body.0.iter().map(|it| Item::Order(it.id())).collect(),
+        Input::Openings(signed) => {
+            signed.body.0.iter().map(|it| Item::Opening(it.account)).collect()
+        }
+        Input::Move(order) => order
+            .signed
+            .body
+            .buckets
+            .iter()
+            .map(|&(it, epoch)| Item::Move(it, epoch.next()))
+            .collect(),
+        Input::Homes(_) => Vec::new(),
+        Input::Bundle(bundle) => {
+            let source = bundle.source;
+            let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };
+            (bundle.claim.first.0..bundle.claim.end().0).map(ticket).map(Item::Receipt).collect()
+        }
+    }
+}

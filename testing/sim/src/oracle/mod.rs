@@ -1,0 +1,346 @@
+//! The promises, as checks. None of them uses the transition function.
+//!
+//! Some are made as things happen, from what is synced on the disks and sent over the network:
+//!
+//! - `logs`: whatever a client is shown is in an entry that three disks have synced (P1, P10), and
+//!   no two entries ever share a position (P3).
+//! - `anchors`: a header is anchored only once three members have endorsed it, two verifiers have
+//!   accepted it and three main members have synced it (P9). Nothing is called final before that
+//!   (P2), and no height ever gets a second header or main block (P3).
+//! - `burns`: nothing is proved before three members have endorsed it, or sent before its CPU time
+//!   is spent. No block costs less than is set, and no verifier accepts a forged proof (P9).
+//! - `rosters`: every node goes by one history of amendments, all of them the operator's.
+//!
+//! The rest are made at the end, when every shard's whole feed is known:
+//!
+//! - `model`: the feeds obey the rules, replayed naively (P4, P5, P6).
+//! - `answers`: every answer that any client ever got is true of those feeds, at an instant between
+//!   its question and itself (P3, P7, P8). `moves` has those about buckets that move.
+
+mod anchors;
+mod answers;
+mod burns;
+mod logs;
+mod model;
+mod moves;
+mod rosters;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_committee::Entry;
+use kedge_ledger::{
+    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Order,
+    Roster, ShardId, testing::Fixture,
+};
+use kedge_proof::Cost;
+use kedge_service::{
+    Answer, Counters, Failure, Finality, Recorded, Refusal, Reply, Request, RequestId,
+};
+use kedge_wire::Message;
+
+#[cfg(test)]
+pub(super) use self::burns::Burn;
+use self::{anchors::Anchors, burns::Burns, logs::Logs, model::Model, rosters::Rosters};
+use super::{
+    agenda::{Time, seconds},
+    coverage::Path,
+    world::Response,
+};
+
+/// No fault lasts nearly this long, so no request has an excuse for taking longer.
+const ANSWER_TIME: Duration = seconds(15);
+
+/// A broken promise.
+#[derive(Debug, derive_more::Display)]
+#[display("{promise}: {what}")]
+pub(super) struct Violation {
+    pub(super) promise: &'static str,
+    pub(super) what: String,
+}
+
+pub(super) type Check<T = ()> = Result<T, Violation>;
+
+/// Ends the run unless a condition holds: `require!(condition, "P1", "what went wrong")`.
+macro_rules! require {
+    ($condition:expr, $promise:literal, $($what:tt)+) => {
+        if !$condition {
+            $crate::oracle::broken!($promise, $($what)+);
+        }
+    };
+}
+
+/// Ends the run.
+macro_rules! broken {
+    ($promise:literal, $($what:tt)+) => {
+        return Err($crate::oracle::Violation { promise: $promise, what: format!($($what)+) })
+    };
+}
+pub(super) use {broken, require};
+
+/// A request, and all that had been reported by the time that it was made.
+#[derive(Debug)]
+struct Question {
+    id: RequestId,
+    node: NodeId,
+    request: Request,
+    at: Time,
+    /// How many exchanges were over.
+    after: usize,
+    final_height: Height,
+    main_height: MainHeight,
+    edition: Edition,
+}
+
+pub(super) struct Oracle {
+    origins: Vec<BTreeMap<AccountId, Account>>,
+    pub(super) burns: Burns,
+    /// Whether moves are sent to shards that never had the bucket, as only hostile scripts do.
+    pub(super) has_stray_moves: bool,
+    /// Whether a move may wait as long as the main shard is down, for a block to begin.
+    pub(super) may_hold_moves: bool,
+    logs: Logs,
+    anchors: Anchors,
+    rosters: Rosters,
+    waiting: BTreeMap<RequestId, Question>,
+    asked: u64,
+    /// In order of answer.
+    exchanges: Vec<(Question, Result<Reply, Failure>)>,
+    /// Orders, encoded, that their owners signed, and of which some attempt was not refused.
+    unrefused: BTreeSet<Vec<u8>>,
+}
+
+impl Oracle {
+    pub(super) fn new(fixture: &Fixture, cost: Cost) -> Self {
+        let origin = |shard| fixture.origin(shard).sealed().accounts().collect();
+        Self {
+            origins: fixture.genesis.registry.shards().map(origin).collect(),
+            burns: Burns::new(cost),
+            has_stray_moves: false,
+            may_hold_moves: false,
+            logs: Logs::default(),
+            anchors: Anchors::new(fixture.genesis.clone()),
+            rosters: Rosters::default(),
+            waiting: BTreeMap::new(),
+            asked: 0,
+            exchanges: Vec::new(),
+            unrefused: BTreeSet::new(),
+        }
+    }
+
+    /// The highest block of `shard` that any of its members has reported as final.
+    pub(super) fn final_height(&self, shard: ShardId) -> Height {
+        self.anchors.reported[shard.index()]
+    }
+
+    /// The highest anchored height that any node has reported.
+    pub(super) fn main_height(&self) -> MainHeight {
+        self.anchors.reported_main
+    }
+
+    /// The operator has signed `amendment`, so it may be made.
+    pub(super) fn signed(&mut self, amendment: Amendment) {
+        if let Clause::Committee(shard, _) = amendment.clause
+            && shard.index() == self.origins.len()
+        {
+            self.origins.push(BTreeMap::new());
+            self.anchors.expect(shard);
+        }
+        self.rosters.signed(amendment);
+    }
+
+    pub(super) fn goes_by(&mut self, node: NodeId, roster: &Arc<Roster>) -> Check {
+        self.rosters.shown(node, roster)
+    }
+
+    pub(super) fn asked(&mut self, at: Time, node: NodeId, request: &Request) -> RequestId {
+        if let Request::SetProofCost { cpu_ms, .. } = *request {
+            self.burns.note_cost(cpu_ms);
+        }
+        self.asked += 1;
+        let id = RequestId(self.asked);
+        let question = Question {
+            id,
+            node,
+            request: request.clone(),
+            at,
+            after: self.exchanges.len(),
+            final_height: shard_of(node).map_or(Height(0), |shard| self.final_height(shard)),
+            main_height: self.main_height(),
+            edition: self.rosters.reported,
+        };
+        self.waiting.insert(id, question);
+        id
+    }
+
+    pub(super) fn undelivered(&mut self, id: RequestId) {
+        self.waiting.remove(&id);
+    }
+
+    pub(super) fn waiting_at(&self, node: NodeId) -> Vec<RequestId> {
+        self.waiting.values().filter(|it| it.node == node).map(|it| it.id).collect()
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub(super) fn check_patience(&self, now: Time) -> Check {
+        let is_move = |it: &Question| matches!(&it.request, Request::Submit(it) if matches!(it.as_ref(), Input::Move(_)));
+        match self.waiting.values().find(|it| !(self.may_hold_moves && is_move(it))) {
+            Some(oldest) if now > oldest.at + ANSWER_TIME => {
+                broken!("liveness", "no answer to {oldest:?}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn responded(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        response: &Response,
+        paths: &mut Counters<Path>,
+    ) -> Check {
+        let Some(question) = self.waiting.remove(&id).filter(|it| it.node == node) else {
+            broken!("contract", "{node} answers {id:?} twice, or unasked");
+        };
+        if let Request::Submit(input) = &question.request
+            && let Ok(Input::Orders(signed)) = input.sound()
+            && !matches!(response, Some(Err(Failure::Refused(_))))
+        {
+            let is_passed_over = |at: usize| match response {
+                Some(Ok(Reply::Orders(all))) => matches!(all.get(at), Some(Answer::Elsewhere(_))),
+                _ => false,
+            };
+            let orders = signed.body.0.iter().enumerate().filter(|(at, _)| !is_passed_over(*at));
+            self.unrefused.extend(orders.map(|(_, it)| order_key(it, signed.signer)));
+        }
+        let Some(answer) = response else { return Ok(()) };
+        count(answer, paths);
+        self.rosters.answered(&self.anchors.genesis, &question, answer)?;
+        if let Ok(reply) = answer {
+            self.check_reply(&question, reply)?;
+        }
+        if let (Request::Cut(Some(height)), Err(Failure::Refused(Refusal::NotYet))) =
+            (&question.request, answer)
+        {
+            require!(
+                *height > question.main_height,
+                "P3",
+                "{node} denies anchored height {height}"
+            );
+        }
+        self.exchanges.push((question, answer.clone()));
+        Ok(())
+    }
+
+    /// A story has put a majority's disks back, so they may hold an election again. Its terms must still be new.
+    #[cfg(test)]
+    pub(super) fn forget_elections(&mut self) {
+        self.logs.forget_elections();
+    }
+
+    pub(super) fn synced(&mut self, node: NodeId, entry: &Entry) -> Check {
+        for anchor in self.logs.synced(node, entry, &self.anchors)? {
+            self.anchors.shown(&anchor, &self.logs)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a message as its sender's honest code made it.
+    pub(super) fn sent(&mut self, from: NodeId, to: NodeId, message: &Message) -> Check {
+        if let Some(proof) = self.burns.sent(from, to, message)? {
+            self.anchors.proved(&proof);
+        }
+        self.anchors.sent(from, message, &self.logs)
+    }
+
+    /// Takes a message as it goes out, which may be as a lie.
+    pub(super) fn sent_in_fact(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.burns.sent_in_fact(from, to, message);
+        self.anchors.sent_in_fact(from, message);
+    }
+
+    pub(super) fn finalised(&mut self, node: NodeId, finality: Finality) -> Check {
+        let Some(shard) = shard_of(node) else { broken!("contract", "{node} reports finality") };
+        self.anchors.finalised(shard, finality)
+    }
+
+    /// Judges the whole history, given every shard's feed once all payments are complete.
+    pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters<Path>) -> Check {
+        let model =
+            Model::replay((&self.anchors.genesis, &self.origins), feeds, &self.unrefused, paths)?;
+        model.check_channels(&self.logs)?;
+        self.rosters.judge(&self.anchors.genesis)?;
+        self.anchors.check_against(&model)?;
+        answers::check(&self.exchanges, &model, &self.anchors, self.has_stray_moves)
+    }
+
+    fn check_reply(&mut self, question: &Question, reply: &Reply) -> Check {
+        match (reply, shard_of(question.node)) {
+            (Reply::Cut(cut), _) => self.anchors.shown_cut(question, cut, &self.logs),
+            (Reply::Openings { .. }, Some(shard)) => {
+                self.logs.check_opened(shard, question, &self.origins)
+            }
+            (reply, Some(shard)) => records_in(reply).iter().try_for_each(|recorded| {
+                self.logs.check_durable(shard, &recorded.record)?;
+                let finality =
+                    |main_height| Finality { height: recorded.place.height, main_height };
+                recorded.anchored.map_or(Ok(()), |it| self.anchors.finalised(shard, finality(it)))
+            }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Every record that a reply shows.
+pub(super) fn records_in(reply: &Reply) -> Vec<Recorded> {
+    let recorded = |answer: &Answer| match *answer {
+        Answer::Recorded(recorded) | Answer::Replayed(recorded) | Answer::Conflict(recorded) => {
+            Some(recorded)
+        }
+        Answer::Used | Answer::Elsewhere(_) => None,
+    };
+    match reply {
+        Reply::Orders(answers) => answers.iter().filter_map(recorded).collect(),
+        Reply::Record(found) => found.iter().copied().collect(),
+        Reply::Statement(page) => page.items.iter().map(|line| line.recorded).collect(),
+        Reply::Feed(page) => page.items.clone(),
+        _ => Vec::new(),
+    }
+}
+
+fn shard_of(node: NodeId) -> Option<ShardId> {
+    match node {
+        NodeId::Shard(shard, _) => Some(shard),
+        NodeId::Main(_) | NodeId::Verifier(_) => None,
+    }
+}
+
+fn order_key(order: &Order, signer: kedge_ledger::PublicKey) -> Vec<u8> {
+    borsh::to_vec(&(order, signer)).expect("writing to memory cannot fail")
+}
+
+fn count(answer: &Result<Reply, Failure>, paths: &mut Counters<Path>) {
+    let any =
+        |is: fn(&Answer) -> bool| matches!(answer, Ok(Reply::Orders(all)) if all.iter().any(is));
+    paths.count(match answer {
+        _ if any(|it| matches!(it, Answer::Conflict(_))) => Path::AnswersConflict,
+        _ if any(|it| matches!(it, Answer::Used)) => Path::AnswersUsed,
+        _ if any(|it| matches!(it, Answer::Elsewhere(_))) => Path::AnswersPartlyElsewhere,
+        Ok(_) => Path::Answers,
+        Err(Failure::Refused(Refusal::Elsewhere(_))) => Path::AnswersElsewhere,
+        Err(Failure::Refused(Refusal::Earlier)) => Path::AnswersEarlier,
+        Err(Failure::Unknown) => Path::AnswersUnknown,
+        Err(Failure::Refused(Refusal::CatchingUp)) => Path::AnswersCatchingUp,
+        Err(Failure::Refused(Refusal::HistoryIncomplete)) => Path::AnswersHistoryIncomplete,
+        Err(Failure::Refused(Refusal::NoMajority)) => Path::AnswersNoMajority,
+        Err(Failure::Refused(Refusal::NonceGap(_))) => Path::AnswersNonceGap,
+        Err(Failure::Refused(Refusal::Overloaded { .. })) => Path::AnswersOverloaded,
+        Err(Failure::Refused(_)) => Path::AnswersRefusedOtherwise,
+    });
+}

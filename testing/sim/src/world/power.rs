@@ -1,0 +1,218 @@
+//! Starting, pausing and stopping nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use kedge_committee::BootId;
+use kedge_host::{Halt, Host, Identity, OpenError, Storage};
+use kedge_ledger::NodeId;
+use kedge_service::Readiness;
+use kedge_store::Checkpoints;
+
+use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process};
+use crate::{
+    agenda::Time,
+    coverage::Path,
+    oracle::{Check, require},
+};
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stop {
+    /// The machine stays up. What was sent arrives, and connections are seen to close.
+    Crash,
+    /// Unsynced writes are lost or torn, nothing more arrives, and nobody is told.
+    PowerLoss,
+}
+
+impl World {
+    /// Gives `node` a machine with an empty disk, unless it has one, and starts it after `delay`.
+    pub(crate) fn add_machine(&mut self, node: NodeId, delay: Duration) {
+        if !self.machines.contains_key(&node) {
+            let mut machine = Machine::new(self.disk_time, &mut self.dice);
+            machine.listed = self.roster.edition();
+            self.machines.insert(node, machine);
+            self.agenda.add(self.now + delay, Due::Restart(node));
+        }
+    }
+
+    /// Starts `node` from whatever its disk holds, unless it is running.
+    pub(crate) fn start(&mut self, node: NodeId) -> Check {
+        if self.is_up(node) {
+            return Ok(());
+        }
+        let opened = self.open(node);
+        self.trace(node, format_args!("starts: {:?}", opened.as_ref().map(drop)));
+        let machine = self.machine(node);
+        machine.has_power = true;
+        match opened {
+            Ok(host) => {
+                machine.process = Some(Process::new(host));
+                machine.has_flipped_log = false;
+                if machine.soundness == Soundness::Rotting {
+                    machine.soundness = Soundness::Recovering;
+                }
+                self.wake_by(node, self.now);
+            }
+            Err(error) => {
+                require!(machine.excuses(&error), "liveness", "{node} cannot start: {error}");
+                machine.disk.crash();
+                self.paths.count(Path::StartsFailed);
+                self.restart_soon(node);
+            }
+        }
+        self.report_syncs(node)
+    }
+
+    /// What `node` would tell its gateway.
+    #[cfg(test)]
+    pub(crate) fn orders_left(&mut self, node: NodeId) -> Option<u64> {
+        self.machine(node).running().host.orders_left()
+    }
+
+    /// Frees all that `node` has in memory, and does nothing else. The run cannot go on.
+    #[cfg(test)]
+    pub(crate) fn drop_process(&mut self, node: NodeId) {
+        self.machine(node).process = None;
+    }
+
+    /// Whether `node`, which has just started, did so from a colleague's checkpoint. One of its own
+    /// can be past the false entry too, and then holds what came of it.
+    pub(crate) fn has_left_false_entry(&self, node: NodeId) -> bool {
+        let machine = &self.machines[&node];
+        let checkpoints = Checkpoints::open(Arc::new(machine.disk.clone()), &self.settings.store);
+        let newest = checkpoints.ok().and_then(|it| it.list().first().copied());
+        newest.zip(machine.diverged_at).is_some_and(|(newest, applied)| newest.index >= applied)
+    }
+
+    /// Has `node` lose power again in the middle of reading and repairing its disk.
+    pub(crate) fn start_in_vain(&mut self, node: NodeId) -> Check {
+        if self.is_up(node) {
+            return Ok(());
+        }
+        let operations = self.dice.within(0..80);
+        self.machine(node).disk.fail_after(operations);
+        drop(self.open(node));
+        self.stop(node, Stop::PowerLoss)
+    }
+
+    /// Stops `node` until it is started again.
+    pub(crate) fn stop(&mut self, node: NodeId, how: Stop) -> Check {
+        self.trace(node, format_args!("stops: {how:?}"));
+        self.collect_counters(node);
+        self.survey_archive(node);
+        let machine = self.machines.get_mut(&node).expect("the node is in the registry");
+        if let Some(process) = machine.process.take() {
+            process.die(&machine.disk, &mut self.dice);
+        }
+        if how == Stop::PowerLoss {
+            machine.has_power = false;
+            machine.disk.power_loss(self.dice.any());
+            machine.index.power_loss(self.dice.any());
+        }
+        self.agenda.retain(|due| match *due {
+            Due::Wake(at) | Due::Restart(at) => at != node,
+            Due::Work(at, _) | Due::MidProof(at) | Due::Finish(at, ..) => at != node,
+            Due::Deliver { from, .. } => from != node || how == Stop::Crash,
+            Due::Hint { .. } => true,
+        });
+        if how == Stop::Crash {
+            self.nodes().into_iter().for_each(|other| self.hint(other, node));
+        }
+        for id in self.oracle.waiting_at(node) {
+            self.oracle.responded(node, id, &None, &mut self.paths)?;
+            self.notices.push_back(Notice::Response(id, None));
+        }
+        self.report_syncs(node)
+    }
+
+    /// Has `node` handle nothing before `until`. What is sent to it meanwhile waits.
+    pub(crate) fn pause(&mut self, node: NodeId, until: Time) {
+        if let Some(process) = &mut self.machine(node).process {
+            process.paused_until = until;
+        }
+    }
+
+    pub(crate) fn is_healthy(&mut self, node: NodeId) -> bool {
+        let is_healthy = self.status(node).is_some_and(|it| it.readiness == Readiness::Healthy);
+        let machine = self.machine(node);
+        if is_healthy && machine.soundness == Soundness::Recovering {
+            machine.soundness = Soundness::Sound;
+        }
+        is_healthy
+    }
+
+    /// Whether `node`'s disk can be damaged without its committee having three damaged seats.
+    pub(crate) fn may_damage(&mut self, node: NodeId) -> bool {
+        let Some(committee) = Committee::of(node) else { return false };
+        let others = committee.members().into_iter().filter(|&other| other != node);
+        others.filter(|&other| !self.is_sound(other)).count() < 2
+    }
+
+    pub(crate) fn is_sound(&mut self, node: NodeId) -> bool {
+        self.is_healthy(node);
+        self.machines[&node].soundness == Soundness::Sound
+    }
+
+    /// Adds the counters of `node`'s process to the run's. That is done once, as it ends.
+    pub(crate) fn collect_counters(&mut self, node: NodeId) {
+        if let Some(status) = self.status(node) {
+            self.paths.merge(&status.counters);
+        }
+    }
+
+    /// A node that stops itself must have a reason, and is started again as a supervisor would.
+    pub(super) fn halt(&mut self, node: NodeId, halt: &Halt) -> Check {
+        let machine = self.machine(node);
+        match halt {
+            Halt::Asked => self.paths.count(Path::HaltsAsAsked),
+            Halt::Disk(error) => {
+                require!(
+                    machine.excuses(error) || machine.has_found_flip(error),
+                    "liveness",
+                    "{node} stops on a good disk: {error}"
+                );
+                self.paths.count(Path::HaltsOnDisk);
+            }
+            Halt::Diverged { .. } => {
+                require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");
+                machine.soundness = Soundness::Recovering;
+                self.paths.count(Path::HaltsOnDivergence);
+            }
+        }
+        self.stop(node, Stop::Crash)?;
+        self.restart_soon(node);
+        Ok(())
+    }
+
+    fn restart_soon(&mut self, node: NodeId) {
+        self.agenda.add(self.now + self.dice.millis(10..500), Due::Restart(node));
+    }
+
+    fn open(&mut self, node: NodeId) -> Result<Host, OpenError> {
+        let (keys, machine) = (self.fixture.keys, &self.machines[&node]);
+        let generation = machine.generation;
+        let identity = |key| Identity { genesis: self.genesis.clone(), node, generation, key };
+        let storage =
+            Storage { disk: machine.tap.on(&machine.disk), index: machine.index.shared() };
+        let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
+        let mut settings = self.settings.clone();
+        settings.leadership.priority = self.machines[&node].priority;
+        if node.seat().is_some_and(|seat| seat.index() < self.keepers) {
+            settings.disk.retention_blocks = 0;
+        }
+        match node {
+            NodeId::Main(seat) => {
+                Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)
+            }
+            NodeId::Verifier(id) => {
+                Host::open_verifier(identity(keys.verifier(id)), &settings, storage.disk, now)
+            }
+            NodeId::Shard(shard, seat) => {
+                let (identity, state) =
+                    (identity(keys.member(shard, seat)), self.fixture.origin(shard));
+                let origin = Arc::new(move || Ok(state.clone()));
+                Host::open_shard(identity, settings, storage, origin, boot, now)
+            }
+        }
+    }
+}
