@@ -1,0 +1,299 @@
+//! Runs the real `kedge` binary, and whole ledgers with cheap proofs.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use kedge_client::Cluster;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+/// Only a failing test waits this long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+/// Accounts 1 to this exist, unless the test asks for others.
+pub(crate) const ACCOUNTS: u64 = 100;
+/// What each of them holds at first.
+pub(crate) const BALANCE: u64 = 1_000_000;
+
+/// The binary, with these arguments.
+pub(crate) fn kedge<S: AsRef<OsStr>>(args: impl IntoIterator<Item = S>) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kedge"));
+    command.args(args).stdin(Stdio::null());
+    command
+}
+
+/// Runs a command that must succeed, and gives its stdout.
+pub(crate) fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// What a `kedge status` prints. Some node must answer it, but a committee may have no leader.
+pub(crate) fn glance(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || said.contains("has no leader"), "{command:?}: {said}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must fail cleanly, with `reason` in what it says.
+pub(crate) fn refuse(command: &mut Command, reason: &str) {
+    let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let status = process.wait();
+    let said = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(matches!(status.code(), Some(1 | 2)), "{command:?} ended with {status}: {said}");
+    assert!(said.contains(reason), "{command:?} did not say `{reason}`, but: {said}");
+}
+
+/// Tries until `attempt` gives something.
+pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A child that cannot outlive its test.
+pub(crate) struct Process(pub(crate) Child);
+
+impl Process {
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub(crate) fn wait(&mut self) -> ExitStatus {
+        eventually("a process ends", || self.0.try_wait().unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// An entry of `nodes.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Node {
+    pub(crate) name: String,
+    pub(crate) shard: serde_json::Value,
+    pub(crate) pid: i32,
+    pub(crate) data_dir: PathBuf,
+    pub(crate) argv: Vec<String>,
+}
+
+impl Node {
+    /// Signals the process that `kedge dev` started.
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
+    }
+
+    /// Whether that process is still there. An orphan that waits to be reaped is not.
+    pub(crate) fn is_alive(&self) -> bool {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
+        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok() && !stat.contains(") Z ")
+    }
+
+    /// Kills that process, and waits until it is quite gone.
+    pub(crate) fn kill(&self) {
+        self.signal(Signal::KILL);
+        let pid = Pid::from_raw(self.pid).unwrap();
+        eventually("a killed node is reaped", || test_kill_process(pid).err());
+    }
+
+    pub(crate) fn command(&self) -> Command {
+        let mut command = Command::new(&self.argv[0]);
+        command.args(&self.argv[1..]);
+        command
+    }
+
+    /// Starts the node again, as a script would, and waits for it to listen.
+    pub(crate) fn restart(&self) -> Process {
+        let mut process = Process(self.command().stderr(Stdio::piped()).spawn().unwrap());
+        Lines::of(process.0.stderr.take().unwrap()).expect("serves peers");
+        process
+    }
+}
+
+/// What a process prints.
+pub(crate) struct Lines(mpsc::Receiver<String>);
+
+impl Lines {
+    pub(crate) fn of(output: impl std::io::Read + Send + 'static) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        let lines = BufReader::new(output).lines().map_while(Result::ok);
+        thread::spawn(move || lines.for_each(|line| drop(sender.send(line))));
+        Self(receiver)
+    }
+
+    /// Skips to the next line that holds `text`.
+    pub(crate) fn expect(&self, text: &str) -> String {
+        let mut lines = std::iter::from_fn(|| self.0.recv_timeout(PATIENCE).ok());
+        lines.find(|line| line.contains(text)).unwrap_or_else(|| panic!("`{text}` was not printed"))
+    }
+}
+
+/// A ledger under `kedge dev`, in a folder of its own.
+pub(crate) struct Dev {
+    process: Option<Process>,
+    folder: TempDir,
+}
+
+impl Dev {
+    /// Makes a ledger with these flags added, and waits until it is ready.
+    pub(crate) fn start(flags: &[&str]) -> Self {
+        let mut dev = Self::empty();
+        let accounts = ACCOUNTS.to_string();
+        let cheap = [["--accounts", &accounts], ["--proof-ms", "5"]];
+        let cheap = cheap.iter().filter(|[flag, _]| !flags.contains(flag)).flatten().copied();
+        let small = ["--set", "block.interval_ms=50", "--set", "store.log_segment_bytes=1048576"];
+        dev.resume(&cheap.chain(small).chain(flags.iter().copied()).collect::<Vec<_>>());
+        dev
+    }
+
+    /// A folder with nothing in it yet.
+    pub(crate) fn empty() -> Self {
+        Self { process: None, folder: TempDir::new().unwrap() }
+    }
+
+    /// Runs `kedge dev` on the folder, and waits until it is ready.
+    pub(crate) fn resume(&mut self, flags: &[&str]) {
+        self.run(self.command().args(flags));
+    }
+
+    /// Runs any `kedge dev` until it is ready, and gives the rest of its stdout.
+    pub(crate) fn run(&mut self, command: &mut Command) -> Lines {
+        let process = self.process.insert(Process(command.stdout(Stdio::piped()).spawn().unwrap()));
+        let lines = Lines::of(process.0.stdout.take().unwrap());
+        assert!(lines.expect("ready").starts_with("ready"));
+        lines
+    }
+
+    /// `kedge dev --dir` with this folder.
+    pub(crate) fn command(&self) -> Command {
+        kedge(["dev".as_ref(), "--dir".as_ref(), self.path().as_os_str()])
+    }
+
+    /// Sends `signal` to `kedge dev`, and waits for it to end.
+    pub(crate) fn stop(&mut self, signal: Signal) -> ExitStatus {
+        let mut process = self.process.take().expect("it is running");
+        process.signal(signal);
+        process.wait()
+    }
+
+    /// Stops the ledger, and keeps its folder.
+    pub(crate) fn into_folder(mut self) -> TempDir {
+        self.stop(Signal::TERM);
+        std::mem::replace(&mut self.folder, TempDir::new().unwrap())
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// The operator's files as they are now, as a colleague or a backup would have them.
+    pub(crate) fn copy_of_operators_files(&self) -> TempDir {
+        let (copy, mut command) = (TempDir::new().unwrap(), Command::new("cp"));
+        command.current_dir(self.path()).args(["-r", "cluster.toml", "operator", "nodes"]);
+        succeed(command.arg(copy.path()));
+        copy
+    }
+
+    pub(crate) fn cluster_file(&self) -> PathBuf {
+        self.path().join("cluster.toml")
+    }
+
+    pub(crate) fn cluster(&self) -> Cluster {
+        Cluster::load(&self.cluster_file()).unwrap()
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<Node> {
+        serde_json::from_slice(&fs::read(self.path().join("nodes.json")).unwrap()).unwrap()
+    }
+
+    pub(crate) fn node(&self, name: &str) -> Node {
+        self.nodes().into_iter().find(|node| node.name == name).expect("there is such a node")
+    }
+
+    /// The calling end of TLS from one node to another.
+    pub(crate) fn tls(&self, from: &str, to: &'static str) -> ClientConnection {
+        let file = |name| self.path().join("nodes").join(from).join(name);
+        let certificate = |name| CertificateDer::from_pem_file(file(name)).unwrap();
+        let key = PrivateKeyDer::from_pem_file(file("tls.key")).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate("authority.pem")).unwrap();
+        kedge_node::prefer_cheap_handshakes();
+        let config =
+            ClientConfig::builder_with_provider(CryptoProvider::get_default().unwrap().clone())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(roots)
+                .with_client_auth_cert(vec![certificate("certificate.pem")], key);
+        ClientConnection::new(config.unwrap().into(), to.try_into().unwrap()).unwrap()
+    }
+
+    /// Holds up `payer`'s orders from a command whose `TMPDIR` is this ledger's folder.
+    pub(crate) fn hold_turn(&self, payer: u64) -> fs::File {
+        use std::os::unix::fs::OpenOptionsExt;
+
+        let ledger = hex::encode(&self.cluster().genesis.id().0.0[..8]);
+        let name =
+            format!("kedge-pay-{}-{ledger}-{payer}.lock", rustix::process::geteuid().as_raw());
+        let mut options = fs::File::options();
+        let turn =
+            options.write(true).create(true).mode(0o600).open(self.path().join(name)).unwrap();
+        turn.lock().unwrap();
+        turn
+    }
+
+    /// A `kedge` command with `--cluster` for this ledger.
+    pub(crate) fn kedge(&self, args: &[&str]) -> Command {
+        let mut command = kedge(args);
+        command.arg("--cluster").arg(self.cluster_file());
+        command
+    }
+
+    /// The same from a line of words, run in the ledger's folder and in no hurry.
+    pub(crate) fn command_line(&self, line: &str) -> Command {
+        let mut command = self.kedge(&line.split(' ').collect::<Vec<_>>());
+        command.args(["--timeout", "100"]).current_dir(self.path());
+        command
+    }
+
+    /// What such a command prints with `--json`.
+    pub(crate) fn ask(&self, line: &str) -> serde_json::Value {
+        serde_json::from_str(&succeed(self.command_line(line).arg("--json"))).unwrap()
+    }
+}
+
+impl Drop for Dev {
+    /// A test that fails keeps its folder, for the logs.
+    fn drop(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = kill_process(Pid::from_child(&process.0), Signal::TERM);
+            let _ = process.0.wait();
+        }
+        if thread::panicking() {
+            self.folder.disable_cleanup(true);
+            eprintln!("the ledger and its logs are kept in {}", self.path().display());
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Tests that run the real `kedge` program. They are one test program, so that they link once.
+
+mod backups;
+mod bench;
+mod commands;
+mod common;
+mod comparing;
+mod credentials;
+mod dev;
+mod edges;
+mod false_seating;
+mod former_homes;
+mod grow;
+mod grpc;
+mod index;
+mod interruptions;
+mod intruders;
+mod leaders;
+mod liars;
+mod lines;
+mod moves;
+mod operating;
+mod payouts;
+mod provision;
+mod proxy;
+mod pruned_payouts;
+mod recovery;
+mod replacing;
+mod resends;
+mod retention;
+mod seats;
+mod side_by_side;
+mod strays;
+mod switched_off;
+mod upgrades;
+mod wallets;

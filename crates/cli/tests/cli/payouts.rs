@@ -1,0 +1,247 @@
+//! `kedge pay --file` pays each line once, whatever happens between one run and the next.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::{fd::OwnedFd, unix::net::UnixDatagram},
+    process::{Command, Stdio},
+    thread,
+};
+
+use serde_json::Value;
+
+use crate::common::{BALANCE, Dev, Lines, Process, refuse, succeed};
+
+const HEADER: &str = "payer,payee,amount,reference";
+
+fn pay(dev: &Dev, name: &str, text: &str) -> Command {
+    fs::write(dev.path().join(name), text).unwrap();
+    let mut command = dev.kedge(&["pay", "--file", name, "--timeout", "100"]);
+    command.current_dir(dev.path());
+    command
+}
+
+/// Payout `n` gives `n` from account 1 to one of ten payees, on both shards.
+fn sheet(numbers: impl Iterator<Item = u64>) -> String {
+    let lines: String = numbers.map(|n| format!("1,{},{n},run-{n}\n", 10 + n % 10)).collect();
+    format!("{HEADER}\n{lines}")
+}
+
+/// Checks that payouts 1 to `count` have each reached their payees once.
+fn assert_paid_once(dev: &Dev, count: u64) {
+    let mut received = BTreeMap::<u64, u32>::new();
+    for payee in 10..20 {
+        let statement = dev.ask(&format!("statement {payee} --limit 10000"));
+        for line in statement["lines"].as_array().unwrap() {
+            *received.entry(line["amount"].as_u64().unwrap()).or_default() += 1;
+        }
+    }
+    assert_eq!(received, (1..=count).map(|amount| (amount, 1)).collect());
+}
+
+#[test]
+fn nobody_is_paid_twice_after_a_kill_an_edit_and_other_payments() {
+    let dev = Dev::start(&[]);
+    for round in 0..8 {
+        // Each round turns the file round and adds to it, so that lines meet other nonces.
+        let numbers = 1..=100 + 20 * round;
+        let text = if round % 2 == 0 { sheet(numbers) } else { sheet(numbers.rev()) };
+        let mut command = pay(&dev, "payouts.csv", &text);
+        command.args(["--wait", "acknowledged"]).stdout(Stdio::piped());
+        let mut run = Process(command.spawn().unwrap());
+        let results = Lines::of(run.0.stdout.take().unwrap());
+        (0..=round).for_each(|_| drop(results.expect(",false,")));
+        drop(run);
+        // It may lose its nonce to an order of the dead run.
+        dev.kedge(&["pay", "1", "2", "7", "--wait", "acknowledged"]).output().unwrap();
+    }
+    let text = sheet(1..=250);
+    let last = succeed(&mut pay(&dev, "renamed.csv", &text));
+    assert!(last.contains(",true,credited") && last.contains(",false,credited"), "{last}");
+    assert_eq!(last.matches(",credited\n").count(), 250);
+
+    let again: Value =
+        serde_json::from_str(&succeed(pay(&dev, "renamed.csv", &text).arg("--json"))).unwrap();
+    assert_eq!((&again["paid"], &again["paid_earlier"]), (&0.into(), &250.into()));
+    assert_paid_once(&dev, 250);
+}
+
+#[test]
+fn nobody_is_paid_twice_by_three_runs_at_once_in_different_orders() {
+    let dev = Dev::start(&[]);
+    let texts = [sheet(1..=60), sheet((1..=60).rev()), sheet((1..=60).map(|n| n * 7 % 61))];
+    thread::scope(|scope| {
+        for (name, text) in ["a", "b", "c"].into_iter().zip(&texts) {
+            let mut command = pay(&dev, name, text);
+            // As on three machines, they take no turns.
+            command.env("TMPDIR", dev.path().join("absent"));
+            scope.spawn(move || succeed(&mut command));
+        }
+    });
+    assert_paid_once(&dev, 60);
+}
+
+#[test]
+fn every_bad_line_is_named_before_any_money_moves() {
+    let dev = Dev::start(&[]);
+    let first = "\u{feff}name,reference,payer,payee,amount\r\n\"Doe, Jo\",june,1,2,5\r\n";
+    assert!(
+        succeed(&mut pay(&dev, "first.csv", first)).ends_with("2,1,2,5,june,0,false,credited\n")
+    );
+
+    let lines = [
+        ("1,3,5,good", ""),
+        ("1,2,6,june", "1/0 has paid this reference, as 5 to 2"),
+        ("", ""),
+        ("1,4,5,good", "line 2 has the same payer and reference"),
+        ("1,5000,5,a", "account 5000 does not exist"),
+        ("1,3,1.50,b", "`1.50` is no amount"),
+        ("1,3,0,c", "`0` is no amount"),
+        ("1,3,1,000,d", "it has 5 columns, and not 4"),
+        ("1,Jo,5,e", "`Jo` is no account"),
+        ("1,3,5,", "it needs a reference"),
+        ("1,3,5,seventeen-letters", "a reference is up to 16 bytes"),
+        (&format!("1,3,{},f", BALANCE - 9), "account 1 has 999995, and runs out here"),
+    ];
+    for end in ["\n", "\r\n"] {
+        let text = format!("{HEADER}{end}{}{end}", lines.map(|(line, _)| line).join(end));
+        let said = pay(&dev, "bad.csv", &text).output().unwrap();
+        assert_eq!((said.status.code(), &said.stdout[..]), (Some(1), &b""[..]));
+        let said = String::from_utf8(said.stderr).unwrap();
+        for (number, (_, flaw)) in (2..).zip(lines) {
+            assert_eq!(
+                said.contains(&format!("line {number}: {flaw}")),
+                !flaw.is_empty(),
+                "{said}"
+            );
+        }
+    }
+    refuse(&mut pay(&dev, "bad.csv", "1,3,5,good\n"), "line 1 must name the columns");
+    let mut stranger = pay(&dev, "bad.csv", &sheet(1..=1));
+    refuse(stranger.args(["--key", "operator/operator.key"]), "line 2: the key is not that of");
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 1);
+}
+
+#[test]
+fn a_reference_that_was_declined_or_returned_is_still_to_be_paid() {
+    let dev = Dev::start(&[]);
+    for (payee, reference) in [("1001", "run-1"), ("1000", "run-2")] {
+        let mut command = dev.kedge(&["pay", "1", payee, "5", "--reference", reference]);
+        assert_eq!(command.args(["--timeout", "100"]).output().unwrap().status.code(), Some(3));
+    }
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=2)));
+    assert_paid_once(&dev, 2);
+}
+
+#[test]
+fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    succeed(&mut dev.kedge(&["pay", "1", "11", "1", "--reference", " run-1 ", "--timeout", "100"]));
+    let text = format!("{HEADER}\n1,11,1,\" run-1 \"\n");
+    refuse(&mut pay(&dev, "payouts.csv", &text), "1/0 has paid this reference");
+    assert_paid_once(&dev, 1);
+}
+
+/// CL105. Whichever way the doubt is settled, each payment is made once.
+#[test]
+fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_which_it_is() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let single = |payee, reference| {
+        dev.kedge(&["pay", "1", payee, "1", "--reference", reference, "--timeout", "100"]).output()
+    };
+    assert!(single("11", " b ").unwrap().status.success());
+    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
+    let exact = format!("{:0<32}", "62");
+    for line in ["1,11,1,b", "1, 11, 1, b", "1,11,1,b\u{a0}", "1,12,1,b", "1,12,2, b "] {
+        refuse(&mut file(line), "line 2: 1/0 has paid this reference but for spaces");
+    }
+    refuse(&mut file("1,11,2,b"), &format!("write this line's reference as {exact}"));
+    succeed(&mut file(&format!("1,11,2,{exact}")));
+    succeed(&mut file("1,11,2,b"));
+
+    // A payment that was not made raises no doubt.
+    assert_eq!(single("5000", " c ").unwrap().status.code(), Some(3));
+    succeed(&mut file("1,11,3,\" c \""));
+    assert_paid_once(&dev, 3);
+}
+
+/// CL105. The run has read the statements, and waits for its second payer's turn.
+#[test]
+fn a_reference_that_is_paid_with_spaces_during_a_run_is_not_paid_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let turn = dev.hold_turn(1);
+
+    let mut command = pay(&dev, "payouts.csv", &format!("{HEADER}\n2,3,1,a\n1,11,1,\" b \"\n"));
+    let mut run =
+        Process(command.env("TMPDIR", dev.path()).stdout(Stdio::piped()).spawn().unwrap());
+    let results = Lines::of(run.0.stdout.take().unwrap());
+    results.expect(",false,");
+    succeed(&mut dev.kedge(&["pay", "1", "11", "1", "--reference", " b ", "--timeout", "100"]));
+    drop(turn);
+    run.wait();
+    assert_paid_once(&dev, 1);
+}
+
+/// RE43. Runs that share a log would mix their pieces. Here each write arrives by itself.
+#[test]
+fn a_nonce_is_said_in_one_write() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (log, stderr) = UnixDatagram::pair().unwrap();
+    succeed(pay(&dev, "payouts.csv", &sheet(1..=1)).stderr(OwnedFd::from(stderr)));
+
+    log.set_nonblocking(true).unwrap();
+    let (mut writes, mut buffer) = (Vec::new(), [0; 1024]);
+    while let Ok(length) = log.recv(&mut buffer) {
+        writes.push(String::from_utf8_lossy(&buffer[..length]).into_owned());
+    }
+    let line = "line 2: sending 1/0, with reference `run-1`\n";
+    assert!(writes.concat().contains(line), "{writes:?}");
+    assert!(writes.iter().any(|it| it.contains(line)), "it was said in pieces: {writes:?}");
+}
+
+/// CL103. The second line's reference is `1`, and the first's is that with a space before it.
+#[test]
+fn a_space_after_a_comma_does_not_make_a_line_into_another_payment() {
+    let dev = Dev::start(&["--shards", "1"]);
+    succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "2031")));
+    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, 1\n")));
+    assert_paid_once(&dev, 2);
+}
+
+#[test]
+fn hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let line = |amount, reference: u128| format!("1,11,{amount},{reference:032x}\n");
+    let lines = [line(1, 0x09), line(2, 0x0a), line(3, 0x0120), line(4, 0x2041 << 112)].concat();
+    let text = format!("{HEADER}\n{lines}1,11,5,A\n");
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n{}", line(6, 0x0100))));
+    assert_paid_once(&dev, 6);
+}
+
+/// The first reference, less the byte that would be a tab, is the second.
+#[test]
+fn a_hexadecimal_reference_is_not_taken_for_another_from_an_earlier_file() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |amount, start: &str| format!("{HEADER}\n1,11,{amount},{start:0<32}\n");
+    succeed(&mut pay(&dev, "payouts.csv", &file(1, "090b")));
+    succeed(&mut pay(&dev, "later.csv", &file(2, "0b00")));
+    assert_paid_once(&dev, 2);
+}
+
+#[test]
+fn payments_into_the_account_are_not_taken_for_its_own() {
+    let dev = Dev::start(&[]);
+    // Accounts 1 and 3 share a shard, so one record is in both statements, with the nonce of 3.
+    succeed(&mut dev.command_line("pay 3 1 5"));
+    succeed(&mut dev.command_line("pay 1 11 1 --reference run-1"));
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=1)));
+    assert_paid_once(&dev, 1);
+
+    for reference in ["run-2", "run-3"] {
+        succeed(&mut dev.command_line(&format!("pay 3 1 5 --reference {reference}")));
+    }
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=3)));
+    assert_paid_once(&dev, 3);
+}

@@ -1,0 +1,222 @@
+//! Replacing a member that is only paused, and then wakes.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    process::Stdio,
+};
+
+use kedge_client::Client;
+use kedge_service::{Readiness, Request};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::common::{self, Dev, Node, Process, eventually, kedge, refuse, succeed};
+
+fn replace(dev: &Dev, node: &Node, flags: &[&str]) -> std::process::Command {
+    let mut command = kedge(["replace", "--node", &node.name]);
+    command.args(flags).arg("--dir").arg(dev.path());
+    command
+}
+
+/// Starts the machine that the node's folder is now for, with a data folder of its own.
+fn start_new(dev: &Dev, node: &Node, data: &str) -> Process {
+    let config = dev.path().join("nodes").join(&node.name);
+    let log = fs::File::create(dev.path().join(format!("logs/{data}.log"))).unwrap();
+    let mut command = kedge(["node", "--config"]);
+    command.arg(config).arg("--data").arg(dev.path().join(data));
+    Process(command.stderr(log).spawn().unwrap())
+}
+
+fn readyz(address: &str) -> String {
+    let (mut socket, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(socket, "GET /readyz HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+fn leader(dev: &Dev, committee: &str) -> Node {
+    let status = dev.ask("status");
+    dev.node(status.pointer(committee).unwrap()["leader"].as_str().unwrap())
+}
+
+/// A leader has the most to be wrong about when it wakes.
+#[test]
+fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
+    for committee in ["/shards/0", "/main"] {
+        let dev = Dev::start(&["--shards", "1"]);
+        let (old, before) = (leader(&dev, committee), dev.cluster());
+        let name = old.name.parse().unwrap();
+        // Ten nodes leave the end of their block of 64 ports unused.
+        let port = before.nodes[&name].parse::<SocketAddr>().unwrap().port() / 64 * 64 + 62;
+        let fence = ["--fence", "--address", &format!("127.0.0.1:{port}")];
+        refuse(&mut replace(&dev, &old, &fence), "still answers its clients");
+
+        let line = "bench --workload peak --rate 200 --seconds 15 --check --json";
+        let mut bench = Process(dev.command_line(line).stdout(Stdio::piped()).spawn().unwrap());
+        let sealed = || dev.ask("status")["shards"][0]["sealed"].as_u64().unwrap();
+        eventually("payments flow", || (sealed() > 5).then_some(()));
+        old.signal(Signal::STOP);
+        let is_replaced = || replace(&dev, &old, &fence).output().unwrap().status.success();
+        eventually("a new leader lets it be replaced", || is_replaced().then_some(()));
+        let _new = start_new(&dev, &old, "new");
+        succeed(&mut dev.command_line(&format!("wait {name}")));
+        old.signal(Signal::CONT);
+
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let client = runtime.block_on(async { Client::connect(&before) }).unwrap();
+        let (woken, read) = (client.node(name), || match committee {
+            "/main" => Request::Cut(None),
+            _ => Request::Account("1".parse().unwrap()),
+        });
+        let status = eventually("it knows that it has been replaced", || {
+            let status = runtime.block_on(woken.status()).ok()?;
+            assert!(runtime.block_on(woken.ask(read())).is_err());
+            (status.readiness == Readiness::Replaced).then_some(status)
+        });
+        assert!(!status.leading && status.alarms[0].contains("has been replaced"), "{status:?}");
+        let probe = readyz(&before.nodes[&name]);
+        assert!(probe.starts_with("HTTP/1.1 503") && probe.contains("replaced"), "{probe}");
+        let log = fs::read_to_string(dev.path().join(format!("logs/{name}.log"))).unwrap();
+        assert!(log.contains("this machine has been replaced: its generation is 0"), "{log}");
+
+        assert!(bench.wait().success());
+        let report: Value = serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();
+        assert_eq!((&report["check"]["ok"], &report["unknown"]), (&true.into(), &0.into()));
+        assert!(!succeed(&mut dev.kedge(&["status"])).contains("ALARM"));
+
+        // Now there is no majority without the new machine.
+        let colleagues = dev.nodes().into_iter().filter(|it| it.shard == old.shard);
+        colleagues.filter(|it| it.name != old.name).take(2).for_each(|it| it.kill());
+        succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+        assert_eq!(dev.ask("audit")["ok"], true);
+        old.signal(Signal::TERM);
+        eventually("it stops", || (!old.is_alive()).then_some(()));
+    }
+}
+
+#[test]
+fn without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names() {
+    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
+    let file = dev.path().join("nodes/shard-0-4/generation");
+    let generation = || fs::read_to_string(&file).unwrap().trim().parse::<u64>().unwrap();
+    let off = |flag| replace(&dev, &lost, &[flag]);
+    let replace_until = |wanted: &dyn Fn(u64) -> bool| {
+        eventually("the generation is the right one", || {
+            (off("--old-machine-is-off").output().unwrap().status.success() && wanted(generation()))
+                .then(generation)
+        })
+    };
+    lost.kill();
+    let seated = replace_until(&|it| it > 0);
+    refuse(&mut lost.command(), "belongs to shard-0-4");
+    let second = start_new(&dev, &lost, "second");
+    succeed(&mut dev.command_line("wait"));
+    drop(second);
+
+    // The committee loses its leader before the third machine has been started.
+    replace_until(&|it| it > seated);
+    [&a, &b].into_iter().for_each(Node::kill);
+    let _restarted = [a.restart(), b.restart()];
+    let third = start_new(&dev, &lost, "third");
+    eventually("it says what to do", || {
+        let status = common::glance(&mut dev.kedge(&["status"]));
+        let is_awaited = status.contains("its roll call waits for shard-0-4. Start what is down");
+        (is_awaited && status.contains("stop this machine, and name it")).then_some(())
+    });
+    refuse(&mut dev.kedge(&["switched-off", "shard-0-4"]), "answers, so it is not switched off");
+    drop(third);
+    refuse(&mut off("--fence"), "only a committee with a leader");
+    refuse(&mut off("--old-machine-is-off"), "nothing could fence the old machine");
+    let stand_in = "last-resort stand-in --accept-data-loss --node shard-0-4 --old-machine-is-off";
+    eventually("it has the generation that the log names", || {
+        let output = kedge(stand_in.split(' ')).arg("--dir").arg(dev.path()).output().unwrap();
+        (output.status.success() && generation() == seated).then_some(())
+    });
+    let fourth = start_new(&dev, &lost, "fourth");
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+
+    // Replacing the stand-in fences it, and so the machine that it stood in for.
+    succeed(&mut dev.command_line("wait"));
+    drop(fourth);
+    let fenced = replace_until(&|it| it > seated);
+    let _fifth = start_new(&dev, &lost, "fifth");
+    succeed(&mut dev.command_line(&format!("wait shard-0-4 --generation {fenced}")));
+}
+
+#[test]
+fn a_machine_is_replaced_with_no_last_resort_though_its_committee_had_no_leader() {
+    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
+    let path = dev.path().join("nodes/shard-0-4/node.toml");
+    let mine = format!("# Mine.\n{}", fs::read_to_string(&path).unwrap());
+    fs::write(&path, &mine).unwrap();
+    [&lost, &a, &b].into_iter().for_each(Node::kill);
+    let _restarted = [a.restart(), b.restart()];
+    eventually("it says what to do", || {
+        let status = common::glance(&mut dev.kedge(&["status"]));
+        status.contains("run `kedge switched-off shard-0-4`").then_some(())
+    });
+    let mut command = replace(&dev, &lost, &["--old-machine-is-off"]);
+    refuse(&mut command, "nothing could fence the old machine");
+
+    succeed(&mut dev.command_line("switched-off shard-0-4"));
+    let mut command = replace(&dev, &lost, &["--old-machine-is-off"]);
+    eventually("three are ready", || command.output().unwrap().status.success().then_some(()));
+    assert_eq!(fs::read_to_string(&path).unwrap(), mine);
+    let _new = start_new(&dev, &lost, "new");
+    succeed(&mut dev.command_line("wait shard-0-4 --generation 1"));
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+}
+
+/// No node answers once the certificates have expired, so the copy cannot learn of the new machine.
+#[test]
+fn certificates_that_an_old_copy_renews_shut_no_later_machine_out() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let (stale, lost) = (dev.copy_of_operators_files(), dev.node("shard-0-4"));
+    let folder = dev.path().join("nodes/shard-0-4");
+    let hand_out = || {
+        for name in ["tls.key", "certificate.pem"] {
+            fs::copy(stale.path().join("nodes/shard-0-4").join(name), folder.join(name)).unwrap();
+        }
+    };
+    lost.kill();
+    fs::remove_dir_all(&lost.data_dir).unwrap();
+    let mut command = replace(&dev, &lost, &["--fence"]);
+    eventually("there is a leader", || command.output().unwrap().status.success().then_some(()));
+    // Its colleagues have yet to hear of the new machine, and so name the old one.
+    succeed(kedge(["renew", "shard-0-4", "--dir"]).arg(stale.path()));
+    hand_out();
+    let new = lost.restart();
+    succeed(&mut dev.command_line("wait"));
+
+    drop(new);
+    dev.stop(Signal::TERM);
+    succeed(kedge(["renew", "--dir"]).arg(stale.path()));
+    hand_out();
+    dev.resume(&[]);
+    succeed(&mut dev.command_line("wait"));
+}
+
+#[test]
+fn a_running_machine_does_not_take_up_the_certificate_of_the_one_that_it_replaced() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (stale, lost) = (dev.copy_of_operators_files(), dev.node("shard-0-4"));
+    lost.kill();
+    let mut command = replace(&dev, &lost, &["--fence"]);
+    eventually("there is a leader", || command.output().unwrap().status.success().then_some(()));
+    let _new = start_new(&dev, &lost, "new");
+    succeed(&mut dev.command_line("wait"));
+
+    for file in ["nodes/shard-0-4/tls.key", "nodes/shard-0-4/certificate.pem"] {
+        fs::copy(stale.path().join(file), dev.path().join(file)).unwrap();
+    }
+    eventually("it raises an alarm", || {
+        common::glance(&mut dev.kedge(&["status"])).contains("for an earlier machine").then_some(())
+    });
+    dev.node("shard-0-0").kill();
+    let _restarted = dev.node("shard-0-0").restart();
+    succeed(&mut dev.command_line("wait"));
+}
