@@ -66,11 +66,13 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn io(file: &str, source: io::Error) -> Self {
         let file = file.to_owned();
-        match source.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { file },
-            _ => Self::Io { file, source },
-        }
+        if is_full(&source) { Self::Full { file } } else { Self::Io { file, source } }
     }
+}
+
+/// Whether the disk, or the user's share of it, has run out of bytes or inodes.
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Names the file that an I/O error is about.

@@ -111,12 +111,20 @@ mod tests {
         write_note(&FolderDisk::open(&other, "other").unwrap(), "note", b"theirs").unwrap();
         let disk = FolderDisk::open(&own, "own").unwrap();
         write_note(&disk, "note", b"ours").unwrap();
-        std::fs::rename(&own, aside).unwrap();
+        std::fs::rename(&own, &aside).unwrap();
         std::fs::rename(other, &own).unwrap();
+        assert_eq!(mend_notes(&disk).unwrap(), [""; 0]);
 
+        // The other's files are now copied over ours too.
+        for name in ["identity", "note"] {
+            std::fs::copy(own.join(name), aside.join(name)).unwrap();
+        }
         assert!(matches!(mend_notes(&disk), Err(StoreError::WrongOwner { .. })));
-        let found = FolderDisk::open(&own, "other").unwrap();
-        assert_eq!(read_note(&found, "note").unwrap().unwrap(), b"theirs");
+        drop(disk);
+        for folder in [own, aside] {
+            let found = FolderDisk::open(folder, "other").unwrap();
+            assert_eq!(read_note(&found, "note").unwrap().unwrap(), b"theirs");
+        }
     }
 
     #[test]

@@ -183,6 +183,6 @@ mod tests {
         fs::rename(&used, aside).unwrap();
         fs::rename(&other, &used).unwrap();
         scrub(&log, &*disk).unwrap_err();
-        assert_eq!(read_note(&*disk, "note").unwrap(), None);
+        assert!(!used.join("note").exists());
     }
 }

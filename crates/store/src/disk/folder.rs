@@ -2,12 +2,20 @@
 //!
 //! The file `identity` holds the line `CHECKSUM VERSION OWNER` twice. It is the one file that peers
 //! cannot replace, so flipped bits must not cost it, even if they are in both lines.
+//!
+//! Every file is reached through the descriptor that holds the lock, and never through the path. So
+//! nothing is written into another folder that takes the path, and nothing is missed while the path
+//! leads nowhere.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
+use rustix::io::Errno;
 
 use super::{Disk, DiskFile, FileId};
 use crate::error::About;
@@ -19,6 +27,8 @@ pub const FORMAT_VERSION: u32 = 6;
 const IDENTITY: &str = "identity";
 const MAX_OWNER_BYTES: usize = 1024;
 const MAX_IDENTITY_BYTES: u64 = 4096;
+/// With fewer free inodes than this, a disk is full. They are for the work that is already accepted.
+const RESERVE_INODES: u64 = 64;
 
 /// A folder of the file system. It stays locked until this is dropped, or the process ends.
 #[derive(Debug)]
@@ -77,6 +87,26 @@ impl FolderDisk {
     /// Where the folder is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// A path that leads to this very folder, even after it has been moved or covered. It is for
+    /// libraries that take no descriptor, and it is valid only in this process.
+    pub fn pinned_path(&self) -> PathBuf {
+        let pinned = PathBuf::from(format!("/proc/self/fd/{}", self.folder.as_raw_fd()));
+        if pinned.is_dir() { pinned } else { self.path.clone() }
+    }
+
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
+        let mode = Mode::from_raw_mode(0o666);
+        let open = || rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, mode);
+        Ok(Arc::new(FolderFile(rustix::io::retry_on_intr(open)?.into())))
+    }
+
+    fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
+        match rustix::fs::statat(&self.folder, name, AtFlags::empty()) {
+            Err(Errno::NOENT) => Ok(None),
+            found => Ok(Some(found?)),
+        }
     }
 
     fn read_identity(&self) -> io::Result<Vec<u8>> {
@@ -151,10 +181,15 @@ fn parse_identity(line: &[u8]) -> Option<(u32, &str)> {
 impl Disk for FolderDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.folder)? {
             let entry = entry?;
-            if entry.file_type()?.is_file() {
-                names.extend(entry.file_name().into_string());
+            let Ok(name) = entry.file_name().to_str() else { continue };
+            let file_type = match entry.file_type() {
+                FileType::Unknown => self.stat(name)?.map(|it| FileType::from_raw_mode(it.st_mode)),
+                known => Some(known),
+            };
+            if file_type == Some(FileType::RegularFile) {
+                names.push(name.to_owned());
             }
         }
         names.sort_unstable();
@@ -162,20 +197,19 @@ impl Disk for FolderDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(FolderFile(File::create_new(self.path.join(name))?)))
+        self.open_with(name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let file = File::options().read(true).write(self.is_writable).open(self.path.join(name))?;
-        Ok(Arc::new(FolderFile(file)))
+        self.open_with(name, if self.is_writable { OFlags::RDWR } else { OFlags::RDONLY })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
     }
 
     fn sync_folder(&self) -> io::Result<()> {
@@ -183,10 +217,7 @@ impl Disk for FolderDisk {
     }
 
     fn id_of(&self, name: &str) -> io::Result<Option<FileId>> {
-        match fs::metadata(self.path.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            found => found.map(|it| Some(FileId(it.dev(), it.ino()))),
-        }
+        Ok(self.stat(name)?.as_ref().map(id_in))
     }
 
     fn kept_notes(&self) -> Option<&KeptNotes> {
@@ -202,15 +233,33 @@ impl Disk for FolderDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let volume = rustix::fs::fstatvfs(&self.folder)?;
-        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        Ok(if lacks_inodes(volume.f_favail, volume.f_files) { 0 } else { free_bytes })
     }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        match rustix::fs::stat(&self.path) {
+            Err(Errno::NOENT) => Ok(false),
+            found => Ok(id_in(&found?) == id_in(&rustix::fs::fstat(&self.folder)?)),
+        }
+    }
+}
+
+/// A file system that makes inodes as it needs them, such as btrfs, says that it has none at all.
+pub(super) fn lacks_inodes(free: u64, total: u64) -> bool {
+    total > 0 && free < RESERVE_INODES
+}
+
+#[allow(clippy::unnecessary_cast, reason = "the types differ from system to system")]
+fn id_in(stat: &Stat) -> FileId {
+    FileId(stat.st_dev as u64, stat.st_ino as u64)
 }
 
 struct FolderFile(File);
 
 impl DiskFile for FolderFile {
     fn id(&self) -> io::Result<FileId> {
-        self.0.metadata().map(|it| FileId(it.dev(), it.ino()))
+        Ok(id_in(&rustix::fs::fstat(&self.0)?))
     }
 
     fn size_bytes(&self) -> io::Result<u64> {

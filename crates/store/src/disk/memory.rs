@@ -28,6 +28,7 @@ struct Folder {
     unsynced_names: Vec<(Inode, Option<String>)>,
     sector_bytes: usize,
     capacity_bytes: Option<u64>,
+    capacity_files: Option<usize>,
     operations: u64,
     written_bytes: u64,
     fail_from_operation: Option<u64>,
@@ -145,6 +146,11 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Limits the number of files, as a file system's inodes do.
+    pub fn set_file_capacity(&self, capacity_files: Option<usize>) {
+        self.0.lock().capacity_files = capacity_files;
+    }
+
     /// Makes the next sync of a file fail as it does on Linux: what was unsynced can still be read,
     /// but no later sync will make it durable.
     pub fn fail_next_sync(&self) {
@@ -200,6 +206,10 @@ impl MemoryDisk {
 }
 
 impl Folder {
+    fn has_room_for_a_file(&self) -> bool {
+        self.capacity_files.is_none_or(|capacity| self.names.len() < capacity)
+    }
+
     fn used_bytes(&self) -> u64 {
         self.names.values().map(|inode| inode.lock().size_bytes()).sum()
     }
@@ -270,6 +280,9 @@ impl Disk for MemoryDisk {
         if folder.names.contains_key(name) {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
+        if !folder.has_room_for_a_file() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let inode = Inode::default();
         folder.names.insert(name.to_owned(), inode.clone());
         folder.unsynced_names.push((inode.clone(), Some(name.to_owned())));
@@ -310,7 +323,8 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.operate()?.free_bytes())
+        let folder = self.operate()?;
+        Ok(if folder.has_room_for_a_file() { folder.free_bytes() } else { 0 })
     }
 }
 

@@ -159,3 +159,29 @@ fn a_full_disk_takes_what_fits() {
     assert_eq!(contents(&disk, "file"), b"Abcd");
     assert_eq!(disk.free_bytes().unwrap(), 0);
 }
+
+#[test]
+fn a_disk_stays_with_its_own_folder_when_another_takes_the_path() {
+    let parent = tempfile::tempdir().unwrap();
+    let [own, aside] = ["own", "aside"].map(|it| parent.path().join(it));
+    let disk = FolderDisk::open(&own, "node 1").unwrap();
+    assert!(disk.is_in_place().unwrap());
+    fs::rename(&own, &aside).unwrap();
+    behaves_as_a_folder(&disk);
+
+    fs::create_dir(&own).unwrap();
+    fs::write(own.join("b"), "theirs").unwrap();
+    behaves_as_a_folder(&disk);
+    plant(&disk, "c", b"ours");
+    assert!(!disk.is_in_place().unwrap());
+    assert_eq!(fs::read(aside.join("c")).unwrap(), b"ours");
+    assert_eq!(fs::read(own.join("b")).unwrap(), b"theirs");
+    assert_eq!(fs::read_dir(&own).unwrap().count(), 1);
+}
+
+#[test]
+fn a_volume_is_full_before_its_last_inode_is_taken_unless_it_counts_none() {
+    let volumes = [(0, 600), (63, 600), (64, 600), (0, 0)];
+    let are_full = volumes.map(|(free, total)| folder::lacks_inodes(free, total));
+    assert_eq!(are_full, [true, true, false, false]);
+}

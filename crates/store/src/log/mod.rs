@@ -128,7 +128,12 @@ impl Log {
         let mut bytes = Vec::with_capacity(format::MAX_HEADER_BYTES + size_bytes as usize);
         let mut chain = self.tip.chain;
         if self.offset + size_bytes > self.segment_bytes {
-            chain = self.start_segment()?.write(&mut bytes);
+            match self.start_segment() {
+                Ok(header) => chain = header.write(&mut bytes),
+                // There is no room for another file, but the newest one may still be able to grow.
+                Err(StoreError::Full { .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
         for write in writes {
             chain = format::write_record(&mut bytes, chain, write);
@@ -169,7 +174,9 @@ impl Log {
         let newest = &self.newest().name;
         let named = self.disk.id_of(newest).about(newest)?;
         let is_in_place = named == Some(self.file.id().about(newest)?);
+        let is_folder_in_place = self.disk.is_in_place().about("the data folder")?;
         let detail = match replay.damage.first() {
+            None if !is_folder_in_place => "its folder has been moved or covered".to_owned(),
             None if is_whole && is_in_place => return Ok(()),
             None if is_whole => format!("{newest} has been replaced with a copy"),
             None => "a part of it is missing".to_owned(),

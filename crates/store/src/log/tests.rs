@@ -342,3 +342,17 @@ fn a_scrub_notices_that_appends_would_go_to_a_file_without_a_name() {
         assert!(matches!(log.scrub(), Err(StoreError::Damaged { .. })));
     }
 }
+
+#[test]
+fn the_newest_segment_grows_while_no_other_file_can_be_made() {
+    let disk = four_segments();
+    disk.set_file_capacity(Some(4));
+    append_singly(&mut open(&disk, GENESIS).0, entries(1, 13..=20));
+    let (mut log, durable, recovery) = open(&disk, GENESIS);
+    assert_eq!((durable.entries, recovery), (entries(1, 1..=20), Recovery::default()));
+
+    disk.set_file_capacity(None);
+    append_singly(&mut log, entries(1, 21..=21));
+    assert_eq!(disk.sizes().len(), 5);
+    assert_eq!(open(&disk.fork(), GENESIS).1.entries, entries(1, 1..=21));
+}
