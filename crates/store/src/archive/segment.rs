@@ -122,6 +122,11 @@ impl Slot {
         (sound && slot.0.is_possible()).then_some(slot)
     }
 
+    /// Where the record ends in its file, since its contents are written last.
+    pub(super) fn end(&self) -> u64 {
+        self.0.offset.saturating_add(self.0.stored_bytes.into())
+    }
+
     /// Reads one part, if the record has so many. Damage is an error of the kind `InvalidData`.
     pub(super) fn read_part(
         &self,

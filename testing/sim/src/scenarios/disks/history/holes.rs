@@ -113,9 +113,7 @@ fn mislay_a_file_everywhere() -> Check<(Run, Recorded)> {
     Ok((run, payment))
 }
 
-/// ST98, which is open.
 #[test]
-#[should_panic(expected = "a block that five disks have is said to be lost")]
 fn a_file_that_nobody_found_for_a_moment_is_read_again() {
     let (mut run, payment) = mislay_a_file_everywhere().unwrap();
     let told = run.call(committee(0).members()[0], outcome(payment)).unwrap();
