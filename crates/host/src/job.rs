@@ -2,12 +2,18 @@
 
 use derive_more::Debug;
 use kedge_anchor::Judged;
-use kedge_ledger::Height;
+use kedge_committee::WriteId;
+use kedge_ledger::{Height, Seat};
 use kedge_proof::Cpu;
 use kedge_service::{Failure, RequestId};
 use kedge_shard::{CheckedEntries, Hashed, Proved};
+use kedge_store::Result;
 
-use crate::replica::{DiskOutcome, Stepped};
+use crate::{
+    archive::ArchiveOutcome,
+    checkpoint::{CheckpointOutcome, Served},
+    history::Stepped,
+};
 
 /// The jobs of one lane run one at a time, in order. The host bounds how many it hands out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,4 +101,32 @@ pub(crate) enum Outcome {
     Judged(u8, Judged),
     RosterKept(bool),
     Queried(RequestId, Stepped),
+}
+
+/// The result of one of a replica's jobs.
+pub(crate) enum DiskOutcome {
+    /// With whether the log could be read back, if that was tried.
+    Written(Result<(Option<WriteId>, Option<bool>)>),
+    Noted(Result<()>),
+    Archive(ArchiveOutcome),
+    Checkpoint(CheckpointOutcome),
+    Served(Seat, Served),
+}
+
+impl From<DiskOutcome> for Outcome {
+    fn from(outcome: DiskOutcome) -> Self {
+        Self::Disk(outcome)
+    }
+}
+
+impl From<ArchiveOutcome> for Outcome {
+    fn from(outcome: ArchiveOutcome) -> Self {
+        DiskOutcome::Archive(outcome).into()
+    }
+}
+
+impl From<CheckpointOutcome> for Outcome {
+    fn from(outcome: CheckpointOutcome) -> Self {
+        DiskOutcome::Checkpoint(outcome).into()
+    }
 }

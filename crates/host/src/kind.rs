@@ -60,7 +60,7 @@ impl Kind {
 
     /// Damaged checkpoints are removed. One that is intact and yet unusable is not damage but some
     /// mistake, such as an older build, and the member does not start.
-    pub(super) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
+    pub(crate) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
         for position in checkpoints.list() {
             match checkpoints.read(position, |reader| self.load(position, reader)) {
                 Err(error @ StoreError::Damaged { .. }) => {

@@ -17,11 +17,15 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
+mod archive;
 mod budget;
+mod checkpoint;
 mod effect;
 mod history;
 mod host;
 mod job;
+mod kind;
+mod leadership;
 mod main_role;
 mod registrar;
 mod replica;

@@ -13,13 +13,11 @@ use kedge_wire::{Message, ToShard};
 use crate::{
     Identity, Now, OpenError, Settings, Storage, Vitals,
     effect::Outlet,
-    history::Search,
+    history::{Queries, Search},
     host::Role,
     job::Outcome,
-    replica::{
-        Applied, Checkpoint, Kind, Landmark, Loaded, Notice, Presence, Queries, Reads, Rebuild,
-        Record, Replica,
-    },
+    kind::{Checkpoint, Kind, Loaded, Record},
+    replica::{Applied, Landmark, Notice, Presence, Reads, Rebuild, Replica},
 };
 
 /// How often a member whose machine is slow asks provers to pass it over as a verifier.
@@ -93,7 +91,7 @@ impl MainRole {
     /// Each shard's blocks can cause as many main blocks, so the retention counts once for each shard.
     /// The main shard's history then reaches as far back as a busy shard's.
     fn apply_retention(&mut self) {
-        let shards = self.replica.lookout.roster.shards().count() as u64;
+        let shards = self.replica.roster().shards().count() as u64;
         if let kept @ 1.. = self.retention_blocks.saturating_mul(shards)
             && let Some(newest) = self.member.chain().certified()
         {
@@ -103,9 +101,9 @@ impl MainRole {
 
     fn ask_to_be_passed_over(&mut self, outlet: &mut Outlet) {
         let now = outlet.now.moment;
-        if self.replica.succession.is_ailing(now) && now >= self.next_pass_over {
+        if self.replica.leadership().is_slow(now) && now >= self.next_pass_over {
             self.next_pass_over = now + PASS_OVER_INTERVAL;
-            for shard in self.replica.lookout.roster.shards() {
+            for shard in self.replica.roster().shards() {
                 for seat in Seat::ALL {
                     outlet.send(NodeId::Shard(shard, seat), ToShard::PassOver);
                 }
@@ -115,8 +113,9 @@ impl MainRole {
 
     /// No client waits for a main leader's entries, so it has nothing to finish first.
     fn transfer_if_due(&mut self, now: Moment) {
-        let Replica { succession, committee, .. } = &mut self.replica;
-        if let Some(heirs) = succession.heirs(now, committee)
+        let heirs = self.replica.leadership().heirs(now, self.replica.committee());
+        let committee = self.replica.committee_mut();
+        if let Some(heirs) = heirs
             && !committee.is_handing_over()
         {
             committee.hand_over_among(now, &heirs);
@@ -127,7 +126,7 @@ impl MainRole {
     /// But unless three others have them, it would get no checkpoint, and its committee needs it.
     fn rebuild_if_overdue(&mut self, outlet: &mut Outlet) {
         if let Some(height) = self.member.overdue()
-            && self.replica.checkpointer.can_others_make_one(outlet, height.next().0)
+            && self.replica.can_others_checkpoint(outlet, height.next().0)
         {
             self.perform(outlet, Action::Diverged(height));
         }
@@ -140,17 +139,12 @@ impl MainRole {
         self.gathering.take_if(|it| Some(it.0) != overdue);
         let Some(height) = overdue else { return };
         let (_, since) = *self.gathering.get_or_insert((height, now));
-        let Replica { checkpointer, committee, succession, .. } = &mut self.replica;
-        if now.since(since) < GATHERING_TIME || committee.is_handing_over() {
-            return;
-        }
-        let has_block = |seat: &Seat| checkpointer.has_archived(*seat, height.next().0);
-        let heirs = Vec::from_iter(committee.successors(now).filter(has_block));
-        if !heirs.is_empty() {
-            tracing::warn!(?heirs, "it lacks the signatures of main block {height}, and makes way");
+        if now.since(since) >= GATHERING_TIME
+            && !self.replica.committee().is_handing_over()
+            && self.replica.make_way(now, height.next().0)
+        {
+            tracing::warn!("it lacks the signatures of main block {height}, and makes way");
             self.gathering = None;
-            succession.back_off(now);
-            committee.hand_over_among(now, &heirs);
         }
     }
 
@@ -158,7 +152,7 @@ impl MainRole {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
-            Action::Doubt(node) => self.replica.lookout.doubt(outlet.now.moment, node),
+            Action::Doubt(node) => self.replica.doubt(outlet.now.moment, node),
             Action::Archive(round) => self.replica.archive(Record::Main(round)),
             Action::Diverged(MainHeight(height)) => {
                 let at_least = self.member.chain().first_uncertified_index();
@@ -175,10 +169,7 @@ impl Role for MainRole {
         self.member.set_time(outlet.now.moment);
         match message {
             Message::Main(message) => self.member.handle_message(from, message),
-            Message::NewestAnchor(message) => {
-                self.replica.rollback.handle_message(self.member.chain(), from, message);
-            }
-            message => self.replica.handle_message(outlet, from, message),
+            message => self.replica.handle_message(outlet, self.member.chain(), from, message),
         }
     }
 
@@ -190,7 +181,7 @@ impl Role for MainRole {
         if !self.replica.admits(&request) {
             return outlet.refuse(id, Refusal::CatchingUp);
         }
-        let committee = &mut self.replica.committee;
+        let committee = self.replica.committee_mut();
         match request {
             Request::Cut(height) => self.reads.start(outlet, committee, id, Read::Cut(height)),
             Request::Roster => self.reads.start(outlet, committee, id, Read::Roster),
@@ -211,7 +202,7 @@ impl Role for MainRole {
     }
 
     fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
-        self.replica.succession.handle_vitals(now, vitals);
+        self.replica.handle_vitals(now, vitals);
     }
 
     fn advance(&mut self, outlet: &mut Outlet) -> bool {
@@ -235,7 +226,7 @@ impl Role for MainRole {
         }
         self.member.set_may_lead(self.replica.is_serving());
         self.transfer_if_due(outlet.now.moment);
-        self.member.advance(&mut self.replica.committee);
+        self.member.advance(self.replica.committee_mut());
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
             if outlet.successor.is_some() {
@@ -257,16 +248,15 @@ impl Role for MainRole {
     }
 
     fn is_safe_to_stop(&self) -> bool {
-        self.replica.committee.is_safe_to_stop()
+        self.replica.committee().is_safe_to_stop()
     }
 
     fn committed_generations(&self) -> [Generation; SEATS] {
-        self.replica.committee.committed_generations()
+        self.replica.committee().committed_generations()
     }
 
     fn set_roster(&mut self, evidence: &RosterEvidence) {
-        self.replica.lookout.roster = evidence.roster.clone();
-        self.replica.rollback.handle_edition(evidence);
+        self.replica.set_roster(evidence);
     }
 
     fn roster_from(&self, edition: Edition) -> Option<RosterEvidence> {
@@ -279,10 +269,9 @@ impl Role for MainRole {
 
     /// Proofs that it is verifying need no care: their provers ask another verifier at once.
     fn wind_down(&mut self, now: Moment) -> bool {
-        self.replica.committee.wind_down();
-        self.replica.succession.wind_down(now);
+        self.replica.wind_down(now);
         self.transfer_if_due(now);
-        self.replica.committee.is_handing_over() || self.replica.committee.must_delay_stop()
+        self.replica.committee().is_handing_over() || self.replica.committee().must_delay_stop()
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

@@ -6,32 +6,67 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use bytes::Bytes;
 use kedge_committee::{BootId, Moment};
 use kedge_ledger::{Format, MAJORITY, SEATS, Seat};
+use kedge_service::{Counter, Status};
 use kedge_store::{Checkpoints, Disk, Result, Spares, Spot};
+use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
 
 use super::{
-    DiskOutcome, Kind, Record,
     checker::Checker,
-    checkpointer::KEPT,
     offers::{self, Offer, Offers},
     refill::{RETRY, Records, Refill},
     retention::Retention,
-    room::Space,
     scrub::Scrub,
+    serve::Server,
     shortage::{PATIENCE, Shortage},
-    tell,
 };
-use crate::{DiskSettings, Lane, effect::Outlet, history::History};
+use crate::{
+    DiskSettings, Lane,
+    checkpoint::KEPT,
+    effect::Outlet,
+    history::History,
+    kind::{Kind, Record},
+};
+
+/// The result of one of the archivist's jobs.
+pub(crate) enum ArchiveOutcome {
+    Archived {
+        through: u64,
+        left: Vec<Record>,
+        result: Result<()>,
+    },
+    /// With how many records were stored or indexed.
+    Mended(Result<u64>),
+    Upkeep(Result<Upkeep>),
+    /// With how far the scrub has got.
+    Scrubbed(Result<Spot>),
+}
+
+/// What the rest of the replica must hear of a job that has ended.
+pub(crate) enum ArchiveNews {
+    /// The archive has taken over the records up to this slot.
+    Archived(u64),
+    /// The disk has had its regular look, which may have failed.
+    Space(Option<Space>),
+}
+
+/// One look at the disk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Space {
+    pub(crate) free_bytes: u64,
+    /// What is taken by checkpoints that are being written, or are about to be removed.
+    pub(crate) passing_bytes: u64,
+}
 
 /// What a round of upkeep found.
 pub(crate) struct Upkeep {
-    pub(super) space: Space,
+    space: Space,
     scrub_cursor: Spot,
     /// How far the retention would have the archive pruned.
     prunable: u64,
 }
 
 /// At most one of its jobs is under way at a time.
-pub(super) struct Archivist {
+pub(crate) struct Archivist {
     kind: Kind,
     history: Arc<History>,
     disk: Arc<dyn Disk>,
@@ -39,11 +74,12 @@ pub(super) struct Archivist {
     was_upkeep: bool,
     upkeep_interval: Duration,
     reserve_bytes: u64,
+    answer_bytes: u64,
     /// The archive should have every slot up to here. Any that it lacks are fetched.
-    pub(super) top: u64,
+    top: u64,
     /// The slots up to here are older than the retention, and nothing needs them.
-    pub(super) released: u64,
-    pub(super) retention: Retention,
+    released: u64,
+    retention: Retention,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
     /// Since when this member has lacked a first record that a majority has pruned.
@@ -65,7 +101,7 @@ pub(super) struct Archivist {
 }
 
 impl Archivist {
-    pub(super) fn new(
+    pub(crate) fn new(
         (kind, seat, boot): (Kind, Seat, BootId),
         (history, disk, spares): (Arc<History>, Arc<dyn Disk>, Arc<Spares>),
         settings: DiskSettings,
@@ -80,6 +116,7 @@ impl Archivist {
             was_upkeep: false,
             upkeep_interval: Duration::from_millis(settings.upkeep_ms.max(1).into()),
             reserve_bytes: settings.reserve_bytes,
+            answer_bytes: u64::from(settings.answer_bytes).min(MAX_ANSWER_BYTES),
             top,
             released: 0,
             retention: Retention::new(seat, boot),
@@ -98,16 +135,101 @@ impl Archivist {
         }
     }
 
-    pub(super) fn push(&mut self, record: Record) {
+    pub(crate) fn push(&mut self, record: Record) {
         self.queue.push(record);
     }
 
-    pub(super) fn gap(&self) -> Option<RangeInclusive<u64>> {
+    /// Lets the records up to this slot be pruned.
+    pub(crate) fn release(&mut self, through: u64) {
+        self.released = through;
+    }
+
+    /// A colleague's checkpoint at `slot` has been installed, so the records before it are to be fetched.
+    pub(crate) fn handle_installed(&mut self, slot: u64) {
+        self.top = self.top.max(slot);
+    }
+
+    /// The last slot that the archive should have.
+    pub(crate) fn top(&self) -> u64 {
+        self.top
+    }
+
+    /// What answers a colleague's request, in a job of its own.
+    pub(crate) fn server(&self) -> Server {
+        Server {
+            history: self.history.clone(),
+            answer_bytes: self.answer_bytes,
+            top: self.top,
+            expired: self.retention.expired(),
+        }
+    }
+
+    /// Takes a colleague's answer about the archive.
+    pub(crate) fn handle_message(&mut self, outlet: &mut Outlet, from: Seat, message: CatchUp) {
+        let now = outlet.now.moment;
+        match message {
+            CatchUp::Archive { first, skipped, parts } => {
+                outlet.counters.add(Counter::RecordsContinued, u64::from(skipped > 0));
+                self.handle_parts(now, from, Spot { height: first, part: skipped }, parts);
+            }
+            CatchUp::Pruned(through) => self.handle_pruned(now, from, through),
+            CatchUp::Lacks { first, last } => self.handle_lack(now, from, first..=last),
+            CatchUp::Kept(asker, kept) => self.retention.handle_kept(from, asker, kept),
+            _ => outlet.counters.count(Counter::MessagesOutOfRole),
+        }
+    }
+
+    pub(crate) fn handle_outcome(
+        &mut self,
+        outlet: &mut Outlet,
+        outcome: ArchiveOutcome,
+    ) -> Option<ArchiveNews> {
+        match outcome {
+            ArchiveOutcome::Archived { through, left, result } => {
+                outlet.unless_full(result);
+                self.handle_archived(outlet.now.moment, through, left);
+                (through > 0).then_some(ArchiveNews::Archived(through))
+            }
+            ArchiveOutcome::Mended(result) => {
+                let mended = outlet.unless_full(result).unwrap_or(0);
+                outlet.counters.add(Counter::RecordsMended, mended);
+                self.handle_mended(outlet, mended > 0);
+                None
+            }
+            ArchiveOutcome::Scrubbed(result) => {
+                self.handle_scrubbed(outlet.unless_full(result));
+                None
+            }
+            ArchiveOutcome::Upkeep(result) => {
+                let upkeep = outlet.unless_full(result);
+                self.handle_upkeep(outlet, upkeep.as_ref());
+                Some(ArchiveNews::Space(upkeep.map(|it| it.space)))
+            }
+        }
+    }
+
+    /// What the member waits for before its history is whole, if anything.
+    pub(crate) fn waiting_for(&self) -> Option<String> {
+        if let Some(gap) = self.gap() {
+            return Some(format!("records {} to {} of the archive", gap.start(), gap.end()));
+        }
+        (!self.is_settled()).then(|| "its archive to be checked and indexed".to_owned())
+    }
+
+    pub(crate) fn report(&self, status: &mut Status) {
+        status.alarms.extend(self.history.alarm());
+        status.counters.add(Counter::RecordsDamaged, self.history.damage_found());
+        if let pruned @ 1.. = self.history.pruned().0 {
+            status.counters.add(Counter::BlocksPruned, pruned);
+        }
+    }
+
+    fn gap(&self) -> Option<RangeInclusive<u64>> {
         self.history.first_gap(self.top)
     }
 
     /// Whether every record that the disk had at the start has been read, and all are indexed.
-    pub(super) fn is_settled(&self) -> bool {
+    fn is_settled(&self) -> bool {
         self.scrub.has_checked_all() && !self.history.can_index_more(self.top)
     }
 
@@ -115,13 +237,7 @@ impl Archivist {
         self.history.gap_from(self.resume_at, self.top)
     }
 
-    pub(super) fn handle_parts(
-        &mut self,
-        now: Moment,
-        from: Seat,
-        spot: Spot,
-        parts: Vec<(Bytes, bool)>,
-    ) {
+    fn handle_parts(&mut self, now: Moment, from: Seat, spot: Spot, parts: Vec<(Bytes, bool)>) {
         if !parts.is_empty() {
             self.shortage.handle_supply(spot.height);
         }
@@ -138,12 +254,12 @@ impl Archivist {
         }
     }
 
-    pub(super) fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
+    fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
         self.pruned_by[from.index()] = through;
         self.handle_lack(now, from, 1..=through);
     }
 
-    pub(super) fn handle_lack(&mut self, now: Moment, from: Seat, slots: RangeInclusive<u64>) {
+    fn handle_lack(&mut self, now: Moment, from: Seat, slots: RangeInclusive<u64>) {
         self.refill.handle_lack(now, from);
         if let Some(wanted) = self.wanted().filter(|it| slots.contains(it.start()))
             && let Some(missing) = self.shortage.handle_lack(now, wanted, (from, *slots.end()))
@@ -154,7 +270,7 @@ impl Archivist {
     }
 
     /// The records that were not written go first in the queue again.
-    pub(super) fn handle_archived(&mut self, now: Moment, through: u64, mut left: Vec<Record>) {
+    fn handle_archived(&mut self, now: Moment, through: u64, mut left: Vec<Record>) {
         self.is_busy = false;
         self.top = self.top.max(through);
         if !left.is_empty() {
@@ -164,7 +280,7 @@ impl Archivist {
         }
     }
 
-    pub(super) fn handle_mended(&mut self, outlet: &mut Outlet, progressed: bool) {
+    fn handle_mended(&mut self, outlet: &mut Outlet, progressed: bool) {
         self.is_busy = false;
         let (now, was_storing) = (outlet.now.moment, std::mem::take(&mut self.is_storing));
         if !progressed {
@@ -172,28 +288,28 @@ impl Archivist {
         } else if was_storing {
             self.offers = Offers::default();
             if let Some((to, request)) = self.refill.handle_stored(now, self.wanted()) {
-                tell(outlet, to, request);
+                outlet.tell(to, request);
             }
         }
     }
 
-    pub(super) fn handle_upkeep(&mut self, outlet: &mut Outlet, upkeep: Option<&Upkeep>) {
+    fn handle_upkeep(&mut self, outlet: &mut Outlet, upkeep: Option<&Upkeep>) {
         self.handle_scrubbed(upkeep.map(|it| it.scrub_cursor));
         let prunable = upkeep.map_or(0, |it| it.prunable);
         if let Some(question) = self.retention.expire(&self.history, prunable) {
             for seat in outlet.node.seat().into_iter().flat_map(Seat::others) {
-                tell(outlet, seat, question.clone());
+                outlet.tell(seat, question.clone());
             }
         }
     }
 
-    pub(super) fn handle_scrubbed(&mut self, cursor: Option<Spot>) {
+    fn handle_scrubbed(&mut self, cursor: Option<Spot>) {
         self.is_busy = false;
         self.scrub.cursor = cursor.unwrap_or(self.scrub.cursor);
     }
 
     /// A member that is short of disk fetches no old records: its reserve is for the new ones.
-    pub(super) fn advance(&mut self, outlet: &mut Outlet, is_short_of_disk: bool) {
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet, is_short_of_disk: bool) {
         let (now, source) = (outlet.now.moment, self.refill.source());
         if is_short_of_disk {
             self.fetched = None;
@@ -204,7 +320,7 @@ impl Archivist {
             if to != source {
                 self.offers.end_turn(source);
             }
-            tell(outlet, to, request);
+            outlet.tell(to, request);
         }
         if self.is_busy {
             return;
@@ -226,7 +342,7 @@ impl Archivist {
             self.is_busy = true;
             let (history, cursor) = (self.history.clone(), self.scrub.cursor);
             outlet.run(Lane::Archive, move |_| {
-                DiskOutcome::Scrubbed(history.scrub(cursor, due)).into()
+                ArchiveOutcome::Scrubbed(history.scrub(cursor, due)).into()
             });
         }
     }
@@ -269,7 +385,7 @@ impl Archivist {
                 Ok(())
             });
             let through = records[..written].last().map_or(0, Record::slot);
-            DiskOutcome::Archived { through, left: records.split_off(written), result }.into()
+            ArchiveOutcome::Archived { through, left: records.split_off(written), result }.into()
         });
     }
 
@@ -295,7 +411,7 @@ impl Archivist {
             }
             Ok(history.index_more(top)?.saturating_add(mended))
         };
-        outlet.run(Lane::Archive, move |_| DiskOutcome::Mended(mend()).into());
+        outlet.run(Lane::Archive, move |_| ArchiveOutcome::Mended(mend()).into());
     }
 
     fn start_upkeep(&mut self, outlet: &mut Outlet) {
@@ -315,7 +431,7 @@ impl Archivist {
             let (space, prunable) = (space_on(&*disk, reserve_bytes), history.prunable(released));
             Ok(Upkeep { space, scrub_cursor, prunable })
         };
-        outlet.run(Lane::Archive, move |_| DiskOutcome::Upkeep(upkeep()).into());
+        outlet.run(Lane::Archive, move |_| ArchiveOutcome::Upkeep(upkeep()).into());
     }
 }
 

@@ -8,10 +8,13 @@ use kedge_ledger::{
 use kedge_proof::Cpu;
 use kedge_shard::AnchoredBlock;
 use kedge_store::{Archive, Log, MemoryDisk, MemoryIndex, Settings};
-use kedge_wire::{CatchUp, Message};
+use kedge_wire::Message;
 
 use super::*;
-use crate::{Done, Effect, Now, job::Outcome};
+use crate::{
+    Done, Effect, Now,
+    job::{DiskOutcome, Outcome},
+};
 
 struct Idle;
 
@@ -44,7 +47,8 @@ fn a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval() {
     for _ in 0..100 {
         archivist.advance(&mut outlet, false);
         let Some(Effect::Job(job)) = outlet.effects.pop_front() else { panic!("there is no job") };
-        let Done(Outcome::Disk(DiskOutcome::Upkeep(upkeep))) = job.run(&mut Idle) else { break };
+        let Done(Outcome::Disk(DiskOutcome::Archive(done))) = job.run(&mut Idle) else { break };
+        let ArchiveOutcome::Upkeep(upkeep) = done else { break };
         outlet.now.moment += Duration::from_millis(1100);
         archivist.handle_upkeep(&mut outlet, upkeep.ok().as_ref());
     }

@@ -6,8 +6,10 @@ use kedge_anchor::{ArchivedRound, Lineage};
 use kedge_ledger::{Format, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
 
-use super::{Kind, Record, slot_of};
-use crate::history::History;
+use crate::{
+    history::History,
+    kind::{Kind, Record, slot_of},
+};
 
 /// Checks consecutive records.
 pub(super) struct Checker<'a> {

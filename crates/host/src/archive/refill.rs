@@ -12,7 +12,7 @@ use kedge_ledger::{SEATS, Seat};
 use kedge_store::Spot;
 use kedge_wire::CatchUp;
 
-use super::fetch::Allowance;
+use crate::checkpoint::Allowance;
 
 /// How long a colleague gets for an answer.
 const PATIENCE: Duration = Duration::from_secs(1);

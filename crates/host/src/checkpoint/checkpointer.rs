@@ -7,11 +7,11 @@ use kedge_ledger::{MAJORITY, SEATS, Seat};
 use kedge_store::{Checkpoints, Result};
 use kedge_wire::CatchUp;
 
-use super::{Checkpoint, DiskOutcome, lineage::LineageNote, tell};
-use crate::{DiskSettings, Lane, effect::Outlet, history::History};
+use super::{lineage::LineageNote, outcome::CheckpointOutcome};
+use crate::{DiskSettings, Lane, effect::Outlet, history::History, kind::Checkpoint};
 
 /// The newest, and one to fall back on. The log reaches back to the older.
-pub(super) const KEPT: usize = 2;
+pub(crate) const KEPT: usize = 2;
 /// What an entry costs in memory besides its payload.
 const ENTRY_BYTES: usize = 64;
 /// How often a checkpoint is asked for while one is due and none has come.
@@ -46,7 +46,7 @@ impl Due {
     }
 }
 
-pub(crate) struct Checkpointer {
+pub(super) struct Checkpointer {
     checkpoints: Arc<Checkpoints>,
     settings: DiskSettings,
     next: Due,
@@ -174,7 +174,7 @@ impl Checkpointer {
             }
             Ok(Some((checkpoints.list().get(KEPT - 1).copied(), bytes)))
         };
-        outlet.run(Lane::Checkpoint, move |_| DiskOutcome::Checkpointed(write()).into());
+        outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Written(write()).into());
     }
 
     pub(super) fn finish(&mut self, is_written: bool) {
@@ -186,19 +186,19 @@ impl Checkpointer {
 
     /// Whether three colleagues say that their archives reach `slot`, so that they can make a checkpoint
     /// there without this member. They are asked afresh while it is called, since one may have gone.
-    pub(crate) fn can_others_make_one(&mut self, outlet: &mut Outlet, slot: u64) -> bool {
+    pub(super) fn can_others_make_one(&mut self, outlet: &mut Outlet, slot: u64) -> bool {
         let now = outlet.now.moment;
         if now >= self.survey_at {
             (self.synced_by, self.survey_at) = ([0; SEATS], now + PATIENCE);
             for seat in outlet.node.seat().into_iter().flat_map(Seat::others) {
-                tell(outlet, seat, CatchUp::WantSynced);
+                outlet.tell(seat, CatchUp::WantSynced);
             }
         }
         self.synced_by.iter().filter(|&&through| through >= slot).count() >= MAJORITY
     }
 
     /// Whether `seat` has said, since colleagues were last asked, that its archive reaches `slot`.
-    pub(crate) fn has_archived(&self, seat: Seat, slot: u64) -> bool {
+    pub(super) fn has_archived(&self, seat: Seat, slot: u64) -> bool {
         self.synced_by[seat.index()] >= slot
     }
 
@@ -210,9 +210,9 @@ impl Checkpointer {
         self.poll_at = now + POLL;
         let is_overdue = now.since(self.pending_since) >= PATIENCE;
         for seat in own.into_iter().flat_map(Seat::others) {
-            tell(outlet, seat, CatchUp::WantSynced);
+            outlet.tell(seat, CatchUp::WantSynced);
             if is_overdue && leader == Some(seat) {
-                tell(outlet, seat, CatchUp::WantSecured);
+                outlet.tell(seat, CatchUp::WantSecured);
             }
         }
     }

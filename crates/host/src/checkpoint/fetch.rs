@@ -11,8 +11,12 @@ use kedge_ledger::Seat;
 use kedge_store::{Checkpoints, Result};
 use kedge_wire::CatchUp;
 
-use super::{DiskOutcome, Kind, Loaded, checkpointer::KEPT, lineage::LineageNote, tell};
-use crate::{Lane, effect::Outlet};
+use super::{checkpointer::KEPT, lineage::LineageNote, outcome::CheckpointOutcome};
+use crate::{
+    Lane,
+    effect::Outlet,
+    kind::{Kind, Loaded},
+};
 
 /// How long a colleague gets for each chunk at first, and how often one is asked for.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -28,17 +32,17 @@ const MAX_DOUBLINGS: u32 = 6;
 /// What a chunk counts for in a window beside its content, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD_BYTES: u64 = 1024;
 /// The most chunks that are ever awaited at once.
-pub(super) const MAX_WINDOW: u64 = MAX_BYTES_IN_FLIGHT / CHUNK_OVERHEAD_BYTES;
+pub(crate) const MAX_WINDOW: u64 = MAX_BYTES_IN_FLIGHT / CHUNK_OVERHEAD_BYTES;
 
 /// How much one colleague may send. It doubles when two have needed more, so no one liar raises it.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Allowance {
+pub(crate) struct Allowance {
     doublings: u32,
     exceeded_by: Option<Seat>,
 }
 
 impl Allowance {
-    pub(super) fn admits(&mut self, from: Seat, bytes: usize) -> bool {
+    pub(crate) fn admits(&mut self, from: Seat, bytes: usize) -> bool {
         let fits = bytes <= FIRST_BYTES << self.doublings;
         if !fits && self.exceeded_by.replace(from).is_some_and(|other| other != from) {
             let doublings = MAX_DOUBLINGS.min(self.doublings.saturating_add(1));
@@ -50,7 +54,7 @@ impl Allowance {
 
 /// Each limit grows when it proves too small, and is remembered for the next fetch. To learn it
 /// again could take longer than the leader keeps its log.
-pub(super) struct Fetch {
+pub(crate) struct Fetch {
     stage: Stage,
     patience: Duration,
     turn: Duration,
@@ -91,11 +95,11 @@ struct Transfer {
 }
 
 /// One chunk of a checkpoint, as it came.
-pub(super) struct Received {
-    pub(super) position: Position,
-    pub(super) index: u64,
-    pub(super) bytes: Bytes,
-    pub(super) last: bool,
+pub(crate) struct Received {
+    pub(crate) position: Position,
+    pub(crate) index: u64,
+    pub(crate) bytes: Bytes,
+    pub(crate) last: bool,
 }
 
 impl Default for Fetch {
@@ -107,7 +111,7 @@ impl Default for Fetch {
 
 impl Fetch {
     /// The committee repeats its need for as long as it has it, so nothing here need persist.
-    pub(super) fn need(&mut self, outlet: &mut Outlet, leader: Seat, at_least: LogIndex) {
+    pub(crate) fn need(&mut self, outlet: &mut Outlet, leader: Seat, at_least: LogIndex) {
         let source = match self.stage {
             Stage::Idle => leader,
             Stage::Failed(last) => {
@@ -135,7 +139,7 @@ impl Fetch {
         self.stage = Stage::Receiving(transfer);
     }
 
-    pub(super) fn source(&self) -> Option<Seat> {
+    pub(crate) fn source(&self) -> Option<Seat> {
         match self.stage {
             Stage::Idle | Stage::Failed(_) => None,
             Stage::Receiving(Transfer { source, .. }) | Stage::Installing(source, _) => {
@@ -144,11 +148,11 @@ impl Fetch {
         }
     }
 
-    pub(super) fn is_installing(&self) -> bool {
+    pub(crate) fn is_installing(&self) -> bool {
         matches!(self.stage, Stage::Installing(..))
     }
 
-    pub(super) fn handle_chunk(
+    pub(crate) fn handle_chunk(
         &mut self,
         outlet: &mut Outlet,
         (kind, checkpoints, note): (&Kind, &Arc<Checkpoints>, Option<LineageNote>),
@@ -180,11 +184,11 @@ impl Fetch {
         let (bytes, kind, checkpoints) =
             (std::mem::take(&mut transfer.bytes), kind.clone(), checkpoints.clone());
         let install = move || install(&kind, &checkpoints, note, position, &bytes);
-        outlet.run(Lane::Checkpoint, move |_| DiskOutcome::Installed(install()).into());
+        outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Installed(install()).into());
         self.stage = Stage::Installing(from, outlet.now.moment.since(transfer.began));
     }
 
-    pub(super) fn finish(&mut self, succeeded: bool) {
+    pub(crate) fn finish(&mut self, succeeded: bool) {
         // A turn that a liar has used up says nothing of how long an honest colleague needs.
         if let Stage::Installing(_, took) = self.stage
             && succeeded
@@ -194,7 +198,7 @@ impl Fetch {
         self.stage = self.source().filter(|_| !succeeded).map_or(Stage::Idle, Stage::Failed);
     }
 
-    pub(super) fn advance(&mut self, outlet: &mut Outlet) {
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet) {
         let (Stage::Receiving(transfer), now) = (&mut self.stage, outlet.now.moment) else {
             return;
         };
@@ -239,7 +243,7 @@ impl Transfer {
                 None => CatchUp::WantCheckpoint(self.at_least),
                 Some(position) => CatchUp::WantChunk { position, index },
             };
-            tell(outlet, self.source, request);
+            outlet.tell(self.source, request);
         }
         self.asked = self.asked.max(end);
     }

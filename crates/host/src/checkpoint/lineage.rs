@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_committee::{Committee, Lineage};
 use kedge_store::{Disk, Result, read_note, write_note};
 
-use super::Kind;
+use crate::kind::Kind;
 
 const FILE: &str = "lineage";
 
@@ -16,7 +16,7 @@ pub(super) struct LineageFile {
 }
 
 /// A lineage that is to be written ahead of a checkpoint, so that no checkpoint lacks its own.
-pub(super) struct LineageNote {
+pub(crate) struct LineageNote {
     disk: Arc<dyn Disk>,
     bytes: Vec<u8>,
 }

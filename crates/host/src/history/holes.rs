@@ -15,7 +15,7 @@ use kedge_service::{Cursor, Refusal};
 use kedge_store::Heights;
 
 use super::History;
-use crate::replica::slot_of;
+use crate::kind::slot_of;
 
 #[derive(Default)]
 pub(super) struct Holes {

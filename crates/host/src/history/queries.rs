@@ -15,12 +15,8 @@ use kedge_proof::Cpu;
 use kedge_service::{Counter, Failure, Overload, Refusal, Reply, RequestId, Status};
 use kedge_shard::View;
 
-use crate::{
-    Effect, Job, Lane,
-    effect::Outlet,
-    history::{History, Search},
-    job::Outcome,
-};
+use super::{History, Search};
+use crate::{Effect, Job, Lane, effect::Outlet, job::Outcome};
 
 /// The most questions in one queue. More are refused.
 const MAX_QUERIES: usize = 256;

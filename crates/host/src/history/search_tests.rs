@@ -15,9 +15,9 @@ use super::*;
 use crate::{
     Done, Effect, Lane, Now,
     effect::Outlet,
-    history::{query::reading::REPLY_RECEIPTS, rows},
+    history::{Queries, query::reading::REPLY_RECEIPTS, rows},
     job::Outcome,
-    replica::{self, Kind, Queries},
+    kind::{self, Kind},
 };
 
 const FUNDS: u64 = 1_000_000;
@@ -52,7 +52,7 @@ impl Shard {
             let block = Block::clone(&ledger.block(&mut state, inputs).block);
             let anchor = ledger.anchor_one(block.header).into();
             let anchored = AnchoredBlock { anchor, block: block.into() };
-            history.put(&replica::Record::Shard(anchored)).unwrap();
+            history.put(&kind::Record::Shard(anchored)).unwrap();
         }
         let view = View {
             archived: Height(BLOCKS),

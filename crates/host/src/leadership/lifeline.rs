@@ -9,7 +9,6 @@ use kedge_committee::Moment;
 use kedge_ledger::{NodeId, SEATS, Seat};
 use kedge_wire::Reach;
 
-use super::tell;
 use crate::effect::Outlet;
 
 /// The time between two rounds of pings.
@@ -42,7 +41,7 @@ impl Lifeline {
         if now >= self.ask_at {
             self.ask_at = now + ROUND;
             for &seat in heirs.iter().chain([&own]) {
-                tell(outlet, seat, Reach::Try(Seat::ALL.map(NodeId::Main).into()));
+                outlet.tell(seat, Reach::Try(Seat::ALL.map(NodeId::Main).into()));
             }
         }
         let has_waited = now.since(*self.asking_since.get_or_insert(now)) >= PATIENCE;

@@ -20,7 +20,7 @@ use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::Counter;
 use kedge_wire::{MAX_ITEMS, Reach};
 
-use super::{lifeline::Lifeline, succession::Succession, tell};
+use super::{lifeline::Lifeline, succession::Succession};
 use crate::effect::Outlet;
 
 /// The time between two rounds of pings. A survey counts rounds, so a pause does not shorten it.
@@ -37,9 +37,9 @@ const REST: Duration = Duration::from_secs(1);
 const MANY: usize = 3;
 const FORBEARANCE: Duration = Duration::from_secs(10);
 
-pub(crate) struct Lookout {
+pub(super) struct Lookout {
     seat: Seat,
-    pub(crate) roster: Arc<Roster>,
+    pub(super) roster: Arc<Roster>,
     pub(super) lifeline: Lifeline,
     doubts: BTreeSet<NodeId>,
     survey: Option<Survey>,
@@ -71,7 +71,7 @@ impl Lookout {
     }
 
     /// The leader may not be hearing `node`, or its colleagues. Trouble that lasts is reported again.
-    pub(crate) fn doubt(&mut self, now: Moment, node: NodeId) {
+    pub(super) fn doubt(&mut self, now: Moment, node: NodeId) {
         if self.survey.is_some() || now + REST < self.due_at {
             return;
         }
@@ -94,7 +94,7 @@ impl Lookout {
         match (seat, message) {
             (None, Reach::Ping) => outlet.send(from, Reach::Pong),
             (None, Reach::Pong) => {
-                committee.leader().into_iter().for_each(|it| tell(outlet, it, Reach::Heard(from)));
+                committee.leader().into_iter().for_each(|it| outlet.tell(it, Reach::Heard(from)));
             }
             (Some(_), Reach::Doubts(nodes)) => {
                 nodes.into_iter().for_each(|node| self.doubt(outlet.now.moment, node));
@@ -140,7 +140,7 @@ impl Lookout {
             };
             self.carry_on(outlet, committee, succession, survey.unwrap_or_else(begin));
         } else if let Some(leader) = committee.leader().filter(|_| !doubts.is_empty()) {
-            tell(outlet, leader, Reach::Doubts(doubts.into_iter().collect()));
+            outlet.tell(leader, Reach::Doubts(doubts.into_iter().collect()));
         }
     }
 
@@ -174,7 +174,7 @@ impl Lookout {
             Seat::ALL.into_iter().filter(|&it| it == self.seat || (1..ALONE).contains(round))
         {
             let nodes = Vec::from_iter(unheard[seat.index()].iter().copied());
-            nodes.chunks(MAX_ITEMS).for_each(|some| tell(outlet, seat, Reach::Try(some.to_vec())));
+            nodes.chunks(MAX_ITEMS).for_each(|some| outlet.tell(seat, Reach::Try(some.to_vec())));
         }
         *round = round.saturating_add(1);
         (self.survey, self.due_at) = (Some(survey), now + ROUND);

@@ -31,6 +31,17 @@ const LOSS_COST: Duration = Duration::from_secs(2);
 /// The most samples in a window. Older ones are dropped.
 const MAX_SAMPLES: usize = 64;
 
+/// A log that has stood still for this long, on the disk or in the committee, raises an alarm.
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+/// Times the syncs of the log.
+pub(crate) trait SyncTimer {
+    /// How long syncs have taken since the last call.
+    fn take_sync_time(&mut self, now: Moment) -> Duration;
+    /// Syncs for the sake of timing it, if no sync has been timed lately or the answer is urgent.
+    fn probe(&mut self, now: Moment, is_urgent: bool);
+}
+
 /// What a member would add to an acknowledgement, as the leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Cost {

@@ -18,11 +18,8 @@ use kedge_service::Counter;
 use kedge_wire::{Probe, Rank, Report};
 
 use super::{
-    STALLED_AFTER,
     ailment::{Ailment, Pace},
-    meter::{Cost, Meter},
-    tell,
-    writer::Writer,
+    meter::{Cost, Meter, STALLED_AFTER, SyncTimer},
 };
 use crate::{LeadershipSettings, Vitals, effect::Outlet};
 
@@ -52,7 +49,7 @@ const CLAIM_LIFE: Duration = Duration::from_secs(5);
 /// How much further away than its followers a leader may be, besides the margin.
 const MAX_DETOUR: Duration = Duration::from_millis(40);
 
-pub(crate) struct Succession {
+pub(super) struct Succession {
     seat: Seat,
     settings: LeadershipSettings,
     meter: Meter,
@@ -145,7 +142,7 @@ impl Succession {
                 self.meter.note_reply(now, seat, Moment(Duration::from_micros(sent_at_us)));
             }
             Probe::Request { sent_at_us, report } => {
-                tell(outlet, seat, Probe::Reply { sent_at_us });
+                outlet.tell(seat, Probe::Reply { sent_at_us });
                 let before = self.reports[seat.index()].replace((now, report));
                 if report.is_slow_leader {
                     self.precedent =
@@ -162,7 +159,7 @@ impl Succession {
         }
     }
 
-    pub(crate) fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
+    pub(super) fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
         self.is_expired = vitals.is_expired;
         self.meter.note_vitals(now, vitals);
     }
@@ -171,7 +168,7 @@ impl Succession {
         self.meter.note_sync(now, took);
     }
 
-    pub(crate) fn is_drained(&self) -> bool {
+    pub(super) fn is_drained(&self) -> bool {
         self.is_drained
     }
 
@@ -180,12 +177,12 @@ impl Succession {
         self.report(now, seat).is_some_and(|it| it.rank == Rank::Unwilling)
     }
 
-    pub(crate) fn is_ailing(&self, now: Moment) -> bool {
+    pub(super) fn is_ailing(&self, now: Moment) -> bool {
         self.ailment.is_on(now)
     }
 
     /// Whether colleagues should do the proving. An expired member could reach no verifier.
-    pub(crate) fn wants_no_work(&self, now: Moment) -> bool {
+    pub(super) fn wants_no_work(&self, now: Moment) -> bool {
         self.is_drained || self.is_expired || self.is_ailing(now)
     }
 
@@ -198,14 +195,14 @@ impl Succession {
         (self.claim, self.next_round) = (Some(Claim::PendingUntil(now + CLAIM_LIFE)), now);
     }
 
-    pub(crate) fn wind_down(&mut self, now: Moment) {
+    pub(super) fn wind_down(&mut self, now: Moment) {
         if !std::mem::replace(&mut self.is_stopping, true) {
             self.next_round = now;
         }
     }
 
     /// Keeps this member's priority from bringing back a lead that it has had to give up.
-    pub(crate) fn back_off(&mut self, now: Moment) {
+    pub(super) fn back_off(&mut self, now: Moment) {
         let (until, last) = self.backoff;
         let is_forgiven = now.since(until) > LONGEST_BACKOFF;
         let length = if is_forgiven { Duration::ZERO } else { 2 * last };
@@ -218,7 +215,7 @@ impl Succession {
     }
 
     /// The followers to choose from, if the lead is to be transferred as soon as the role is ready.
-    pub(crate) fn heirs(&self, now: Moment, committee: &Committee) -> Option<Vec<Seat>> {
+    pub(super) fn heirs(&self, now: Moment, committee: &Committee) -> Option<Vec<Seat>> {
         if self.is_stopping {
             return Some(self.favourites(now, committee));
         }
@@ -230,7 +227,7 @@ impl Succession {
     }
 
     /// The best successors, for a transfer that must be made even if there are none.
-    pub(crate) fn favourites(&self, now: Moment, committee: &Committee) -> Vec<Seat> {
+    pub(super) fn favourites(&self, now: Moment, committee: &Committee) -> Vec<Seat> {
         let costs = self.costs(now);
         let is_fast = |seat: Seat| self.is_fast(costs[seat.index()], typical(&costs));
         self.best_ranked(now, committee, |seat, _| is_fast(seat))
@@ -245,7 +242,7 @@ impl Succession {
         &mut self,
         outlet: &mut Outlet,
         committee: &mut Committee,
-        writer: &mut Writer,
+        writer: &mut impl SyncTimer,
         could_lead: bool,
     ) {
         let now = outlet.now.moment;
@@ -292,7 +289,7 @@ impl Succession {
         let report = Report { cost_us, rank, is_slow_leader, is_in_doubt };
         for seat in self.seat.others() {
             self.meter.note_probe(now, seat);
-            tell(outlet, seat, Probe::Request { sent_at_us: now.0.as_micros() as u64, report });
+            outlet.tell(seat, Probe::Request { sent_at_us: now.0.as_micros() as u64, report });
         }
     }
 

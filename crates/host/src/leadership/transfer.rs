@@ -10,7 +10,6 @@ use kedge_committee::{Committee, Headroom, Moment};
 use kedge_ledger::Seat;
 use kedge_service::Counter;
 
-use super::Replica;
 use crate::{DiskSettings, effect::Outlet};
 
 /// A transfer that fails blocks the log for an election timeout. So a leader that is short of disk
@@ -32,43 +31,13 @@ pub(super) enum Reason {
     LostLinks,
 }
 
-impl Replica {
-    /// Tells whether the role has just been given a transfer to make.
-    pub(super) fn advance_transfers(&mut self, outlet: &mut Outlet) -> bool {
-        let vet = |heirs| self.lookout.lifeline.vet(outlet, heirs);
-        let is_willing = |seat: &Seat| !self.succession.is_unwilling(self.now, *seat);
-        if let Some(roomy) = self.full_disk_timer.due(self.now, &self.committee, is_willing, vet) {
-            let mut heirs = self.succession.favourites(self.now, &self.committee);
-            heirs.retain(|it| roomy.contains(it));
-            let heirs = if heirs.is_empty() { roomy } else { heirs };
-            begin(outlet, &mut self.committee, Reason::FullDisk, &heirs);
-        }
-        let is_serving = self.is_serving();
-        let Self { committee, lookout, succession, writer, .. } = self;
-        let was_transferring = committee.is_handing_over();
-        lookout.advance(outlet, committee, succession);
-        let heirs = committee.better_connected(self.now);
-        if !heirs.is_empty() && !committee.is_handing_over() {
-            tracing::warn!(?heirs, "it cannot commit, and followers hear seats that it does not");
-            begin(outlet, committee, Reason::LostLinks, &heirs);
-        }
-        if committee.is_handing_over() && !was_transferring {
-            succession.back_off(self.now);
-        }
-        let could_lead = committee.is_ready() && !committee.is_behind() && is_serving;
-        let was_due = succession.has_transfer();
-        succession.advance(outlet, committee, writer, could_lead);
-        succession.has_transfer() && !was_due
-    }
-
-    pub(super) fn transfer(&mut self, outlet: &mut Outlet, reason: Reason) {
-        let heirs = self.succession.favourites(outlet.now.moment, &self.committee);
-        begin(outlet, &mut self.committee, reason, &heirs);
-    }
-}
-
 /// Begins a leadership transfer, if this member leads and has a successor. It prefers `heirs`.
-fn begin(outlet: &mut Outlet, committee: &mut Committee, reason: Reason, heirs: &[Seat]) {
+pub(super) fn begin(
+    outlet: &mut Outlet,
+    committee: &mut Committee,
+    reason: Reason,
+    heirs: &[Seat],
+) {
     match reason {
         Reason::Operator => {}
         Reason::FullDisk => outlet.counters.count(Counter::LeadsPassedForDisk),

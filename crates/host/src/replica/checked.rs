@@ -6,8 +6,7 @@ use kedge_committee::Entry;
 use kedge_shard::Flawless;
 use kedge_store::{Disk, read_note, write_note};
 
-use super::DiskOutcome;
-use crate::{Lane, effect::Outlet};
+use crate::{Lane, effect::Outlet, job::DiskOutcome};
 
 const FILE: &str = "checked";
 /// The note is not worth a sync for fewer entries than this.

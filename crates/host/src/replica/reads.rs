@@ -8,8 +8,7 @@ use std::{
 use kedge_committee::{Committee, LogIndex, Moment, ReadId};
 use kedge_service::{Gauges, Refusal, RequestId};
 
-use super::Queries;
-use crate::effect::Outlet;
+use crate::{effect::Outlet, history::Queries};
 
 /// The most reads that may wait. More are refused.
 const MAX_READS: usize = 16_384;

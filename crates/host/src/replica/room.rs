@@ -8,16 +8,10 @@ use std::time::Duration;
 
 use kedge_committee::{Headroom, Moment};
 
+use crate::archive::Space;
+
 /// How long a member that is short must have had its reserve free, unless it has half as much again.
 const STEADY_FOR: Duration = Duration::from_secs(10);
-
-/// One look at the disk.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Space {
-    pub(super) free_bytes: u64,
-    /// What is taken by checkpoints that are being written, or are about to be removed.
-    pub(super) passing_bytes: u64,
-}
 
 pub(super) struct Room {
     pub(super) reserve_bytes: u64,

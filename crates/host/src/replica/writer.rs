@@ -7,8 +7,7 @@ use kedge_ledger::{SEATS, Seat};
 use kedge_store::{Disk, Log, Result, StoreError, mend_notes};
 use parking_lot::Mutex;
 
-use super::DiskOutcome;
-use crate::{Lane, effect::Outlet};
+use crate::{Lane, effect::Outlet, job::DiskOutcome, leadership::SyncTimer};
 
 /// A disk that has had nothing to do for this long is probed. To keep out of the log's way, a slow
 /// one is left for so many times as long as its last sync took.
@@ -91,21 +90,6 @@ impl Writer {
         }
     }
 
-    /// How long syncs have taken since the last call, each weighted by its length, as a payment
-    /// meets them. The last sync and the one under way count too, if they are slower than that.
-    pub(super) fn take_sync_time(&mut self, now: Moment) -> Duration {
-        let (times, squares) = std::mem::take(&mut self.sums);
-        let mean = Duration::try_from_secs_f64(squares / times).unwrap_or_default();
-        mean.max(self.last_sync.1).max(self.busy_for(now))
-    }
-
-    /// Syncs for the sake of timing it, if no sync has been timed lately or the answer is urgent.
-    pub(super) fn probe(&mut self, now: Moment, is_urgent: bool) {
-        let (ended_at, took) = self.last_sync;
-        let rest = if is_urgent { Duration::ZERO } else { PROBE_AFTER.0.max(PROBE_AFTER.1 * took) };
-        self.wants_probe = self.busy_since.is_none() && now.since(ended_at) >= rest;
-    }
-
     pub(super) fn start(&mut self, outlet: &mut Outlet) {
         let wants_probe = std::mem::take(&mut self.wants_probe);
         let wants_scrub = outlet.now.moment >= self.scrub_at;
@@ -132,6 +116,22 @@ impl Writer {
             Ok((writes.last().map(|write| write.id), was_read))
         };
         outlet.run(Lane::Log, move |_| DiskOutcome::Written(write()).into());
+    }
+}
+
+impl SyncTimer for Writer {
+    /// Each sync is weighted by its length, as a payment meets them.
+    /// The last sync and the one under way count too, if they are slower than that.
+    fn take_sync_time(&mut self, now: Moment) -> Duration {
+        let (times, squares) = std::mem::take(&mut self.sums);
+        let mean = Duration::try_from_secs_f64(squares / times).unwrap_or_default();
+        mean.max(self.last_sync.1).max(self.busy_for(now))
+    }
+
+    fn probe(&mut self, now: Moment, is_urgent: bool) {
+        let (ended_at, took) = self.last_sync;
+        let rest = if is_urgent { Duration::ZERO } else { PROBE_AFTER.0.max(PROBE_AFTER.1 * took) };
+        self.wants_probe = self.busy_since.is_none() && now.since(ended_at) >= rest;
     }
 }
 

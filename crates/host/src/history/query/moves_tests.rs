@@ -10,7 +10,7 @@ use kedge_shard::View;
 use kedge_store::{self as store, Archive, Direction, Index, MemoryDisk, MemoryIndex, Row, Rows};
 
 use super::*;
-use crate::{history::History, replica::Kind};
+use crate::{history::History, kind::Kind};
 
 /// Once it is given the history, its next scan is the last before the skipped blocks are forgotten.
 #[derive(Default)]

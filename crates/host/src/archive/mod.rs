@@ -1,0 +1,14 @@
+//! A member's care of its archive: writing, refilling, checking and pruning it, and serving colleagues.
+//!
+//! [`Archivist`] is all that the rest of the host uses. Clients' questions are in [`crate::history`].
+
+mod archivist;
+mod checker;
+mod offers;
+mod refill;
+mod retention;
+mod scrub;
+mod serve;
+mod shortage;
+
+pub(crate) use self::archivist::{ArchiveNews, ArchiveOutcome, Archivist, Space};

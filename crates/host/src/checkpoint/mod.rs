@@ -1,0 +1,210 @@
+//! A member's checkpoints: writing its own, fetching a colleague's, and serving them to others.
+
+mod checkpointer;
+mod fetch;
+mod lineage;
+mod outcome;
+mod serve;
+mod spared;
+
+use std::sync::Arc;
+
+use kedge_committee::{Committee, Entry, LogIndex, Moment, Position};
+use kedge_ledger::Seat;
+use kedge_service::Counter;
+use kedge_store::{Checkpoints, Disk, Result};
+use kedge_wire::CatchUp;
+
+use self::{checkpointer::Checkpointer, lineage::LineageFile, spared::Spared};
+pub(crate) use self::{
+    checkpointer::KEPT,
+    fetch::{Allowance, Fetch, MAX_WINDOW, Received},
+    outcome::CheckpointOutcome,
+    serve::Served,
+};
+use crate::{
+    DiskSettings,
+    effect::Outlet,
+    history::History,
+    kind::{Checkpoint, Kind, Loaded},
+};
+
+/// What the rest of the replica must hear of a job that has ended.
+pub(crate) enum CheckpointNews {
+    /// Two checkpoints cover the log up to here, so it may be cut.
+    Covered(Position),
+    /// The log has started over from this checkpoint of a colleague's.
+    Installed(Loaded),
+}
+
+pub(crate) struct Checkpointing {
+    kind: Kind,
+    files: Arc<Checkpoints>,
+    history: Arc<History>,
+    lineage: LineageFile,
+    checkpointer: Checkpointer,
+    fetch: Fetch,
+    spared: Spared,
+}
+
+impl Checkpointing {
+    /// Gives `committee`, which has just started, the lineage of the entries that checkpoints replaced.
+    pub(crate) fn open(
+        (kind, seat): (Kind, Seat),
+        (files, history, disk): (Arc<Checkpoints>, Arc<History>, Arc<dyn Disk>),
+        settings: DiskSettings,
+        committee: &mut Committee,
+        now: Moment,
+    ) -> Result<Self> {
+        Ok(Self {
+            lineage: LineageFile::open(&kind, disk, committee)?,
+            checkpointer: Checkpointer::new(files.clone(), settings, seat, now),
+            fetch: Fetch::default(),
+            spared: Spared::new(&settings),
+            kind,
+            files,
+            history,
+        })
+    }
+
+    pub(crate) fn files(&self) -> Arc<Checkpoints> {
+        self.files.clone()
+    }
+
+    /// The colleague whose checkpoint is being fetched.
+    pub(crate) fn source(&self) -> Option<Seat> {
+        self.fetch.source()
+    }
+
+    /// The most memory that catching up has taken, whether this member's or a colleague's.
+    pub(crate) fn catch_up_bytes(&self) -> u64 {
+        self.spared.most_log_bytes.max(self.fetch.most_bytes as u64)
+    }
+
+    /// Whether three colleagues can make a checkpoint at `slot`. They are asked while this is called.
+    pub(crate) fn can_others_make_one(&mut self, outlet: &mut Outlet, slot: u64) -> bool {
+        self.checkpointer.can_others_make_one(outlet, slot)
+    }
+
+    /// Whether `seat` has said, since colleagues were last asked, that its archive reaches `slot`.
+    pub(crate) fn has_archived(&self, seat: Seat, slot: u64) -> bool {
+        self.checkpointer.has_archived(seat, slot)
+    }
+
+    /// Takes a checkpoint to write.
+    pub(crate) fn push(&mut self, now: Moment, committee: &Committee, checkpoint: Checkpoint) {
+        self.checkpointer.take(checkpoint, self.lineage.note(committee.lineage()), now);
+    }
+
+    pub(crate) fn handle_committed(&mut self, entry: &Entry) {
+        self.checkpointer.handle_committed(entry);
+    }
+
+    /// Fetches a checkpoint that reaches `at_least`, since the leader's log begins only there.
+    pub(crate) fn need(&mut self, outlet: &mut Outlet, leader: Seat, at_least: LogIndex) {
+        self.fetch.need(outlet, leader, at_least);
+    }
+
+    /// The job that reads the first chunk of the newest checkpoint, if that reaches `at_least`.
+    pub(crate) fn serve_newest(&self, at_least: LogIndex) -> impl FnOnce() -> Served + use<> {
+        let files = self.files();
+        move || serve::first_chunk(&files, at_least)
+    }
+
+    /// The job that reads a further chunk.
+    pub(crate) fn serve_chunk(
+        &self,
+        position: Position,
+        index: u64,
+    ) -> impl FnOnce() -> Served + use<> {
+        let files = self.files();
+        move || serve::chunk(&files, position, index)
+    }
+
+    pub(crate) fn handle_served(&mut self, now: Moment, seat: Seat, served: &Served) {
+        if let Some(CatchUp::Chunk { position, .. }) = served.answer {
+            self.spared.handle_served(now, seat, position);
+        }
+        if served.lacks_checkpoint {
+            self.checkpointer.hurry();
+        }
+    }
+
+    /// Takes a colleague's message about checkpoints, other than a request for chunks.
+    pub(crate) fn handle_message(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &Committee,
+        from: Seat,
+        message: CatchUp,
+    ) {
+        match message {
+            CatchUp::Chunk { position, index, bytes, last } => {
+                let chunk = Received { position, index, bytes, last };
+                let note = Some(self.lineage.note(&committee.offered_lineage()));
+                self.fetch.handle_chunk(outlet, (&self.kind, &self.files, note), from, chunk);
+            }
+            CatchUp::Synced(through) => self.checkpointer.synced_by[from.index()] = through,
+            CatchUp::WantSecured => outlet.tell(from, CatchUp::Secured(self.checkpointer.secured)),
+            // Only the leader is taken at its word alone, as it is for the log.
+            CatchUp::Secured(through) => {
+                if committee.leader() == Some(from) {
+                    self.checkpointer.told_secured = Some(through);
+                }
+            }
+            _ => outlet.counters.count(Counter::MessagesOutOfRole),
+        }
+    }
+
+    pub(crate) fn handle_outcome(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &mut Committee,
+        outcome: CheckpointOutcome,
+    ) -> Option<CheckpointNews> {
+        match outcome {
+            CheckpointOutcome::Written(result) => {
+                self.checkpointer.finish(matches!(result, Ok(Some(_))));
+                let Some((older, bytes)) = outlet.unless_full(result).flatten() else {
+                    self.checkpointer.hurry();
+                    return None;
+                };
+                outlet.counters.count(Counter::CheckpointsWritten);
+                self.spared.compact(committee, older?, bytes);
+                older.map(CheckpointNews::Covered)
+            }
+            CheckpointOutcome::Installed(result) => {
+                let loaded = outlet.unless_full(result).flatten();
+                self.fetch.finish(loaded.is_some());
+                let now = outlet.now.moment;
+                let loaded =
+                    loaded.filter(|it| committee.restore(now, it.position(), it.seating()))?;
+                tracing::info!(position = %loaded.position(), "installed a checkpoint");
+                Some(CheckpointNews::Installed(loaded))
+            }
+        }
+    }
+
+    /// Does what is due, now that the log is `applied` and the archive reaches the slot `archived`.
+    /// Tells whether the member should be asked for a checkpoint.
+    pub(crate) fn advance(
+        &mut self,
+        outlet: &mut Outlet,
+        committee: &Committee,
+        applied: LogIndex,
+        archived: u64,
+    ) -> bool {
+        let (now, is_short) = (outlet.now.moment, committee.is_short_of_disk());
+        self.checkpointer.handle_applied(applied);
+        let in_use = self.spared.checkpoints(now, committee);
+        self.checkpointer.start(
+            outlet,
+            &self.history,
+            (archived, committee.leader()),
+            in_use,
+            is_short,
+        );
+        self.fetch.advance(outlet);
+        self.checkpointer.wants_one(now)
+    }
+}
