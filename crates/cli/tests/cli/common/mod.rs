@@ -4,9 +4,10 @@ use std::{
     ffi::OsStr,
     fs,
     io::{BufRead, BufReader},
+    net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    sync::mpsc,
+    sync::{Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -155,6 +156,8 @@ impl Lines {
 pub(crate) struct Dev {
     process: Option<Process>,
     folder: TempDir,
+    /// While `kedge dev` is stopped, these keep the ledgers of other tests out of its ports.
+    port_markers: Mutex<Vec<TcpListener>>,
 }
 
 impl Dev {
@@ -171,7 +174,7 @@ impl Dev {
 
     /// A folder with nothing in it yet.
     pub(crate) fn empty() -> Self {
-        Self { process: None, folder: TempDir::new().unwrap() }
+        Self { process: None, folder: TempDir::new().unwrap(), port_markers: Mutex::default() }
     }
 
     /// Runs `kedge dev` on the folder, and waits until it is ready.
@@ -181,22 +184,35 @@ impl Dev {
 
     /// Runs any `kedge dev` until it is ready, and gives the rest of its stdout.
     pub(crate) fn run(&mut self, command: &mut Command) -> Lines {
+        self.release_ports();
         let process = self.process.insert(Process(command.stdout(Stdio::piped()).spawn().unwrap()));
         let lines = Lines::of(process.0.stdout.take().unwrap());
         assert!(lines.expect("ready").starts_with("ready"));
         lines
     }
 
-    /// `kedge dev --dir` with this folder.
+    /// `kedge dev --dir` with this folder, whose ports are left free for it to claim.
     pub(crate) fn command(&self) -> Command {
+        self.release_ports();
         kedge(["dev".as_ref(), "--dir".as_ref(), self.path().as_os_str()])
     }
 
     /// Sends `signal` to `kedge dev`, and waits for it to end.
     pub(crate) fn stop(&mut self, signal: Signal) -> ExitStatus {
         let mut process = self.process.take().expect("it is running");
+        let ports = self.cluster().nodes.into_values().map(|address| {
+            address.rsplit(':').next().unwrap().parse::<u16>().expect("an address ends in a port")
+        });
         process.signal(signal);
-        process.wait()
+        let status = process.wait();
+        // As `kedge dev` does, claim each block of 64 ports by listening on the first.
+        let claim = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port / 64 * 64)).ok();
+        self.port_markers = Mutex::new(ports.filter_map(claim).collect());
+        status
+    }
+
+    fn release_ports(&self) {
+        self.port_markers.lock().unwrap().clear();
     }
 
     /// Stops the ledger, and keeps its folder.
