@@ -106,6 +106,7 @@ def load():
 
 def audit(*flags):
     found = ask("audit", *flags)
+    found |= {name: int(found[name]) for name in ("balances", "in_flight", "supply")}
     adds_up = found["balances"] + found["in_flight"] == found["supply"] == SUPPLY
     check(found["ok"] and adds_up, f"the audit failed: {found}")
     return found

@@ -364,7 +364,7 @@ class Checker:
     def on_audit(self, entry, reply):
         flying = sum(it.amount for it in self.books.in_flight(reply["height"]))
         due = True, self.supply - flying, flying
-        is_right = (reply["ok"], reply["balances"], reply["in_flight"]) == due
+        is_right = (reply["ok"], int(reply["balances"]), int(reply["in_flight"])) == due
         self.require(is_right, "P4", f"the audit should give {due}", reply)
 
     def on_restored(self, entry, reply):

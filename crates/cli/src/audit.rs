@@ -7,6 +7,7 @@ use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
 use kedge_load::{Audit, Source, Standings};
 use serde::Serialize;
+use serde_with::{As, DisplayFromStr};
 
 use crate::{
     output::{self, grouped, table},
@@ -33,6 +34,7 @@ pub(crate) struct Listing {
 #[derive(Serialize)]
 pub(crate) struct Holding {
     pub(crate) account: AccountId,
+    #[serde(with = "As::<DisplayFromStr>")]
     pub(crate) balance: Amount,
     pub(crate) nonce: Nonce,
 }

@@ -192,7 +192,8 @@ class Judge(Books):
         for it in self.calls["audit"]:
             reply = it["reply"]
             flying, moving = self.in_flight(reply["height"]), self.moving(reply["height"])
-            got = reply["ok"], reply["in_flight"], reply["balances"] + reply["in_flight"]
+            in_flight = int(reply["in_flight"])
+            got = reply["ok"], in_flight, int(reply["balances"]) + in_flight
             self.right("B7 D19", got == (True, flying + moving, self.supply), "a false audit", it)
         for it in self.calls["export"]:
             due = {account: list(steps[-1][1:3]) for account, steps in self.steps.items()}

@@ -161,7 +161,7 @@ class Liars(Rollbacks):
 
         first = self.main_height()
         at_once(pay, HASTY)
-        self.within(25, lambda: not json.loads(self.ledger.insist("audit", "--json"))["in_flight"])
+        self.within(25, lambda: json.loads(self.ledger.insist("audit", "--json"))["in_flight"] == "0")
         return range(first, self.main_height())
 
     def told(self, words, *flags):

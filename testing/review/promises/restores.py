@@ -147,8 +147,8 @@ class Restores(Apart):
         with self.payers():
             time.sleep(2)
             self.back_up_in_mid_flight(backup)
-        self.within(25, lambda: self.scribe.catch_up() and not json.loads(
-            old.insist("audit", "--json"))["in_flight"] and self.scribe.catch_up())  # fmt: skip
+        self.within(25, lambda: self.scribe.catch_up() and json.loads(
+            old.insist("audit", "--json"))["in_flight"] == "0" and self.scribe.catch_up())  # fmt: skip
         due, cursor = accounts(old), self.scribe.cursors[0]
         evidence = self.api.read(None, f"/payments/{HASTY[0]}/0/evidence")["evidence"]
         with self.stopped(*old.members("main")):

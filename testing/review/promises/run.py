@@ -57,7 +57,7 @@ def close_books(stories):
     def is_at_rest():
         done = ledger.cli("audit", "--json")
         last["audit"] = done.stdout or done.stderr
-        last["has_landed"] = done.stdout and not json.loads(done.stdout)["in_flight"]
+        last["has_landed"] = done.stdout and json.loads(done.stdout)["in_flight"] == "0"
         return last["has_landed"] and scribe.catch_up()
 
     is_closed = stories.within(

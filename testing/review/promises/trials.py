@@ -36,7 +36,7 @@ class Trials(Stage):
         def at_rest():
             found = export()
             nap(1.5, 1.5)
-            is_empty = not json.loads(dev.insist("audit", "--json"))["in_flight"]
+            is_empty = json.loads(dev.insist("audit", "--json"))["in_flight"] == "0"
             return is_empty and found == export() and found
 
         return until(at_rest, "a ledger at rest")

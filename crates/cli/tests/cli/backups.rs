@@ -40,7 +40,7 @@ fn backed_up() -> TempDir {
     dev.ask("pay 4 5 1000");
 
     let backup = dev.ask(&format!("backup backup --at {height}"));
-    assert_eq!((&backup["ok"], &backup["in_flight"]), (&true.into(), &16.into()));
+    assert_eq!((&backup["ok"], &backup["in_flight"]), (&true.into(), &"16".into()));
     refuse(&mut dev.command_line("backup backup"), "never overwritten");
     assert_eq!(dev.ask("backup backups/monday")["ok"], true);
     dev.into_folder()

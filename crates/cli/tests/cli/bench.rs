@@ -87,13 +87,14 @@ fn audit_every_height(dev: &Dev) {
     for height in (0..=newest).step_by(newest as usize / 30 + 1) {
         let audit = ask(dev, &format!("audit --at {height}"));
         let figure = |name: &str| audit[name].as_u64().unwrap();
+        let sum = |name: &str| crate::common::money(&audit[name]);
         assert_eq!((&audit["ok"], figure("height")), (&json!(true), height));
-        assert_eq!(figure("balances") + figure("in_flight"), figure("supply"));
+        assert_eq!(sum("balances") + sum("in_flight"), sum("supply"));
         let books = Books::export(dev, &["--at", &height.to_string()]);
-        let in_accounts = figure("balances") + figure("moving_balances");
+        let in_accounts = sum("balances") + sum("moving_balances");
         assert_eq!(books.0.values().map(|it| it.0).sum::<i128>(), in_accounts.into());
         assert_eq!(books.0.len() as u64, figure("accounts"));
-        in_flight += figure("in_flight");
+        in_flight += sum("in_flight");
     }
     assert!(in_flight > 0, "no height in the middle of the run was audited");
 }

@@ -64,11 +64,11 @@ fn a_new_account_is_opened_paid_and_spent_from_with_its_own_key() {
 
     assert_eq!(
         column(&ask(&dev, "balance 1001 1002 1")["accounts"], "balance"),
-        json!([30, 0, BALANCE + 20])
+        json!(["30", "0", "1000020"])
     );
     assert_eq!(
         ask(&dev, "balance 1001 --anchored")["accounts"][0],
-        json!({"account": 1001, "balance": 30, "nonce": 1})
+        json!({"account": 1001, "balance": "30", "nonce": 1})
     );
     assert!(read(&dev, "balance 1 2 --at 0").contains("1,000,000"));
     refuse(&mut command(&dev, "balance 1001 --at 0"), "did not exist at height 0");
@@ -77,7 +77,7 @@ fn a_new_account_is_opened_paid_and_spent_from_with_its_own_key() {
     let first = ask(&dev, "statement 1001 --limit 2");
     let rest = ask(&dev, &format!("statement 1001 --from {}", first["next"].as_str().unwrap()));
     assert_eq!(column(&first["lines"], "what"), json!(["opened", "received"]));
-    assert_eq!((column(&rest["lines"], "balance"), &rest["more"]), (json!([30]), &json!(false)));
+    assert_eq!((column(&rest["lines"], "balance"), &rest["more"]), (json!(["30"]), &json!(false)));
     assert!(read(&dev, "statement 1001").contains("50 from 0 to 1001 (welcome)"));
     let feed = read(&dev, "follow 1 --from 0 --limit 3 --json");
     let feed: Value =
@@ -104,7 +104,7 @@ fn a_nonce_is_used_once_and_each_kind_of_no_has_its_exit_code() {
     assert!(read(&dev, "payment 1 0").ends_with("credited; final\n"));
     assert_eq!(
         ask(&dev, "balance 1")["accounts"][0],
-        json!({"account": 1, "balance": BALANCE - 5, "nonce": 4})
+        json!({"account": 1, "balance": "999995", "nonce": 4})
     );
 
     let stream = |text: &str| {
@@ -136,7 +136,7 @@ fn identical_commands_at_once_each_make_a_payment_of_their_own() {
     let mut nonces: Vec<_> = payments.iter().map(|it| it["nonce"].as_u64().unwrap()).collect();
     nonces.sort_unstable();
     assert_eq!(nonces, Vec::from_iter(0..35));
-    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], BALANCE + 35 * 250);
+    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], (BALANCE + 35 * 250).to_string());
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn a_payment_that_is_sent_again_says_that_it_had_already_been_made() {
     let replayed = |line| ask(&dev, line)["replayed"].clone();
     assert_eq!(["pay 1 2 5 --nonce 1"; 2].map(replayed), [false, true]);
     assert_eq!(["cancel 1 2"; 2].map(replayed), [false, true]);
-    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], BALANCE + 10);
+    assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], (BALANCE + 10).to_string());
 }
 
 #[test]
@@ -166,10 +166,7 @@ fn evidence_is_checked_with_the_genesis_alone_and_no_byte_of_it_can_be_changed()
         |file| attempt(kedge(["verify", file, "--genesis"]).arg(&genesis).current_dir(dev.path()));
     assert_eq!(verify("sent").1["claim"]["what"], "sent");
     assert_eq!(verify("arrived").1["claim"]["what"], "received");
-    assert_eq!(
-        verify("held").1["claim"],
-        json!({"account": 2, "balance": BALANCE + 4, "nonce": 1})
-    );
+    assert_eq!(verify("held").1["claim"], json!({"account": 2, "balance": "1000004", "nonce": 1}));
     for file in ["sent", "held"] {
         let honest = fs::read(dev.path().join(file)).unwrap();
         for at in (0..honest.len()).step_by(17) {

@@ -80,7 +80,7 @@ fn stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_
 
     assert_eq!(dev.ask("pay 1 2 900 --wait final")["nonce"], 2);
     succeed(&mut dev.command_line("wait"));
-    assert_eq!(dev.ask("balance 2")["accounts"][0]["balance"], common::BALANCE + 975);
+    assert_eq!(dev.ask("balance 2")["accounts"][0]["balance"], (common::BALANCE + 975).to_string());
     assert_eq!(dev.ask("audit")["ok"], true);
 }
 
@@ -156,7 +156,7 @@ fn the_recovery_keeps_an_acknowledged_payment_that_a_padded_log_lacks() {
 
     assert_eq!(dev.ask("pay 1 2 900 --wait final")["nonce"], 2);
     succeed(&mut dev.command_line("wait"));
-    assert_eq!(dev.ask("balance 2")["accounts"][0]["balance"], common::BALANCE + 975);
+    assert_eq!(dev.ask("balance 2")["accounts"][0]["balance"], (common::BALANCE + 975).to_string());
     assert_eq!(dev.ask("audit")["ok"], true);
 }
 

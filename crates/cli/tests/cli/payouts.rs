@@ -33,7 +33,7 @@ fn assert_paid_once(dev: &Dev, count: u64) {
     for payee in 10..20 {
         let statement = dev.ask(&format!("statement {payee} --limit 10000"));
         for line in statement["lines"].as_array().unwrap() {
-            *received.entry(line["amount"].as_u64().unwrap()).or_default() += 1;
+            *received.entry(crate::common::money(&line["amount"])).or_default() += 1;
         }
     }
     assert_eq!(received, (1..=count).map(|amount| (amount, 1)).collect());

@@ -22,7 +22,7 @@ fn said(output: &Output) -> String {
 }
 
 fn balance(dev: &Dev, account: u64) -> u64 {
-    dev.ask(&format!("balance {account}"))["accounts"][0]["balance"].as_u64().unwrap()
+    crate::common::money(&dev.ask(&format!("balance {account}"))["accounts"][0]["balance"])
 }
 
 /// Restores the backup in `old` onto the same machines, and starts it.
@@ -63,7 +63,7 @@ fn a_restored_ledger_never_takes_a_cursor_from_before_the_restore() {
     }
     let saved = cursors(&new);
     new.ask("pay 1 2 30 --wait final");
-    assert_eq!(new.ask(&format!("statement 2 --from {}", saved[0]))["lines"][0]["amount"], 30);
+    assert_eq!(new.ask(&format!("statement 2 --from {}", saved[0]))["lines"][0]["amount"], "30");
     assert_eq!(new.ask(&format!("follow 0 --limit 1 --from {}", saved[1]))["nonce"], 4);
     new.ask("bench --workload peak --rate 20 --seconds 1");
 }
@@ -206,7 +206,7 @@ fn payments_that_are_signed_again_as_the_runbook_says_are_each_paid_once() {
         assert!(record["anchored"].as_u64().is_none_or(|anchored| anchored > height));
         let [payer, payee, amount] = ["payer", "payee", "amount"].map(|name| &record[name]);
         if record["nonce"].as_u64().unwrap() >= next_nonce(payer) {
-            new.ask(&format!("pay {payer} {payee} {amount}"));
+            new.ask(&format!("pay {payer} {payee} {}", crate::common::money(amount)));
         }
     }
     assert_eq!(balance(&new, 2), BALANCE + 7030, "backup at {height}\n{feed}");

@@ -85,7 +85,7 @@ fn what_is_pruned_is_refused_by_name_and_never_paid_again() {
     refuse(&mut dev.command_line("evidence payment 1 0 --out paid"), "no longer kept");
     refuse(&mut dev.command_line(&format!("balance 1 --at {height}")), "no longer kept");
     refuse(&mut dev.command_line("pay --file due.csv"), "have been pruned");
-    assert_eq!(dev.ask("balance 1")["accounts"][0]["balance"], BALANCE - 7);
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["balance"], (BALANCE - 7).to_string());
 
     dev.ask("open 1001");
     dev.ask("pay 1 1001 9");

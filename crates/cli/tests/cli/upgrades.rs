@@ -52,7 +52,7 @@ fn a_rolling_restart_of_every_node_fails_no_payment() {
     let payments = report["payments"].as_array().unwrap();
     assert_eq!(payments.iter().filter(|it| it["outcome"] == "credited").count() as u64, 2 * sent);
     let balances = succeed(&mut dev.kedge(&["balance", "2", "3", "--json", "--timeout", "100"]));
-    assert_eq!(balances.matches(&format!(r#""balance":{}"#, BALANCE + sent)).count(), 2);
+    assert_eq!(balances.matches(&format!(r#""balance":"{}""#, BALANCE + sent)).count(), 2);
 }
 
 #[test]

@@ -60,6 +60,11 @@ pub(crate) fn refuse(command: &mut Command, reason: &str) {
     assert!(said.contains(reason), "{command:?} did not say `{reason}`, but: {said}");
 }
 
+/// An amount in JSON, which must be a string.
+pub(crate) fn money(value: &serde_json::Value) -> u64 {
+    value.as_str().unwrap_or_else(|| panic!("{value} is not a string")).parse().unwrap()
+}
+
 /// Tries until `attempt` gives something.
 pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();

@@ -325,5 +325,5 @@ pub(crate) fn run(command: &mut Command) -> Ending {
 }
 
 pub(crate) fn balance(dev: &Dev, account: u64) -> u64 {
-    dev.ask(&format!("balance {account}"))["accounts"][0]["balance"].as_u64().unwrap()
+    crate::common::money(&dev.ask(&format!("balance {account}"))["accounts"][0]["balance"])
 }
