@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_ledger::{AmendmentError, Epoch, Flaw, Height, Home, Nonce, OrderId};
-use kedge_service::{Cursor, Failure, Mark, Overload, Refusal};
+use kedge_service::{Cursor, Failure, ForeignCursor, Mark, Overload, Refusal};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -110,6 +110,18 @@ impl From<Failure> for Error {
         match failure {
             Failure::Refused(refusal) => Self::Refused(refusal),
             Failure::Unknown => Self::Unknown,
+        }
+    }
+}
+
+impl From<ForeignCursor> for Error {
+    fn from(cursor: ForeignCursor) -> Self {
+        match cursor {
+            ForeignCursor::OtherLedger => Self::OtherLedger,
+            ForeignCursor::NotOf(list) => Self::Malformed(Malformed(format!(
+                "that cursor is not from {list}, and would skip records; keep one cursor for each \
+                 account and each shard, and pass it back unchanged"
+            ))),
         }
     }
 }

@@ -1,11 +1,11 @@
-//! Statements and feeds, a page at a time. Every cursor that they give names this ledger.
+//! Statements and feeds, a page at a time. Every cursor that they give names its ledger and its list.
 
 use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Epoch, Height, Home, Record, ShardId};
-use kedge_service::{Cursor, Line, Page, Query, Recorded, Refusal, Reply, Request};
+use kedge_ledger::{AccountId, Epoch, Height, Home, Place, Record, ShardId};
+use kedge_service::{Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request};
 
 use crate::{
     Client, Member,
@@ -19,10 +19,11 @@ use crate::{
 type Lines = Result<Page<Line, Cursor>, Error>;
 
 impl Client {
-    /// A cursor for a place that is known to be this ledger's, such as that of a record just read.
-    /// With no epoch, it serves in a statement only until the account moves.
-    pub fn cursor(&self, place: impl Into<Cursor>) -> Cursor {
-        place.into().marked(self.genesis())
+    /// A cursor for a place that is known to be on `shard` of this ledger, such as that of a record
+    /// just read. It serves in that shard's feed, and in the statement of an account that has never
+    /// lived anywhere else.
+    pub fn cursor(&self, shard: ShardId, place: Place) -> Cursor {
+        Cursor::from(place).marked(self.genesis(), List::Feed(shard))
     }
 
     /// Up to `limit` lines of an account's statement, from `from` on. The lines of one page are all
@@ -34,13 +35,16 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Line, Cursor>, Error> {
-        let from = self.own(from.into())?;
+        let (from, list): (Cursor, _) = (from.into(), List::Statement(account));
+        from.check(self.genesis(), list)?;
         let remaining = self.countdown();
-        if !from.names_its_home(self.genesis()) && self.access.has_moved(account.bucket()).await? {
+        if !from.names_its_home(self.genesis(), account)
+            && self.access.has_moved(account.bucket()).await?
+        {
             return Err(Malformed::homeless(account, from).into());
         }
         let read = remaining().lines(account, from, limit).await;
-        mark(read, |it| it.marked_for_statement(self.genesis()))
+        mark(read, |it| it.marked(self.genesis(), list))
     }
 
     /// Up to `limit` of a shard's records, from `from` on.
@@ -50,18 +54,11 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Recorded, Cursor>, Error> {
-        let from = self.cursor(self.own(from.into())?);
+        let from: Cursor = from.into();
+        from.check(self.genesis(), List::Feed(shard))?;
         let attempt = |member: Member| async move { member.feed(from, limit).await };
         let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
-        mark(read, |it| self.cursor(it))
-    }
-
-    /// A caller's cursor, unless it could be another ledger's.
-    fn own(&self, from: Cursor) -> Result<Cursor, Error> {
-        if !from.fits(self.genesis()) {
-            return Err(Error::OtherLedger);
-        }
-        Ok(from)
+        mark(read, |it| self.cursor(shard, it.place))
     }
 
     async fn lines(&self, account: AccountId, from: Cursor, limit: u32) -> Lines {
@@ -137,7 +134,7 @@ impl Client {
     }
 
     async fn lines_at(&self, home: ShardId, account: AccountId, from: Cursor, limit: u32) -> Lines {
-        let from = from.marked_for_statement(self.genesis());
+        let from = from.marked(self.genesis(), List::Statement(account));
         let request = Request::Query(Query::Statement { account, from, limit });
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
         self.access.read(Committee::Shard(home), request, accept).await
@@ -154,7 +151,7 @@ fn begins_with_opening(page: &Page<Line, Cursor>) -> bool {
     page.items.first().is_some_and(|line| matches!(line.recorded.record, Record::Opened(_)))
 }
 
-/// Names the ledger in whichever cursor a read has ended with.
+/// Marks whichever cursor a read has ended with.
 fn mark<T>(
     read: Result<Page<T, Cursor>, Error>,
     marked: impl Fn(Cursor) -> Cursor,

@@ -1,48 +1,47 @@
-//! The cursors of the `Node` service. A member's own name no ledger, so the mark comes off each
+//! The cursors of the `Node` service. A member's own cursors have no mark, so the mark comes off each
 //! that a caller brings, and goes on each that it is given.
 
 use kedge_api::{
-    Error,
+    Error, number,
     proto::{self, question, reply},
 };
-use kedge_ledger::Genesis;
-use kedge_service::{Cursor, Query, Refusal, Request};
+use kedge_ledger::{Genesis, NodeId};
+use kedge_service::{Cursor, List, Refusal};
 
-/// Takes the mark off a question's cursor, unless that could be another ledger's. Gives the cursor
-/// as it came, if the question is for a page.
+/// Checks a question's cursor, and takes its mark off. If the question is for a page, this gives the
+/// list, and the cursor as it came.
 pub(crate) fn unmark(
     question: &mut proto::Question,
     genesis: &Genesis,
-) -> Result<Option<Cursor>, Error> {
-    let from = match &mut question.kind {
-        Some(question::Kind::Statement(it)) => it.from.get_or_insert_default(),
-        Some(question::Kind::Feed(it)) => it.from.get_or_insert_default(),
+    node: NodeId,
+) -> Result<Option<(List, Cursor)>, Error> {
+    let (list, from) = match (&mut question.kind, node) {
+        (Some(question::Kind::Statement(it)), _) => {
+            (List::Statement(number(it.account)?), it.from.get_or_insert_default())
+        }
+        (Some(question::Kind::Feed(it)), NodeId::Shard(shard, _)) => {
+            (List::Feed(shard), it.from.get_or_insert_default())
+        }
         _ => return Ok(None),
     };
     let cursor = Cursor::from(*from);
-    if !cursor.fits(genesis) {
-        return Err(Error::OtherLedger);
-    }
+    cursor.check(genesis, list)?;
     from.ledger = None;
-    Ok(Some(cursor))
+    Ok(Some((list, cursor)))
 }
 
-/// Names this ledger in a page's `next`.
-pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis) {
-    let (next, marked): (_, fn(Cursor, &Genesis) -> Cursor) = match &mut reply.kind {
-        Some(reply::Kind::Statement(page)) => (&mut page.next, Cursor::marked_for_statement),
-        Some(reply::Kind::Feed(page)) => (&mut page.next, Cursor::marked),
+/// Marks a page's `next` as a position in `list`.
+pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis, list: List) {
+    let next = match &mut reply.kind {
+        Some(reply::Kind::Statement(page)) => &mut page.next,
+        Some(reply::Kind::Feed(page)) => &mut page.next,
         _ => return,
     };
-    *next = Some(marked(next.unwrap_or_default().into(), genesis).into());
+    *next = Some(Cursor::from(next.unwrap_or_default()).marked(genesis, list).into());
 }
 
-/// Names this ledger in the cursor that a refused page is to go on from.
-pub(crate) fn mark_refusal(error: Error, request: &Request, genesis: &Genesis) -> Error {
+/// Marks the cursor that a refused page of `list` is to go on from.
+pub(crate) fn mark_refusal(error: Error, genesis: &Genesis, list: List) -> Error {
     let Error::Refused(Refusal::Pruned(kept)) = error else { return error };
-    let kept = match request {
-        Request::Query(Query::Statement { .. }) => kept.marked_for_statement(genesis),
-        _ => kept.marked(genesis),
-    };
-    Refusal::Pruned(kept).into()
+    Refusal::Pruned(kept.marked(genesis, list)).into()
 }

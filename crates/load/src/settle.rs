@@ -14,8 +14,10 @@ const POLL: Duration = Duration::from_millis(50);
 /// There is none within `patience` if the ledger is in use or cannot anchor.
 pub async fn quiet_cut(client: &Client, patience: Duration) -> Result<Option<Cut>, Error> {
     let is_whole = async |anchor: &Anchor| {
-        let beyond = client.cursor(Place { height: anchor.header.height().next(), index: 0 });
-        Ok::<_, Error>(client.feed(anchor.header.shard(), beyond, 1).await?.items.is_empty())
+        let shard = anchor.header.shard();
+        let beyond =
+            client.cursor(shard, Place { height: anchor.header.height().next(), index: 0 });
+        Ok::<_, Error>(client.feed(shard, beyond, 1).await?.items.is_empty())
     };
     let give_up = Instant::now() + patience;
     while Instant::now() < give_up {

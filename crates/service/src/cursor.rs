@@ -1,8 +1,12 @@
 //! Where a reader has got to in a statement or a feed.
 
+#[cfg(test)]
+mod tests;
+
 use std::{fmt, num::ParseIntError, str::FromStr};
 
-use kedge_ledger::{Epoch, Genesis, Hash, Height, Place, Tag};
+use derive_more::Display;
+use kedge_ledger::{AccountId, Epoch, Genesis, Hash, Height, Place, ShardId, Tag};
 
 /// A position in a feed, or in a statement, which runs through each home that the account has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,28 +15,72 @@ pub struct Cursor {
     pub epoch: Epoch,
     /// Where on that shard.
     pub place: Place,
-    /// The ledger that gave it out. It is added and checked at the front door, and in the client.
+    /// The ledger and list that gave it out. It is added and checked at the front door, and in the client.
     pub mark: Option<Mark>,
 }
 
-/// The first eight bytes of a ledger's id. Every ledger has a block 11, so a place alone does not
-/// tell a restored ledger from the one that was backed up. In a statement's first home, it is a hash
-/// of that id and the place.
+/// What a cursor is a position in.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
+pub enum List {
+    /// An account's records.
+    #[display("the statement of account {_0}")]
+    Statement(AccountId),
+    /// All of a shard's records.
+    #[display("the feed of shard {_0}")]
+    Feed(ShardId),
+}
+
+/// Why a list cannot go on from a cursor. It would skip whatever it has before that place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ForeignCursor {
+    /// The cursor is another ledger's, or could be from before a restore.
+    OtherLedger,
+    /// This ledger gave the cursor out, but not for this list.
+    NotOf(List),
+}
+
+/// Ties a cursor to the list that gave it out. Every shard of every ledger has a block 11, so a place
+/// alone does not tell them apart.
+///
+/// Readers save marks, so every mark that a release has given out must stay valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(pub u64);
 
 impl Mark {
-    /// The mark of the ledger that begins with `genesis`.
-    pub fn of(genesis: &Genesis) -> Self {
+    /// The bits that a ledger's marks share, so that a refusal can say whose the cursor is not.
+    const LEDGER_BITS: u64 = 0xff_ffff;
+
+    /// A feed has one mark, which a reader may add to any record's place. A statement's mark fits one
+    /// position only: epoch 0 is also what a bare place has, so nothing else shows that it is meant.
+    fn of(genesis: &Genesis, list: List, Cursor { epoch, place, .. }: Cursor) -> Self {
+        const FEED: Tag = Tag::new("kedge/feed-cursor");
+        const STATEMENT: Tag = Tag::new("kedge/statement-cursor");
+        let (tag, numbers): (_, &[u64]) = match list {
+            List::Feed(shard) => (FEED, &[shard.get()]),
+            List::Statement(account) => {
+                (STATEMENT, &[account.get(), epoch.0, place.height.0, place.index.into()])
+            }
+        };
+        let mut bytes = genesis.id().0.0.to_vec();
+        bytes.extend(numbers.iter().flat_map(|number| number.to_le_bytes()));
+        let of_list = Self::abridging(tag.hash(&bytes)).0 & !Self::LEDGER_BITS;
+        Self(of_list | Self::of_ledger(genesis).ledger_bits())
+    }
+
+    /// What the first release put on a feed's cursors, and on a statement's after a move.
+    fn of_ledger(genesis: &Genesis) -> Self {
         Self::abridging(genesis.id().0)
     }
 
-    /// The mark of one place in a statement's first home. Epoch 0 is also what a cursor has that says
-    /// nothing of its home, so only a mark that fits no other place shows that it is meant.
+    /// What the first release put on a statement's cursors before a move.
     fn of_first_home(genesis: &Genesis, place: Place) -> Self {
         const TAG: Tag = Tag::new("kedge/first-home");
         let (height, index) = (place.height.0.to_le_bytes(), place.index.to_le_bytes());
         Self::abridging(TAG.hash(&[&genesis.id().0.0[..], &height, &index].concat()))
+    }
+
+    fn ledger_bits(self) -> u64 {
+        self.0 & Self::LEDGER_BITS
     }
 
     fn abridging(hash: Hash) -> Self {
@@ -52,35 +100,56 @@ impl Cursor {
         Self::new(epoch, Place { height, index: 0 })
     }
 
-    /// The same position, as one in the ledger that begins with `genesis`.
+    /// The same position, as one in `list` of the ledger that begins with `genesis`. Its epoch is
+    /// known to be right.
     #[must_use]
-    pub fn marked(self, genesis: &Genesis) -> Self {
-        Self { mark: Some(Mark::of(genesis)), ..self }
+    pub fn marked(self, genesis: &Genesis, list: List) -> Self {
+        Self { mark: Some(Mark::of(genesis, list, self)), ..self }
     }
 
-    /// The same position, as one in a statement of that ledger. Its epoch is known to be right.
-    #[must_use]
-    pub fn marked_for_statement(self, genesis: &Genesis) -> Self {
-        if self.epoch != Epoch(0) {
-            return self.marked(genesis);
-        }
-        Self { mark: Some(Mark::of_first_home(genesis, self.place)), ..self }
-    }
-
-    /// Whether it says which of an account's homes it is in. A record's place does not, nor does a
+    /// Whether it says which of `account`'s homes it is in. A record's place does not, nor does a
     /// feed's cursor. The beginning needs no home.
-    pub fn names_its_home(self, genesis: &Genesis) -> bool {
+    pub fn names_its_home(self, genesis: &Genesis, account: AccountId) -> bool {
         self.epoch != Epoch(0)
-            || self.place == Place::default()
-            || self == self.marked_for_statement(genesis)
+            || self.is_beginning()
+            || self == self.marked(genesis, List::Statement(account))
+            || self.mark == Some(Mark::of_first_home(genesis, self.place))
     }
 
-    /// Whether the ledger that begins with `genesis` may go on from here. A restored ledger takes
-    /// no place without a mark but the beginning, since that could be from before the restore.
-    pub fn fits(self, genesis: &Genesis) -> bool {
-        match self.mark {
-            Some(_) => self == self.marked(genesis) || self == self.marked_for_statement(genesis),
-            None => self == Self::default() || !genesis.is_restored(),
+    /// Whether nothing comes before it, in any list.
+    pub fn is_beginning(self) -> bool {
+        Self { mark: None, ..self } == Self::default()
+    }
+
+    /// Checks that `list` may go on from here. A restored ledger takes no place without a mark but
+    /// the beginning, since that could be from before the restore.
+    pub fn check(self, genesis: &Genesis, list: List) -> Result<(), ForeignCursor> {
+        let has_epoch = self.epoch != Epoch(0);
+        if has_epoch && matches!(list, List::Feed(_)) {
+            return Err(ForeignCursor::NotOf(list));
+        }
+        let Some(mark) = self.mark else {
+            let is_own = self.is_beginning() || !genesis.is_restored();
+            return is_own.then_some(()).ok_or(ForeignCursor::OtherLedger);
+        };
+        // Until an account moves, its statement is a part of its shard's feed.
+        let is_of_first_feed = || match list {
+            List::Statement(account) => {
+                mark == Mark::of(genesis, List::Feed(genesis.map().shard_of(account)), self)
+            }
+            List::Feed(_) => false,
+        };
+        let of_ledger = Mark::of_ledger(genesis);
+        if mark == Mark::of(genesis, list, self)
+            || mark == of_ledger
+            || (!has_epoch
+                && (mark == Mark::of_first_home(genesis, self.place) || is_of_first_feed()))
+        {
+            Ok(())
+        } else if mark.ledger_bits() == of_ledger.ledger_bits() {
+            Err(ForeignCursor::NotOf(list))
+        } else {
+            Err(ForeignCursor::OtherLedger)
         }
     }
 }

@@ -20,7 +20,7 @@ mod status;
 mod waits;
 
 pub use counters::{Counter, Counters};
-pub use cursor::{Cursor, Mark};
+pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use failure::{Failure, Overload, Refusal};
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};

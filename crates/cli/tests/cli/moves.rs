@@ -151,7 +151,7 @@ fn no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_com
         let cursors = [
             ("a bare place", back.into()),
             ("a feed's next", client.feed(shard(0), back, 1).await.unwrap().next),
-            ("a place with the ledger's mark", client.cursor(back)),
+            ("a place with the feed's mark", client.cursor(shard(0), back)),
             ("a place with a statement's mark", Cursor { place: back, ..saved }),
         ];
         let mut taken = Vec::new();

@@ -4,7 +4,7 @@ use std::{fs, path::Path, process::Output};
 
 use kedge_client::{Client, Error};
 use kedge_ledger::testing::account;
-use kedge_service::{Cursor, Query, Reply, Request};
+use kedge_service::{Cursor, List, Query, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -117,7 +117,7 @@ fn a_member_that_is_asked_directly_marks_each_cursor_and_takes_only_its_own_ledg
         in_statement = page.next;
         assert_eq!(
             (page.items.len(), page.next),
-            (1, page.next.marked_for_statement(client.genesis()))
+            (1, page.next.marked(client.genesis(), List::Statement(account(2))))
         );
         let page =
             eventually("it gives a record", || runtime.block_on(member.feed(in_feed, 1)).ok());

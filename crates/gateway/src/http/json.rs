@@ -15,8 +15,9 @@ pub(super) struct Amount(pub(super) u64);
 
 /// Where a record is in its shard, for good: its block, and its position there. As a cursor it
 /// stays valid unless pruned, and `0.0` is the beginning. A statement's cursor starts with an epoch and
-/// a colon once it has followed the account to another shard. A cursor ends with `@` and its ledger's mark.
-/// Save it whole: no other ledger takes it, and a restored ledger takes none without a mark but `0.0`.
+/// a colon once it has followed the account to another shard. A cursor ends with `@` and a mark.
+/// Save it whole: no other ledger, account or shard takes it, and a restored ledger takes none without a
+/// mark but `0.0`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]
 #[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}(@[0-9a-f]{16})?$", examples("12.3"))]
@@ -33,7 +34,7 @@ fn decimal<T: FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+'))
 }
 
-/// A ledger's mark, exactly as it is given out.
+/// A cursor's mark, exactly as it is given out.
 fn mark(digits: &str) -> Option<u64> {
     u64::from_str_radix(digits, 16).ok().filter(|mark| format!("{mark:016x}") == digits)
 }

@@ -105,7 +105,7 @@ async fn in_bulk(
     let mut learned = payers.iter().zip(standings).map(next).collect::<Result<Vec<_>, _>>()?;
 
     let height = cut.anchors[shard.index()].header.height().next();
-    let mut from = client.cursor(Place { height, index: 0 });
+    let mut from = client.cursor(shard, Place { height, index: 0 });
     let mut moved = BTreeSet::new();
     loop {
         let page = client.feed(shard, from, MAX_PAGE).await?;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_client::{Error, Stage};
 use kedge_ledger::{Height, MainHeight, NodeId, Nonce, OrderId, Place, Seat, ShardId};
-use kedge_service::{Cursor, MAX_PAGE, Query, Reply, Request};
+use kedge_service::{Cursor, List, MAX_PAGE, Query, Reply, Request};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -77,8 +77,8 @@ async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
         (7, _) => (shard, Request::Query(Query::Feed { from: place, limit })),
         (8, _) => {
             let place = if home.shard == shard { place } else { Place::default() };
-            let from =
-                Cursor::new(home.epoch, place).marked_for_statement(session.client.genesis());
+            let from = Cursor::new(home.epoch, place)
+                .marked(session.client.genesis(), List::Statement(id.payer));
             (home.shard, Request::Query(Query::Statement { account: id.payer, from, limit }))
         }
         (9, _) => (shard, Request::Query(Query::RecordEvidence(place))),

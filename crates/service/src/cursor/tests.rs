@@ -1,0 +1,78 @@
+use kedge_ledger::testing::{Setup, account, shard};
+
+use super::*;
+
+fn genesis(accounts: u64) -> Genesis {
+    Setup::new(2, 1..=accounts).build().genesis
+}
+
+fn at(text: &str) -> Cursor {
+    text.parse().unwrap()
+}
+
+fn lists() -> [List; 5] {
+    let [one, two, four] = [1, 2, 4].map(|it| List::Statement(account(it)));
+    [one, two, four, List::Feed(shard(0)), List::Feed(shard(1))]
+}
+
+#[test]
+fn a_statements_cursor_serves_in_no_other_list() {
+    let (genesis, own) = (genesis(4), List::Statement(account(2)));
+    for position in ["0.0", "12.3", "1:0.0", "2:12.3"] {
+        let cursor = at(position).marked(&genesis, own);
+        assert!(cursor.names_its_home(&genesis, account(2)));
+        for list in lists() {
+            let due = if list == own { Ok(()) } else { Err(ForeignCursor::NotOf(list)) };
+            assert_eq!(cursor.check(&genesis, list), due, "{position} in {list}");
+        }
+    }
+}
+
+#[test]
+fn a_feeds_mark_fits_any_place_of_its_shard_and_no_other_shard() {
+    let genesis = genesis(4);
+    let mark = at("1.0").marked(&genesis, List::Feed(shard(0))).mark;
+    let cursor = Cursor { mark, ..at("12.3") };
+    let is_taken = lists().map(|list| cursor.check(&genesis, list).is_ok());
+    assert_eq!(is_taken, [false, true, true, true, false]);
+    assert!(!cursor.names_its_home(&genesis, account(2)));
+}
+
+#[test]
+fn no_list_of_another_ledger_takes_a_cursor() {
+    let (genesis, other) = (genesis(4), genesis(5));
+    for list in lists() {
+        let cursor = at("12.3").marked(&genesis, list);
+        assert_eq!(cursor.check(&other, list), Err(ForeignCursor::OtherLedger));
+    }
+}
+
+#[test]
+fn a_feed_takes_no_cursor_with_an_epoch() {
+    let feed = List::Feed(shard(0));
+    assert_eq!(at("1:12.3").check(&genesis(4), feed), Err(ForeignCursor::NotOf(feed)));
+}
+
+#[test]
+fn the_cursors_of_every_release_stay_valid() {
+    let (genesis, statement, feed) =
+        (genesis(4), List::Statement(account(2)), List::Feed(shard(0)));
+    let (id, place) = (genesis.id().0.0, [12, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0]);
+    let of_ledger = &genesis.id().to_string()[..16];
+    let hash = |tag: Tag, rest: &[&[u8]]| tag.hash(&[&id[..], &rest.concat()].concat()).to_string();
+    let of_first_home = &hash(Tag::new("kedge/first-home"), &[&place])[..16];
+    let of_list = |tag, rest| hash(tag, rest)[..10].to_owned() + &of_ledger[10..];
+    let (zero, two) = (0u64.to_le_bytes(), 2u64.to_le_bytes());
+    let (in_feed, in_statement) = ([&zero[..]], [&two[..], &zero, &place, &[0; 4]]);
+    let saved = [
+        (feed, format!("12.3@{of_ledger}")),
+        (statement, format!("12.3@{of_first_home}")),
+        (statement, format!("2:12.3@{of_ledger}")),
+        (feed, format!("12.3@{}", of_list(Tag::new("kedge/feed-cursor"), &in_feed[..]))),
+        (statement, format!("12.3@{}", of_list(Tag::new("kedge/statement-cursor"), &in_statement))),
+    ];
+    for (list, text) in saved {
+        assert_eq!(at(&text).check(&genesis, list), Ok(()), "{text}");
+        assert_eq!(at(&text).names_its_home(&genesis, account(2)), list == statement, "{text}");
+    }
+}
