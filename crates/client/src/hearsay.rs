@@ -2,9 +2,6 @@
 //!
 //! No evidence shows that there is no such record, or that a read is refused. So without this, one
 //! liar could deny a payment to the very caller who asks for evidence because he trusts no member.
-//!
-//! That history is no longer kept is true only of the member that says so. Every read waits for a
-//! majority to say it, since a block has three copies until three members have given it up.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +9,7 @@ use std::{
 };
 
 use kedge_api::Error;
-use kedge_ledger::{BucketMap, Height, MAJORITY, NodeId, Place, Record, ShardId};
+use kedge_ledger::{BucketMap, Height, NodeId, Place, Record, ShardId};
 use kedge_service::{Refusal, Reply};
 use parking_lot::Mutex;
 
@@ -21,8 +18,6 @@ use parking_lot::Mutex;
 pub(crate) struct Hearsay {
     /// The last unproved answer of each.
     heard: Mutex<BTreeMap<NodeId, Word>>,
-    /// The refusal of each member that no longer keeps the answer.
-    pruned: Mutex<BTreeMap<NodeId, Refusal>>,
     /// What was made of the last error that nobody had confirmed.
     doubted: Mutex<Option<Error>>,
 }
@@ -84,22 +79,10 @@ impl Hearsay {
         self.doubted.lock().insert(Error::Unreachable(doubt)).clone()
     }
 
-    /// Turns a `refusal` as no longer kept into an error that has another member asked, until a
-    /// majority has refused so. The cursor is then the earliest that any of them gave.
-    pub(crate) fn doubt_pruning(&self, member: NodeId, refusal: Refusal) -> Error {
-        let mut pruned = self.pruned.lock();
-        pruned.insert(member, refusal);
-        if pruned.len() < MAJORITY {
-            let doubt = format!("{member} has pruned the answer, and too few others have answered");
-            return self.doubted.lock().insert(Error::Unreachable(doubt)).clone();
-        }
-        let cursor = |it: &Refusal| if let Refusal::Pruned(kept) = it { Some(*kept) } else { None };
-        pruned.values().filter_map(cursor).min().map_or(refusal, Refusal::Pruned).into()
-    }
-
-    /// Whether any member has said that it no longer keeps the answer.
-    pub(crate) fn tells_of_pruning(&self) -> bool {
-        !self.pruned.lock().is_empty()
+    /// The error that has another member asked, after `member` has refused as no longer kept.
+    pub(crate) fn doubt_pruning(&self, member: NodeId) -> Error {
+        let doubt = format!("{member} has pruned the answer, and another member may still keep it");
+        self.doubted.lock().insert(Error::Unreachable(doubt)).clone()
     }
 
     /// The error for a read that has failed. A lone refusal tells more than that others are silent.
@@ -113,28 +96,5 @@ impl Hearsay {
         let is_seconded = heard.iter().any(|(&other, said)| other != member && *said == word);
         heard.insert(member, word);
         is_seconded
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kedge_ledger::{Epoch, Seat};
-    use kedge_service::Cursor;
-
-    use super::*;
-    use crate::network::Committee;
-
-    /// ST66.
-    #[test]
-    fn three_members_must_have_pruned_and_the_cursor_skips_nothing_that_one_of_them_keeps() {
-        let pruned = |height| Refusal::Pruned(Cursor::at(Epoch(0), Height(height)));
-        let hearsay = Hearsay::default();
-        let say = |seat: usize, height| {
-            hearsay.doubt_pruning(Committee::Main.member(Seat::ALL[seat]), pruned(height))
-        };
-        for (seat, height) in [(0, 25), (1, 10), (0, 25)] {
-            assert!(say(seat, height).retry_after().is_some());
-        }
-        assert_eq!(say(2, 30), pruned(10).into());
     }
 }

@@ -30,6 +30,8 @@ mod member;
 mod network;
 mod pages;
 mod pipeline;
+mod probes;
+mod pruning;
 mod race;
 mod roster;
 mod survey;

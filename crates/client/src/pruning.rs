@@ -1,0 +1,96 @@
+//! When a read may end as no longer kept.
+//!
+//! A member that says so speaks only of its own copy. The committee says so once a majority has, and
+//! every other member has said so too or cannot answer at all. A member that is merely slow or busy
+//! is waited for, since a search takes longer than a refusal.
+
+use kedge_api::Error;
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+use kedge_service::Refusal;
+
+/// What the members of one committee have said to one question, by seat.
+#[derive(Default)]
+pub(crate) struct Pruning([Word; SEATS]);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Word {
+    /// The member may have the answer.
+    #[default]
+    Open,
+    /// The member no longer keeps it.
+    Pruned(Refusal),
+    /// The member is in no state to say, and that may last for hours.
+    Unable,
+}
+
+impl Pruning {
+    /// Notes how an attempt at `seat` has failed.
+    pub(crate) fn note(&mut self, seat: Seat, error: &Error) {
+        self.0[seat.index()] = match error {
+            Error::Refused(it @ (Refusal::Pruned(_) | Refusal::NotKept)) => Word::Pruned(*it),
+            Error::Refused(
+                Refusal::CatchingUp | Refusal::NoMajority | Refusal::HistoryIncomplete,
+            )
+            | Error::BadReply(_) => Word::Unable,
+            _ => Word::Open,
+        };
+    }
+
+    /// Whether the member in `seat` no longer keeps the answer.
+    pub(crate) fn has_pruned(&self, seat: Seat) -> bool {
+        matches!(self.0[seat.index()], Word::Pruned(_))
+    }
+
+    /// The committee's refusal, unless some member may yet give the answer. Its cursor is the earliest
+    /// that any member gave. `is_silent` is called for each member on which that depends.
+    pub(crate) fn verdict(&self, is_silent: impl Fn(Seat) -> bool) -> Option<Refusal> {
+        let refusal = |word: &Word| if let Word::Pruned(it) = word { Some(*it) } else { None };
+        let refusals = Vec::from_iter(self.0.iter().filter_map(refusal));
+        let is_awaited = |&seat: &Seat| self.0[seat.index()] == Word::Open && !is_silent(seat);
+        if refusals.len() < MAJORITY || Seat::ALL.into_iter().filter(is_awaited).count() > 0 {
+            return None;
+        }
+        let cursor = |it: &Refusal| if let Refusal::Pruned(kept) = it { Some(*kept) } else { None };
+        Some(refusals.iter().filter_map(cursor).min().map_or(Refusal::NotKept, Refusal::Pruned))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kedge_ledger::{Epoch, Height};
+    use kedge_service::{Cursor, Overload};
+
+    use super::*;
+
+    fn pruned(height: u64) -> Refusal {
+        Refusal::Pruned(Cursor::at(Epoch(0), Height(height)))
+    }
+
+    /// The verdict after these refusals, while the seats from `first_silent` on are silent.
+    fn verdict(said: &[(usize, Refusal)], first_silent: usize) -> Option<Refusal> {
+        let mut pruning = Pruning::default();
+        said.iter().for_each(|&(seat, refusal)| pruning.note(Seat::ALL[seat], &refusal.into()));
+        pruning.verdict(|seat| seat.index() >= first_silent)
+    }
+
+    /// ST66.
+    #[test]
+    fn three_members_must_have_pruned_and_the_cursor_skips_nothing_that_one_of_them_keeps() {
+        let said = [(0, pruned(25)), (1, pruned(10)), (0, pruned(25)), (2, pruned(30))];
+        assert_eq!(verdict(&said[..3], 2), None);
+        assert_eq!(verdict(&said, 3), Some(pruned(10)));
+    }
+
+    #[test]
+    fn a_member_that_is_slow_or_busy_is_waited_for_and_one_that_is_catching_up_is_not() {
+        let mut said = [0, 1, 2, 3, 4].map(|seat| (seat, Refusal::NotKept));
+        assert_eq!(verdict(&said, SEATS), Some(Refusal::NotKept));
+        assert_eq!(verdict(&said[..4], SEATS), None);
+        said[4].1 = Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::ZERO };
+        assert_eq!(verdict(&said, SEATS), None);
+        said[4].1 = Refusal::CatchingUp;
+        assert_eq!(verdict(&said, SEATS), Some(Refusal::NotKept));
+    }
+}
