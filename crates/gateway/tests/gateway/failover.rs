@@ -209,6 +209,25 @@ async fn a_node_that_has_moved_is_reached_at_its_new_address() {
 }
 
 #[tokio::test]
+async fn a_client_connects_to_a_name_again_while_dns_is_down() {
+    let rig = Rig::new();
+    let Cluster { genesis, authority, nodes, token, .. } = &rig.cluster;
+    let (&node, address) = nodes.last_key_value().unwrap();
+    let address: std::net::SocketAddr = address.parse().unwrap();
+    let only_answer = std::sync::Mutex::new(Some(vec![address.ip()]));
+    let resolver = kedge_client::Resolver::new(move |_| {
+        only_answer.lock().unwrap().take().ok_or_else(|| std::io::Error::other("DNS is down"))
+    });
+    for _connection in 0..2 {
+        let by_name = [(node, format!("node.test:{}", address.port()))].into();
+        let network = Network::new(genesis.clone(), authority, &by_name).unwrap();
+        network.set_resolver(resolver.clone());
+        let member = Client::new(network, token).with_timeout(LONG).node(node);
+        assert_eq!(member.status().await.unwrap().node, node);
+    }
+}
+
+#[tokio::test]
 async fn a_recalled_order_is_refused_at_once_unless_it_is_in_doubt() {
     for failure in [BEHIND.into(), Failure::Unknown] {
         let rig = Rig::new();

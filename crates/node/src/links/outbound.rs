@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     runtime::Handle,
     sync::{mpsc, watch},
     task,
@@ -302,8 +302,8 @@ impl Link {
     async fn resolve(&self) -> Result<Vec<SocketAddr>, LinkError> {
         let address = self.endpoint.addresses.borrow().get(&self.peer).cloned();
         let address = address.ok_or_else(|| LinkError::Address("none is listed".into()))?;
-        let found = lookup_host(&address).await;
-        Ok(found.map_err(|error| LinkError::Address(format!("{address}: {error}")))?.collect())
+        let found = self.endpoint.resolver.resolve(&address).await;
+        found.map_err(|error| LinkError::Address(format!("{address}: {error}")))
     }
 
     async fn report(&mut self, error: &LinkError) {
