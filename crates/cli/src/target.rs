@@ -75,6 +75,7 @@ impl Target {
         let (cluster, timeout) = (self.load()?, self.timeout.unwrap_or(default));
         let result = runtime.block_on(async {
             let client = Client::connect(&cluster)?.with_timeout(timeout);
+            client.discover().await;
             work(Connection { cluster, client, timeout }).await
         });
         // A name that is still being looked up must not hold the command back.

@@ -16,7 +16,7 @@
 //! [retired]                      # optional: certificates of earlier generations are revoked
 //! shard-0-0 = 1799147266000
 //!
-//! [nodes]
+//! [nodes]                        # one that is up is enough: it tells where the others are
 //! main-0 = "10.0.0.1:7100"
 //! shard-0-0 = "ledger-7.example.com:7100"
 //! ```

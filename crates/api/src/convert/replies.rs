@@ -101,6 +101,7 @@ impl TryFrom<proto::Reply> for Reply {
             Kind::Roster(bytes) => Self::Roster(RosterEvidence::decode(&bytes)?.into()),
             Kind::Status(status) => Self::Status(Box::new(status.try_into()?)),
             Kind::Done(_) => Self::Done,
+            Kind::Addresses(_) => return Err(Malformed("addresses were not asked for".into())),
         })
     }
 }
