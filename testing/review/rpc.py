@@ -60,7 +60,7 @@ def spell(field, value):
         return plain(value)
     if field.enum_type:
         return field.enum_type.values_by_number[value].name.split("_", 1)[1].lower()
-    if field.name in ("amount", "balance", "total", "supply"):
+    if field.name in ("amount", "balance", "brought_forward", "total", "supply"):
         return str(value)
     if field.name == "reference":
         value = value or bytes(16)

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Epoch, Height, Home, Place, Record, ShardId};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
 use kedge_service::{Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request};
 
 use crate::{
@@ -45,6 +45,34 @@ impl Client {
         }
         let read = remaining().lines(account, from, limit).await;
         mark(read, |it| it.marked(self.genesis(), list))
+    }
+
+    /// The balance before the first line of `page`, which is `account`'s statement from `from` on. An
+    /// account of the genesis or of a restore starts with money that no line shows. An empty page gives
+    /// `None`, unless it is the whole statement.
+    pub async fn brought_forward(
+        &self,
+        account: AccountId,
+        from: Cursor,
+        page: &Page<Line, Cursor>,
+    ) -> Result<Option<Amount>, Error> {
+        if let Some(first) = page.items.first() {
+            return balance_before(first, account).map(Some);
+        }
+        if page.more || !from.is_beginning() {
+            return Ok(None);
+        }
+        // The present balance is the first one only if the statement is still empty after it is read.
+        let (remaining, mut from) = (self.countdown(), page.next);
+        let present = self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;
+        loop {
+            let page = remaining().statement(account, from, 1).await?;
+            match page.items.first() {
+                Some(first) => return balance_before(first, account).map(Some),
+                None if page.more => from = page.next,
+                None => return Ok(Some(present.balance)),
+            }
+        }
     }
 
     /// Up to `limit` of a shard's records, from `from` on.
@@ -139,6 +167,18 @@ impl Client {
         let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
         self.access.read(Committee::Shard(home), request, accept).await
     }
+}
+
+/// What `account` held just before `line` of its statement.
+fn balance_before(line: &Line, account: AccountId) -> Result<Amount, Error> {
+    let own = |posting: Option<(AccountId, Amount)>| {
+        posting.filter(|&(whose, _)| whose == account).map_or(0, |(_, it)| i128::from(it.0))
+    };
+    let change = own(line.recorded.record.credit()) - own(line.recorded.record.debit());
+    let before = u64::try_from(i128::from(line.balance.0) - change).map(Amount);
+    before.map_err(|_| {
+        Error::BadReply(format!("a line of account {account} has an impossible balance"))
+    })
 }
 
 /// Whether `page` only says to go on at a later home than that of `epoch`.

@@ -105,6 +105,9 @@ export async function accountDetail(number, from = "0.0") {
       last >= 0 && [" · ", link(`payment/${number}/${last}`, "its latest payment")],
     ),
     page.isPruned && el("p.quiet", "Earlier lines are no longer kept."),
+    page.begins_at_restore &&
+      el("p.quiet", "This ledger was restored from a backup. Any earlier lines are in the old one."),
+    page.brought_forward > 0 && el("p.quiet", `Brought forward: ${whole(page.brought_forward)}`),
     rows.length > 0
       ? table(["Time", "Payment", "What", "Reference", ">Amount", ">Balance"], rows)
       : el("p.quiet", "No lines here."),

@@ -173,7 +173,8 @@ impl From<Page<Line, Cursor>> for proto::StatementPage {
             record: Some(line.recorded.into()),
             balance: line.balance.0,
         };
-        Self { lines: items.into_iter().map(convert).collect(), next: Some(next.into()), more }
+        let lines = items.into_iter().map(convert).collect();
+        Self { lines, next: Some(next.into()), more, ..Default::default() }
     }
 }
 

@@ -238,6 +238,13 @@ impl From<proto::Standing> for Standing {
 /// Part of an account's statement, oldest first.
 #[derive(Serialize, ToSchema)]
 pub(super) struct StatementPage {
+    /// The balance before the first of these lines. It is also given for a whole statement that has
+    /// no lines.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    brought_forward: Option<Amount>,
+    /// Whether this page begins a statement in a restored ledger. Whatever lines came before the
+    /// restore are in the old ledger.
+    begins_at_restore: bool,
     lines: Vec<Line>,
     /// Where to go on from, now or at any later time.
     next: Place,
@@ -253,12 +260,18 @@ struct Line {
 }
 
 impl From<proto::StatementPage> for StatementPage {
-    fn from(proto::StatementPage { lines, next, more }: proto::StatementPage) -> Self {
+    fn from(page: proto::StatementPage) -> Self {
         let line = |it: proto::statement_page::Line| Line {
             record: given(it.record),
             balance: Amount(it.balance),
         };
-        Self { lines: lines.into_iter().map(line).collect(), next: given(next), more }
+        Self {
+            brought_forward: page.brought_forward.map(Amount),
+            begins_at_restore: page.begins_at_restore,
+            lines: page.lines.into_iter().map(line).collect(),
+            next: given(page.next),
+            more: page.more,
+        }
     }
 }
 
