@@ -292,7 +292,10 @@ fn a_cluster_file_works_when_one_node_in_a_hundred_is_still_where_it_says() {
     let moved = Vec::from_iter(names.filter(|it| it != "shard-0-4"));
     let old = cluster_file_from_before_moves(&dev, &moved, 18);
     for _ in 0..4 {
-        succeed(kedge(["follow", "0", "--limit", "0", "--timeout", "60", "--cluster"]).arg(&old));
+        succeed(
+            kedge(["follow", "0", "--recent", "--limit", "0", "--timeout", "60", "--cluster"])
+                .arg(&old),
+        );
     }
 }
 
