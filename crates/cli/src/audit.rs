@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
 use kedge_load::{Audit, Source, Standings};
@@ -29,6 +29,18 @@ pub(crate) struct Listing {
     /// The anchored height, unless the accounts were read as they stand.
     pub(crate) height: Option<MainHeight>,
     pub(crate) accounts: Vec<Holding>,
+}
+
+/// What `export` prints in JSON.
+#[derive(Serialize)]
+struct Export {
+    #[serde(with = "As::<DisplayFromStr>")]
+    supply: Amount,
+    /// The money that has left its payers and is in no account yet.
+    #[serde(with = "As::<DisplayFromStr>")]
+    in_flight: Amount,
+    #[serde(flatten)]
+    listing: Listing,
 }
 
 #[derive(Serialize)]
@@ -58,11 +70,23 @@ pub(crate) fn export(args: Args) -> Result<()> {
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let cut = connection.cut(args.at).await?;
         let standings = standings(&connection.client, &cut).await?;
+        // The main shard anchors no height at which accounts and receipts do not make the supply.
+        let supply = connection.client.genesis().supply;
+        let in_flight = standings.iter().try_fold(supply, |rest, (_, it)| rest.checked_sub(it.balance));
+        let in_flight = in_flight.context("the accounts hold more than the supply; run `kedge audit`")?;
         if args.target.json {
             let accounts = standings.iter().map(Holding::from).collect();
-            return output::print_json(&Listing { height: Some(cut.height), accounts });
+            let listing = Listing { height: Some(cut.height), accounts };
+            return output::print_json(&Export { supply, in_flight, listing });
         }
-        Ok(standings.write(&mut BufWriter::with_capacity(1 << 16, io::stdout().lock()))?)
+        standings.write(&mut BufWriter::with_capacity(1 << 16, io::stdout().lock()))?;
+        output::remark!(
+            "at anchored height {}, these accounts and {} in flight between shards make the supply of {}",
+            cut.height,
+            grouped(in_flight),
+            grouped(supply)
+        );
+        Ok(())
     })
 }
 
