@@ -161,4 +161,5 @@ class Verifier:
             file.write(bytes.fromhex(digits))
             command = [self.kedge, "verify", file.name, "--genesis", self.genesis, "--json"]
             done = subprocess.run(command, capture_output=True)
-        return done.returncode == 0 and json.loads(done.stdout)
+        # Valid evidence of money that its payee is not shown to have exits 3 or 5.
+        return done.returncode in (0, 3, 5) and json.loads(done.stdout)

@@ -210,7 +210,7 @@ def test_the_feed_resumes_at_another_node_with_nothing_missed_or_repeated(ledger
 def test_evidence_checks_offline_and_agrees_with_anchored_balances(ledger, tmp_path):
     payer = ledger.open(0, funds=10)
     payer.pay(0, 1, 4)
-    for path in f"/v1/payments/{payer.number}/0", f"/v1/accounts/{payer.number}":
+    for path in f"/v1/payments/{payer.number}/0/arrival", f"/v1/accounts/{payer.number}":
         answer = eventually(partial(ledger.get, f"{path}/evidence")).json()
         (tmp_path / "evidence").write_bytes(bytes.fromhex(answer["evidence"]))
         assert str(payer.number) in ledger.kedge("verify", tmp_path / "evidence")

@@ -184,7 +184,7 @@ class Liars(Rollbacks):
         def ask(_):
             at, payer = ["--at", random.choice(heights)], random.choice(HASTY)
             order = ["evidence", "payment", payer, random.randrange(8)]
-            words = random.choice([["export", *at], ["audit", "--json", *at], order,
+            words = random.choice([["export", *at], ["audit", "--json", *at], [*order, "--departure"],
                                    [*order, "--arrival"], ["evidence", "balance", payer]])  # fmt: skip
             true = self.told(words)
             got = self.told(words, "--cluster", cluster, "--timeout", 1)

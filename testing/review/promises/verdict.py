@@ -22,7 +22,7 @@ def verify_evidence(kedge, folder, entries):
         (folder / "evidence").write_bytes(bytes.fromhex(it["reply"]["evidence"]))
         words = ["verify", folder / "evidence", "--genesis", folder / "ledger/operator/genesis.bin"]
         done = subprocess.run([kedge, *words, "--json"], capture_output=True)
-        it["verified"] = not done.returncode and json.loads(done.stdout)
+        it["verified"] = done.returncode in (0, 3, 5) and json.loads(done.stdout)
 
 
 def print_counts(judge):

@@ -254,8 +254,8 @@ class Client:
         return bill.model_copy(update={"nonce": nonce})
 
     def evidence(self, payer: int, nonce: int, *, timeout: float | None = None) -> bytes:
-        """Bytes for `kedge verify` that show what took a nonce, once that is final."""
-        call = Call(f"payments/{payer}/{nonce}/evidence")
+        """Bytes for `kedge verify` that show how a payment ended, once that is final."""
+        call = Call(f"payments/{payer}/{nonce}/arrival/evidence")
         return self._read(call, model.Evidence, timeout).evidence
 
     def statement(

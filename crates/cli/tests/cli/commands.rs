@@ -155,7 +155,7 @@ fn evidence_is_checked_with_the_genesis_alone_and_no_byte_of_it_can_be_changed()
     let mut dev = Dev::start(&[]);
     ask(&dev, "pay 1 2 5");
     ask(&dev, "pay 2 4 1 --wait final");
-    ask(&dev, "evidence payment 1 0 --out sent");
+    ask(&dev, "evidence payment 1 0 --departure --out sent");
     ask(&dev, "evidence payment 1 0 --arrival --out arrived");
     ask(&dev, "evidence balance 2 --out held");
     refuse(&mut command(&dev, "evidence payment 1 1 --out none"), "no order has taken");

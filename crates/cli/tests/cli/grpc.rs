@@ -18,7 +18,7 @@ use tonic_reflection::pb::v1::{
     server_reflection_request::MessageRequest, server_reflection_response::MessageResponse,
 };
 
-use crate::common::{ACCOUNTS, BALANCE, Dev, PATIENCE, succeed};
+use crate::common::{ACCOUNTS, BALANCE, Dev, PATIENCE};
 
 /// The test opens these two, which live on different shards.
 const ALICE: u64 = ACCOUNTS + 2;
@@ -240,13 +240,16 @@ async fn prove(me: &Integrator, dev: &Dev) {
     let first = me.request(OrderId { payer: ALICE, nonce: 0 });
     let payment = me.ledger().get_payment_evidence(first).await.unwrap().into_inner();
     assert!(matches!(payment.record.unwrap().kind, Some(record::Kind::Sent(_))));
+    let first = me.request(OrderId { payer: ALICE, nonce: 0 });
+    let arrival = me.ledger().get_arrival_evidence(first).await.unwrap().into_inner();
+    assert!(matches!(arrival.record.unwrap().kind, Some(record::Kind::Received(_))));
     let alice = me.request(AccountRequest { account: ALICE });
     let balance = me.ledger().get_balance_evidence(alice).await.unwrap().into_inner();
     assert_eq!(balance.account.unwrap().balance, 55);
 
-    for evidence in [payment.evidence, balance.evidence] {
+    for (evidence, code) in [(payment.evidence, 5), (arrival.evidence, 0), (balance.evidence, 0)] {
         let file = dev.path().join("evidence");
         std::fs::write(&file, evidence).unwrap();
-        succeed(dev.kedge(&["verify"]).arg(file));
+        assert_eq!(dev.kedge(&["verify"]).arg(file).output().unwrap().status.code(), Some(code));
     }
 }

@@ -79,7 +79,7 @@ fn evidence_is_of_the_payment_that_was_asked_for() {
     dev.ask("pay 1 2 5000");
     assert_eq!(run(&mut dev.command_line("pay 1 2 99999999")).code, 3);
     let proxy = Proxy::start(&dev);
-    for flags in ["", " --arrival"] {
+    for flags in [" --departure", " --arrival"] {
         proxy.lie(|_, request| match request {
             Request::Order(id) => Some(Request::Order(OrderId { nonce: Nonce(0), ..*id })),
             _ => None,
