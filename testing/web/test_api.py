@@ -165,6 +165,23 @@ def test_a_cursor_of_another_ledger_is_refused_for_good(ledger):
         assert "retry_after_ms" not in problem
 
 
+def test_a_cursor_of_another_account_or_shard_is_refused_for_good(ledger):
+    for source, path in [
+        ("/v1/accounts/1/statement", "/v1/accounts/3/statement"),
+        ("/v1/shards/1/feed", "/v1/shards/0/feed"),
+        ("/v1/shards/1/feed", "/v1/shards/0/feed/events"),
+    ]:
+        problem = ledger.get(path, params={"from": ledger.get(source).json()["next"]}).json()
+        assert (problem["status"], problem["reason"]) == (400, "malformed")
+        assert "would skip records" in problem["detail"]
+
+
+def test_a_statement_with_no_lines_gives_the_balance_that_was_brought_forward(ledger):
+    page = ledger.get("/v1/accounts/77/statement").json()
+    assert (page["lines"], page["brought_forward"]) == ([], "1000000")
+    assert page["begins_at_restore"] is False
+
+
 def test_cursors_give_each_line_of_the_largest_batch_once(ledger):
     payer = ledger.open(0, funds=4096)
     batch = payer.orders(range(4096), 2, 1, timeout_ms=60_000)

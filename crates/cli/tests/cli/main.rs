@@ -1,5 +1,6 @@
 //! Tests that run the real `kedge` program. They are one test program, so that they link once.
 
+mod answers;
 mod backups;
 mod bench;
 mod commands;

@@ -26,7 +26,7 @@ fn balance(dev: &Dev, account: u64) -> u64 {
 }
 
 /// Restores the backup in `old` onto the same machines, and starts it.
-fn restored(old: &Path) -> Dev {
+pub(crate) fn restored(old: &Path) -> Dev {
     let mut dev = Dev::empty();
     let line = "restore backup operator/topology.toml --genesis operator/genesis.bin \
                 --accounts-seed operator/accounts.seed --dir";
