@@ -6,6 +6,7 @@
 //! | [`Checkpoints`] | the whole state at a log position | the read fails; use an older one or a peer's |
 //! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
 //! | [`Index`] | rows derived from the archive | it is wiped, and built again |
+//! | [`runs::Table`] | rows derived from the archive, in sorted files | that file becomes a gap, to be built again |
 //! | [notes](read_note) | small things that peers know too | it reads as missing |
 //!
 //! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
@@ -26,6 +27,7 @@ mod frame;
 mod index;
 mod log;
 mod note;
+pub mod runs;
 mod settings;
 #[cfg(test)]
 mod testing;

@@ -61,6 +61,12 @@ impl Heights {
         (first <= last).then_some(first..=last)
     }
 
+    /// The highest height that is not above `height`, and is no member, or else 0.
+    pub fn last_absent_through(&self, height: u64) -> u64 {
+        let run = self.0.range(..=height).next_back().filter(|(_, after)| **after > height);
+        run.map_or(height, |(first, _)| first.saturating_sub(1))
+    }
+
     /// The lowest height that is not below `height`, and is no member.
     pub fn first_absent_from(&self, height: u64) -> u64 {
         self.0.range(..=height).next_back().map_or(height, |(_, after)| height.max(*after))
