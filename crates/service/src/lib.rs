@@ -10,6 +10,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
+mod bulk;
 mod counters;
 mod cursor;
 mod failure;
@@ -19,6 +20,7 @@ mod request;
 mod status;
 mod waits;
 
+pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use failure::{Failure, Overload, Refusal};

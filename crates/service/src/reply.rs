@@ -58,6 +58,8 @@ pub enum Reply {
     Departure(Option<(Height, ShardId)>),
     /// Whether the block holds the batch.
     Included(bool),
+    /// The answer about many accounts or receipts.
+    Bulk(crate::BulkReply),
     /// One anchor for each shard, in order, all to the same main block.
     Cut(Vec<Anchor>),
     /// Who makes up the ledger.

@@ -60,6 +60,7 @@ mod settings;
 mod succession;
 mod view;
 mod warrant;
+mod watches;
 
 pub use action::{Action, Recall};
 pub use backlog::{CheckJob, CheckedEntries};

@@ -1,5 +1,6 @@
 //! Between the ledger's types and the schema's messages.
 
+mod bulk;
 mod encoded;
 mod orders;
 mod records;

@@ -48,6 +48,7 @@ impl TryFrom<Reply> for proto::Reply {
                 destination: it.map_or(0, |(_, shard)| shard.get() as u32),
             }),
             Reply::Included(it) => Kind::Included(it),
+            Reply::Bulk(bulk) => Kind::Bulk(bulk.into()),
             Reply::Cut(anchors) => {
                 let anchors = anchors.iter().map(|anchor| anchor.encode().into()).collect();
                 Kind::Cut(Anchors { anchors })
@@ -95,6 +96,7 @@ impl TryFrom<proto::Reply> for Reply {
                 Self::Departure(height.map(Height).zip(Some(number(destination)?)))
             }
             Kind::Included(it) => Self::Included(it),
+            Kind::Bulk(bulk) => Self::Bulk(bulk.try_into()?),
             Kind::Cut(Anchors { anchors }) => {
                 Self::Cut(list(anchors, ("anchors", MAX_SHARDS), |it| Ok(Anchor::decode(&it)?))?)
             }

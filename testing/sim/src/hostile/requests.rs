@@ -440,6 +440,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Account(_) => "account",
         Request::Order(_) => "order",
         Request::Delivery(_) => "delivery",
+        Request::Bulk(_) => "bulk",
         Request::Query(Query::Statement { .. }) => "statement",
         Request::Query(Query::Feed { .. }) => "feed",
         Request::Query(Query::AccountsAt { .. }) => "accounts_at",

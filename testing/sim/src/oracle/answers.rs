@@ -101,6 +101,7 @@ impl Judge<'_> {
             (Request::Delivery(ticket) | Request::AwaitDelivery(ticket), Reply::Record(found)) => {
                 self.lookup(self.shard.arrivals.get(ticket), *found)
             }
+            (Request::Bulk(bulk), Reply::Bulk(reply)) => self.bulk(bulk, reply),
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
             | (Request::Roster, Reply::Roster(_))

@@ -19,6 +19,7 @@
 
 mod anchors;
 mod answers;
+mod bulk;
 mod burns;
 mod logs;
 mod model;

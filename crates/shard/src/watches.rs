@@ -1,0 +1,109 @@
+//! Clients that wait for a block to be final, or for any of many receipts to arrive.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kedge_committee::{LogIndex, Moment};
+use kedge_ledger::{Height, Sequence, ShardId, Ticket};
+use kedge_service::{Arrival, BulkReply, Overload, Refusal, Reply, RequestId, WATCH_TIMEOUT};
+
+use crate::{Chain, chain::Lookup, context::Context};
+
+/// What a watch counts as against `limits.awaited_deliveries`, besides its tickets.
+const WATCH_WEIGHT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Watches {
+    /// Oldest first.
+    waiting: VecDeque<Watch>,
+    weight: usize,
+    looked_at: (LogIndex, Height),
+}
+
+struct Watch {
+    id: RequestId,
+    until: Moment,
+    height: Option<Height>,
+    tickets: Vec<Ticket>,
+    /// A channel delivers in order, so only each source's first ticket needs looking at.
+    firsts: BTreeMap<ShardId, Sequence>,
+}
+
+impl Watch {
+    fn has_news(&self, chain: &Chain) -> bool {
+        let has_arrived = |(&source, &first)| first < chain.books().channel(source).received.count;
+        self.height.is_some_and(|height| height <= chain.finality().height)
+            || self.firsts.iter().any(has_arrived)
+    }
+
+    fn weight(&self) -> usize {
+        WATCH_WEIGHT + self.tickets.len()
+    }
+}
+
+impl Watches {
+    pub(crate) fn wait(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        id: RequestId,
+        (height, tickets): (Option<Height>, Vec<Ticket>),
+    ) {
+        let mut firsts = BTreeMap::new();
+        for ticket in &tickets {
+            let first = firsts.entry(ticket.source).or_insert(ticket.sequence);
+            *first = ticket.sequence.min(*first);
+        }
+        let watch = Watch { id, until: context.now + WATCH_TIMEOUT, height, tickets, firsts };
+        if watch.has_news(chain) {
+            return context.reply(id, chain.progress(&watch.tickets));
+        }
+        if self.weight as u64 >= context.settings.limits.awaited_deliveries.max(1) {
+            let full = Refusal::Overloaded { cause: Overload::Queue, retry_after: WATCH_TIMEOUT };
+            return context.fail(id, full);
+        }
+        self.weight += watch.weight();
+        self.waiting.push_back(watch);
+    }
+
+    pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
+        let position = (chain.applied().index, chain.finality().height);
+        let has_moved = std::mem::replace(&mut self.looked_at, position) != position;
+        if !has_moved && self.deadline().is_none_or(|deadline| deadline > context.now) {
+            return;
+        }
+        self.waiting.retain(|watch| {
+            let is_over = watch.until <= context.now || watch.has_news(chain);
+            if is_over {
+                self.weight -= watch.weight();
+                context.reply(watch.id, chain.progress(&watch.tickets));
+            }
+            !is_over
+        });
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Moment> {
+        self.waiting.front().map(|watch| watch.until)
+    }
+
+    pub(crate) fn resign(self, context: &mut Context, refusal: Refusal) {
+        self.waiting.into_iter().for_each(|watch| context.fail(watch.id, refusal));
+    }
+}
+
+impl Chain {
+    /// Whose chain it is.
+    pub fn shard(&self) -> ShardId {
+        self.books().shard
+    }
+
+    /// How far the shard is final, and what became of each of these receipts.
+    pub fn progress(&self, tickets: &[Ticket]) -> Reply {
+        let arrival = |&ticket: &Ticket| match self.delivery(ticket) {
+            Lookup::NotYet => Arrival::Pending,
+            Lookup::Found(found) => Arrival::of(&found.record).unwrap_or(Arrival::Archived),
+            Lookup::Archived => Arrival::Archived,
+        };
+        let arrivals = tickets.iter().map(arrival).collect();
+        Reply::Bulk(BulkReply::Progress { final_height: self.finality().height, arrivals })
+    }
+}

@@ -1,0 +1,50 @@
+//! Judges the answers about many accounts or receipts, each part as if it had been asked alone.
+
+use kedge_ledger::{Account, AccountId, Home, Ticket};
+use kedge_service::{Arrival, Bulk, BulkReply};
+
+use super::{answers::Judge, model::Instant};
+
+impl Judge<'_> {
+    pub(super) fn bulk(&self, bulk: &Bulk, reply: &BulkReply) -> Option<Instant> {
+        let parts: Vec<_> = match (bulk, reply) {
+            (Bulk::Accounts(ids), BulkReply::Accounts(shown)) if ids.len() == shown.len() => {
+                ids.iter().zip(shown).map(|(&id, &shown)| self.whereabouts(id, shown)).collect()
+            }
+            (
+                Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. },
+                BulkReply::Progress { final_height, arrivals },
+            ) if tickets.len() == arrivals.len() => {
+                let is_final =
+                    self.shard.block(*final_height).iter().all(|it| it.anchored.is_some());
+                let may_lag = matches!(bulk, Bulk::Watch { .. });
+                let arrivals = tickets.iter().zip(arrivals);
+                let arrivals =
+                    arrivals.map(|(ticket, &shown)| self.arrival(ticket, shown, may_lag));
+                arrivals.chain([is_final.then_some(0)]).collect()
+            }
+            _ => return None,
+        };
+        parts.into_iter().try_fold(0, |latest, part| Some(part?.max(latest)))
+    }
+
+    fn whereabouts(&self, id: AccountId, shown: Result<Option<Account>, Home>) -> Option<Instant> {
+        match shown {
+            Ok(account) => self.when(id, |at| {
+                self.shard.holds_at(id.bucket(), at) && self.shard.account_at(id, at) == account
+            }),
+            Err(home) => {
+                (self.model.home(id.bucket(), home.epoch) == Some(home.shard)).then_some(0)
+            }
+        }
+    }
+
+    fn arrival(&self, ticket: &Ticket, shown: Arrival, may_lag: bool) -> Option<Instant> {
+        let arrived = self.shard.arrivals.get(ticket).copied();
+        match shown {
+            Arrival::Pending => (may_lag || arrived.is_none_or(|at| at > self.floor)).then_some(0),
+            Arrival::Archived => arrived,
+            _ => arrived.filter(|at| Arrival::of(&self.shard.feed[at - 1].record) == Some(shown)),
+        }
+    }
+}
