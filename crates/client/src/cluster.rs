@@ -144,7 +144,9 @@ impl Cluster {
         let operator = file.operator_key.map(|name| read_seed(&beside(&name))).transpose()?;
         Ok(Self {
             genesis: Arc::new(read_genesis(&beside(&file.genesis))?),
-            authority: with_file(&beside(&file.authority), |path| fs::read_to_string(path))?,
+            authority: with_file(&beside(&file.authority), |path| {
+                kedge_text::read_to_string(path)
+            })?,
             nodes: file.nodes,
             edition: file.edition,
             retired: file.retired,
@@ -159,7 +161,9 @@ impl Cluster {
 impl ClusterFile {
     /// Reads the file alone.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        with_file(path, |path| toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other))
+        with_file(path, |path| {
+            toml::from_str(&kedge_text::read_to_string(path)?).map_err(io::Error::other)
+        })
     }
 
     /// Writes the file, which only its owner can read because it holds a token.
@@ -181,7 +185,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
 /// Reads a key's seed, or the seed of the trial accounts.
 pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     with_file(path, |path| {
-        hex::FromHex::from_hex(fs::read_to_string(path)?.trim())
+        hex::FromHex::from_hex(kedge_text::read_to_string(path)?.trim())
             .map_err(|_| io::Error::other("it should hold 64 hexadecimal digits"))
     })
 }

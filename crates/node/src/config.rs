@@ -2,7 +2,7 @@
 
 use std::{
     error::Error,
-    fs, io,
+    io,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -133,7 +133,7 @@ pub fn read_generation(folder: &Path) -> Result<Generation, FileError> {
 }
 
 fn read_text(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|source| FileError { path: path.into(), source })
+    kedge_text::read_to_string(path).map_err(|source| FileError { path: path.into(), source })
 }
 
 fn parse<T, E: Error + Send + Sync + 'static>(

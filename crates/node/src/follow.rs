@@ -3,7 +3,7 @@
 //! They are read every second, and at SIGHUP. Files that cannot be read, or are unfit, leave the last
 //! good ones in force. The node would not start with them, so it raises an alarm until they are mended.
 
-use std::{error::Error, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{error::Error, path::PathBuf, sync::Arc, time::Duration};
 
 use tokio::{signal::unix::Signal, sync::watch, task, time::sleep};
 
@@ -122,7 +122,8 @@ impl Group {
 
 fn read_all(paths: &[PathBuf]) -> Result<Vec<String>, String> {
     let read = |path: &PathBuf| {
-        fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()))
+        kedge_text::read_to_string(path)
+            .map_err(|error| format!("cannot read {}: {error}", path.display()))
     };
     paths.iter().map(read).collect()
 }

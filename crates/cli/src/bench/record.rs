@@ -1,6 +1,6 @@
 //! The raw record of a run: its figures, with what is needed to believe them and to repeat them.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kedge_load::{Audit, Fingerprint, Reconciliation, Report};
@@ -85,7 +85,7 @@ impl SettingsFile {
     /// The settings that differ from their defaults, without the node's name, folder and addresses.
     pub(super) fn read(&self) -> Result<Option<Table>> {
         let Some(path) = &self.settings_from else { return Ok(None) };
-        let parse = || anyhow::Ok(toml::from_str::<Table>(&fs::read_to_string(path)?)?);
+        let parse = || anyhow::Ok(toml::from_str::<Table>(&kedge_text::read_to_string(path)?)?);
         let mut table = parse().with_context(|| format!("cannot read {}", path.display()))?;
         table.retain(|key, _| !matches!(key, "node" | "data" | "listen"));
         Ok(Some(table))

@@ -41,7 +41,7 @@ impl Ledger {
     pub(crate) fn update_settings(&self, node: NodeId, before: &Topology) -> Result<()> {
         let path = self.node_folder(node).join(file::SETTINGS);
         let moved = self.note_move(node, before)?;
-        let text = match fs::read_to_string(&path) {
+        let text = match kedge_text::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return self.remake_settings(node),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };

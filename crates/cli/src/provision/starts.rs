@@ -70,7 +70,7 @@ impl Ledger {
 
     pub(super) fn read_or_nothing(&self, name: &str) -> Result<String> {
         let path = self.folder.join(name);
-        match fs::read_to_string(&path) {
+        match kedge_text::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
             result => result.with_context(|| format!("cannot read {}", path.display())),
         }

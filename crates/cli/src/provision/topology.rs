@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     path::Path,
     str::FromStr,
@@ -84,7 +83,7 @@ impl Topology {
     /// Reads and checks a file, and gives a port to each node that has none.
     pub(crate) fn load(path: &Path) -> Result<Self> {
         let load = || {
-            let mut topology: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            let mut topology: Self = toml::from_str(&kedge_text::read_to_string(path)?)?;
             topology.assign_ports();
             topology.check()?;
             anyhow::Ok(topology)

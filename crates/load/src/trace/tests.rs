@@ -1,4 +1,5 @@
 use kedge_ledger::testing::account;
+use kedge_text::{Flaw, MAX_LINE_BYTES};
 
 use super::*;
 
@@ -22,6 +23,7 @@ fn a_trace_may_name_the_treasury_a_missing_payee_and_the_payer_itself() {
         amount: Amount(amount),
     };
     assert_eq!(read(text), Ok(vec![payment(0, 99, 5), payment(10, 10, u64::MAX)]));
+    assert_eq!(read("at_us;To;From;amount\n0;2;1;5\n"), Ok(vec![payment(1, 2, 5)]));
     assert_eq!(read(HEADER), Ok(vec![]));
 }
 
@@ -32,17 +34,18 @@ fn a_bad_line_is_named() {
         ("4,1,2,1", BadLine::Unsorted("at_us")),
         ("5,1,2,0", BadLine::ZeroAmount),
         ("5,11,2,1", BadLine::NoKey(account(11))),
-        ("5,1,2", BadLine::Columns(HEADER)),
-        ("5,1,2,1,1", BadLine::Columns(HEADER)),
+        ("5,1,2", Flaw::Width { found: 3, wanted: 4 }.into()),
+        ("5,1,2,1,1", Flaw::Width { found: 5, wanted: 4 }.into()),
         ("5,1,2,-1", field("amount", "-1")),
         ("5,1,1099511627776,1", field("to", "1099511627776")),
-        (&"5".repeat(2000), BadLine::TooLong),
-        (&"5".repeat(2 << 20), BadLine::TooLong),
+        (&"5".repeat(MAX_LINE_BYTES + 1), Flaw::TooLong.into()),
+        (&"5".repeat(2 << 20), Flaw::TooLong.into()),
     ] {
         assert_eq!(read(&format!("{HEADER}\n5,1,2,1\n{line}\n")), Err((3, flaw)));
     }
     assert_eq!(read(&format!("{HEADER}\r\n\r\n\n5,1,2,0")), Err((4, BadLine::ZeroAmount)));
-    for text in ["", "5,1,2,1\n", "at_us,to,from,amount\n"] {
-        assert_eq!(read(text), Err((1, BadLine::Header(HEADER))));
+    for text in ["", "5,1,2,1\n", "at_ms,from,to,amount\n"] {
+        let flaw = Flaw::MissingColumn { missing: "at_us", all: HEADER.into() };
+        assert_eq!(read(text), Err((1, flaw.into())));
     }
 }
