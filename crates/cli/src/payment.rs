@@ -1,26 +1,12 @@
-//! `kedge payment`: what became of one order. It succeeds only if the payee has the money.
+//! `kedge payment`: what became of one order.
 
 use anyhow::Result;
 use kedge_client::Progress;
 use serde_json::json;
 
-use crate::{
-    evidence::ensure_paid,
-    output::{self, Explained, Unpaid},
-    pay::OrderArgs,
-    record::RecordedView,
-    target::Target,
-};
-
-const HELP: &str = "Exit codes:
-  0  the payee has the money
-  1  the ledger did not answer, or no longer keeps the outcome
-  3  the payment was declined, returned or cancelled
-  5  the money is in flight, and will be credited or returned
-  6  no order has taken the nonce, though one that is on its way still may";
+use crate::{output, pay::OrderArgs, record::RecordedView, target::Target};
 
 #[derive(clap::Args)]
-#[command(after_help = HELP)]
 pub(crate) struct Args {
     #[command(flatten)]
     order: OrderArgs,
@@ -33,10 +19,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let id = args.order.id();
         let Some(progress) = connection.client.payment(id).await? else {
             let value = json!({ "payer": id.payer, "nonce": id.nonce, "outcome": "unused" });
-            output::print(args.target.json, &value, || {
+            return output::print(args.target.json, &value, || {
                 format!("no order has taken {id} yet; `kedge cancel` makes sure that none will")
-            })?;
-            return Err(Explained(Unpaid::Unknown, "unused: nothing has been paid so far").into());
+            });
         };
         let Progress { recorded, is_final, delivery, .. } = progress;
         let (recorded, delivery) =
@@ -50,7 +35,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
             let line = |it: &RecordedView| format!("{}  {}, at {}\n", it.time, it.record, it.place);
             let lines: String = [&recorded].into_iter().chain(&delivery).map(line).collect();
             format!("{lines}{outcome}; {}", if is_final { "final" } else { "not final yet" })
-        })?;
-        ensure_paid(progress.outcome(), "in flight: it will be credited or returned; ask again")
+        })
     })
 }

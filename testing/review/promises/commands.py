@@ -39,10 +39,8 @@ class Commands(Stories):
         self.expect("B11 D17", not is_denied, "a command denied what is there", [command, done.stderr])
         if "no order has taken" in done.stderr:
             write("payment", reply={"state": "unused"}, payer=words[2], nonce=words[3])
-        # `payment` has answered also when its exit code says that the payee has no money.
-        has_answered = done.returncode in ((0, 3, 5, 6) if words[0] == "payment" else (0,))
-        self.successes[words[0]] += has_answered
-        return done.stdout if has_answered else None, write
+        self.successes[words[0]] += not done.returncode
+        return None if done.returncode else done.stdout, write
 
     def some_order(self, account):
         return {"payer": account, "nonce": max(0, self.nonces[account] - random.randrange(4))}

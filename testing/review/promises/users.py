@@ -126,7 +126,7 @@ class Users:
                 code = 4
         while code == 5:  # "`kedge payment PAYER NONCE` follows it"
             done = self.kedge(log, None, "payment", payer, nonce, "--json")
-            outcome = json.loads(done.stdout)["outcome"] if done.stdout else "in flight"
+            outcome = json.loads(done.stdout)["outcome"] if not done.returncode else "in flight"
             if "no longer kept" in done.stderr:
                 return None
             if outcome != "in flight":

@@ -48,7 +48,7 @@ fn follow_begins_at_the_beginning_or_says_what_it_leaves_out() {
 }
 
 #[test]
-fn verify_and_payment_succeed_only_for_money_that_its_payee_has() {
+fn verify_succeeds_only_for_money_that_its_payee_has() {
     let dev = Dev::start(&[]);
     for line in ["pay 1 3 5", "pay 1 2 5", "pay 1 5000 5", "pay 1 2 99999999", "cancel 1 4"] {
         run(&mut dev.command_line(line));
@@ -71,15 +71,6 @@ fn verify_and_payment_succeed_only_for_money_that_its_payee_has() {
         let as_json: Value = serde_json::from_slice(&as_json).unwrap();
         assert_eq!(json!([as_json["ok"], as_json["valid"]]), json!([code == 0, true]));
     }
-
-    let proxy = Proxy::start(&dev);
-    proxy.edit(|_, request| {
-        if let Request::Delivery(ticket) = request {
-            ticket.sequence.0 += 100;
-        }
-    });
-    let undelivered = run(&mut proxy.kedge("payment 1 1 --timeout 100"));
-    assert!(undelivered.code == 5 && undelivered.said.contains("in flight"), "{undelivered}");
 }
 
 #[test]

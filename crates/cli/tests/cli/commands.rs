@@ -91,22 +91,15 @@ fn a_nonce_is_used_once_and_each_kind_of_no_has_its_exit_code() {
     let code = |line| attempt(command(&dev, line).args(["--timeout", "100"])).0;
     assert_eq!([code("pay 1 2 5 --nonce 0"), code("pay 1 2 5 --nonce 0")], [0, 0]);
     assert_eq!([code("pay 1 2 6 --nonce 0"), code("cancel 1 0")], [4, 8]);
-    let payment = |nonce| {
-        let (code, value) = attempt(&mut dev.command_line(&format!("payment 1 {nonce}")));
-        format!("{code} {}", value["outcome"].as_str().unwrap())
-    };
-    assert_eq!(payment(1), "6 unused");
+    assert_eq!(ask(&dev, "payment 1 1")["outcome"], "unused");
     assert_eq!([code("cancel 1 1"), code("pay 1 2 5 --nonce 1")], [0, 4]);
     assert_eq!([code("pay 1 2 99999999"), code("pay 1 5000 5")], [3, 3]);
 
+    let outcomes =
+        [0, 1, 2, 3].map(|nonce| ask(&dev, &format!("payment 1 {nonce}"))["outcome"].clone());
     assert_eq!(
-        [0, 1, 2, 3].map(payment),
-        [
-            "0 credited",
-            "3 cancelled",
-            "3 declined: insufficient funds",
-            "3 returned: no such payee"
-        ]
+        outcomes,
+        ["credited", "cancelled", "declined: insufficient funds", "returned: no such payee"]
     );
     assert!(read(&dev, "payment 1 0").ends_with("credited; final\n"));
     assert_eq!(
