@@ -17,7 +17,7 @@ use super::{
     retention::Retention,
     scrub::Scrub,
     serve::Server,
-    shortage::{PATIENCE, Shortage},
+    shortage::Shortage,
 };
 use crate::{
     DiskSettings, Lane,
@@ -82,8 +82,6 @@ pub(crate) struct Archivist {
     retention: Retention,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
-    /// Since when this member has lacked a first record that a majority has pruned.
-    forgone_since: Option<Moment>,
     /// Holes before this slot wait until the later ones have had their turn.
     resume_at: u64,
     shortage: Shortage,
@@ -121,7 +119,6 @@ impl Archivist {
             released: 0,
             retention: Retention::new(seat, boot),
             pruned_by: [0; SEATS],
-            forgone_since: None,
             resume_at: 0,
             shortage: Shortage::default(),
             queue: Vec::new(),
@@ -224,8 +221,10 @@ impl Archivist {
         }
     }
 
+    /// Health does not wait for what a majority has pruned, though the fourth colleague is still asked.
     fn gap(&self) -> Option<RangeInclusive<u64>> {
-        self.history.first_gap(self.top)
+        let from = self.pruned_by_majority().saturating_add(1);
+        self.history.gap_from(from, self.top).filter(|gap| *gap.start() >= from)
     }
 
     /// Whether every record that the disk had at the start has been read, and all are indexed.
@@ -347,13 +346,16 @@ impl Archivist {
         }
     }
 
-    /// A member stops waiting for what a majority has pruned, whatever its own retention. But it
-    /// never gives up a record that it has, or has only failed to read: it may be the last copy.
-    fn given_up(&self) -> u64 {
+    fn pruned_by_majority(&self) -> u64 {
         let mut pruned_by = self.pruned_by;
         pruned_by.sort_unstable();
-        let lacked = self.history.lacks_through(self.history.pruned().next().0, self.top);
-        lacked.map_or(0, |last| pruned_by[SEATS - MAJORITY].min(last))
+        pruned_by[SEATS - MAJORITY]
+    }
+
+    /// The first records count as pruned here too, once a majority has pruned them and no disk has them.
+    fn pruned_everywhere(&self) -> u64 {
+        let lost = self.history.lost_through(self.history.pruned().next().0);
+        self.pruned_by_majority().min(lost.unwrap_or(0))
     }
 
     fn has_work(&self) -> bool {
@@ -362,16 +364,6 @@ impl Archivist {
 
     fn has_fetched(&self) -> bool {
         self.fetched.is_some() || self.is_storing
-    }
-
-    /// The fourth colleague may still have what three have pruned, so it gets some time to send it.
-    fn no_longer_awaited(&mut self, now: Moment) -> u64 {
-        let (first, through) = (self.history.pruned().next().0, self.given_up());
-        self.forgone_since = (first <= through).then(|| self.forgone_since.unwrap_or(now));
-        if self.forgone_since.is_some_and(|since| now.since(since) >= PATIENCE) {
-            return through;
-        }
-        through.min(self.history.lost_through(first).unwrap_or(0))
     }
 
     fn start_archiving(&mut self, outlet: &mut Outlet) {
@@ -420,7 +412,7 @@ impl Archivist {
             (self.history.clone(), self.disk.clone(), self.spares.clone());
         self.scrub.pace(outlet.now.moment, history.heights());
         let (cursor, due) = (self.scrub.cursor, self.scrub.overdue());
-        let (given_up, released) = (self.no_longer_awaited(outlet.now.moment), self.released);
+        let (given_up, released) = (self.pruned_everywhere(), self.released);
         let (cleared, reserve_bytes) = (self.retention.cleared(&history), self.reserve_bytes);
         let upkeep = move || -> Result<Upkeep> {
             history.prune(given_up.max(history.file_end_through(cleared)))?;

@@ -52,7 +52,7 @@ fn a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval() {
         outlet.now.moment += Duration::from_millis(1100);
         archivist.handle_upkeep(&mut outlet, upkeep.ok().as_ref());
     }
-    assert_eq!(history.first_gap(1), None, "the block still waits after 100 rounds");
+    assert_eq!(history.gap_from(1, 1), None, "the block still waits after 100 rounds");
 }
 
 /// What a colleague does with each request.

@@ -6,7 +6,7 @@ use kedge_committee::Moment;
 use kedge_ledger::{MAJORITY, SEATS, Seat};
 
 /// How long colleagues that are silent are waited for, once two others lack a record.
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the colleagues have said of one record.
 #[derive(Default)]

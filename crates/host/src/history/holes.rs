@@ -111,9 +111,11 @@ impl History {
         }
     }
 
-    /// How far no member has the records from `first` on, if none has the first.
+    /// How far no member has the records from `first` on, if none has the first. A file that went
+    /// missing under this process may come back, so its records do not count.
     pub(crate) fn lost_through(&self, first: u64) -> Option<u64> {
         let next = self.holes.lock().lost.first_absent_from(first);
+        let next = next.min(self.archive.first_expected_from(first).unwrap_or(u64::MAX));
         (next > first).then(|| next.saturating_sub(1))
     }
 

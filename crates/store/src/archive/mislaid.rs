@@ -8,6 +8,17 @@ use super::{Archive, Catalog};
 use crate::disk::remove_if_present;
 
 impl Archive {
+    /// The lowest height, not below `height`, whose record is here or may come back by itself.
+    pub fn first_expected_from(&self, height: u64) -> Option<u64> {
+        let Catalog { mislaid, present, unreadable, .. } = &*self.catalog.lock();
+        let away = mislaid.iter().map(|it| it.heights()).find(|it| it.end > height);
+        let away = away.map(|it| it.start.max(height));
+        [present.first_from(height), unreadable.first_from(height), away]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
     /// The caller holds the writer's lock, so that no name changes.
     pub(super) fn look_for_mislaid(&self) {
         let mislaid = {

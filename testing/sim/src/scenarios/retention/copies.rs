@@ -130,7 +130,6 @@ fn a_lost_first_file_is_fetched_from_the_one_colleague_that_has_not_pruned_it() 
 
 /// The same, but the other member that keeps everything is down for half a minute.
 #[test]
-#[should_panic(expected = "it has given up what a colleague has")]
 fn a_lost_first_file_is_fetched_from_a_colleague_that_was_down_for_long() {
     let pruned = || -> Check<u64> {
         let mut run = Run::pruning(1, 2)?;
@@ -196,7 +195,6 @@ fn a_start_keeps_the_last_copy_of_files_that_were_out_of_reach() -> Check {
 }
 
 #[test]
-#[should_panic(expected = "it counts files that it has as pruned")]
 fn a_running_member_takes_back_files_that_were_out_of_reach() {
     let (run, _) = hide_the_files_of_the_only_keeper(committee(0)).unwrap();
     let keeper = committee(0).members()[0];
