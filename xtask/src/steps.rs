@@ -34,6 +34,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("simulation", |shell| simulate(shell, "--seeds 0..2000")).after("build-lab"),
     busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
+    live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
     live("python", python).after("build"),
     live("tutorial", |shell| pytest(shell, "testing/tutorial")).after("build-kedge"),

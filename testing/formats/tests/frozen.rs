@@ -1,0 +1,46 @@
+//! Every encoding that a release wrote still decodes, and is written back with the same bytes.
+
+use std::{fs, path::Path, process::Command};
+
+use kedge_formats::DECODERS;
+use tempfile::TempDir;
+
+/// The formats of the corpus that a later build has replaced, named as in the corpus's files.
+///
+/// Only two kinds may be listed: messages between nodes, and a node's own files once a tested
+/// migration reads them. Nothing that is hashed, signed or in a log is ever replaced.
+const REPLACED: &[&str] = &[];
+
+#[test]
+fn every_encoding_of_9ce1192c_keeps_its_bytes() {
+    let corpus = unpack("9ce1192c");
+    let mut files = 0;
+    let mut lost = Vec::new();
+    for entry in fs::read_dir(&corpus).unwrap() {
+        let path = entry.unwrap().path();
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let (format, _number) = name.rsplit_once('-').unwrap();
+        files += 1;
+        // The first byte is the fuzzer's choice of decoder, which changes as the table grows.
+        if !REPLACED.contains(&format) && !round_trips(format, &fs::read(&path).unwrap()[1..]) {
+            lost.push(name.to_owned());
+        }
+    }
+    lost.sort();
+    assert!(lost.is_empty(), "these encodings can no longer be read: {lost:?}");
+    assert_eq!(files, 3926);
+}
+
+fn round_trips(format: &str, bytes: &[u8]) -> bool {
+    let decoder = DECODERS.iter().find(|decoder| decoder.name.replace('/', "-") == format);
+    decoder.is_some_and(|decoder| decoder.check(bytes))
+}
+
+fn unpack(release: &str) -> TempDir {
+    let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("../frozen");
+    let folder = TempDir::new().unwrap();
+    let mut tar = Command::new("tar");
+    tar.arg("-xf").arg(frozen.join(release).join("corpus.tar.xz")).arg("-C").arg(folder.path());
+    assert!(tar.status().expect("tar and xz are installed").success());
+    folder
+}

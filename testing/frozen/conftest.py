@@ -1,0 +1,55 @@
+import json
+import os
+import shutil
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from .ledger import Ledger
+from .questions import settle
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
+FROZEN = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
+
+
+class Thawed(Ledger):
+    """A copy of a frozen ledger, for the current build to open."""
+
+    def __init__(self, name, folder):
+        super().__init__(KEDGE, folder)
+        subprocess.run(["tar", "-xf", HERE / f"{name}.tar.xz", "-C", folder], check=True)
+        self.record = json.loads((folder / "record.json").read_text())
+
+    @contextmanager
+    def resumed(self):
+        """Runs the ledger, once it has finished by itself whatever was in flight."""
+        with self.running():
+            settle(self)
+            yield self
+
+
+@pytest.fixture(scope="class")
+def thaw(request, tmp_path_factory):
+    """Unpacks ledgers, and keeps their folders and logs only if a test fails."""
+    parent = tmp_path_factory.mktemp("frozen")
+    failures = request.session.testsfailed
+
+    def unpack(name):
+        folder = parent / str(len(list(parent.iterdir())))
+        folder.mkdir()
+        return Thawed(name, folder)
+
+    yield unpack
+    if request.session.testsfailed == failures:
+        shutil.rmtree(parent)
+
+
+@pytest.fixture(scope="class", params=FROZEN)
+def ledger(request, thaw):
+    """Each frozen ledger in turn, running. The tests of one class share a copy."""
+    with thaw(request.param).resumed() as ledger:
+        yield ledger
