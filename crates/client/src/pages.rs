@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Posting, Record, ShardId, Side};
 use kedge_service::{Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request};
 
 use crate::{
@@ -171,10 +171,12 @@ impl Client {
 
 /// What `account` held just before `line` of its statement.
 fn balance_before(line: &Line, account: AccountId) -> Result<Amount, Error> {
-    let own = |posting: Option<(AccountId, Amount)>| {
-        posting.filter(|&(whose, _)| whose == account).map_or(0, |(_, it)| i128::from(it.0))
+    let own = line.recorded.record.postings().filter(|posting| posting.account == account);
+    let signed = |posting: Posting| match posting.side {
+        Side::Credit => i128::from(posting.amount.0),
+        Side::Debit => -i128::from(posting.amount.0),
     };
-    let change = own(line.recorded.record.credit()) - own(line.recorded.record.debit());
+    let change: i128 = own.map(signed).sum();
     let before = u64::try_from(i128::from(line.balance.0) - change).map(Amount);
     before.map_err(|_| {
         Error::BadReply(format!("a line of account {account} has an impossible balance"))

@@ -264,9 +264,7 @@ impl Queue {
     fn take(&mut self, now: Instant, wanted: usize) -> (usize, Vec<Submission>) {
         let (mut orders, mut taken) = (0, Vec::with_capacity(wanted));
         while let Some((_, submission)) = self.waiting.pop_front_if(|_| orders < wanted) {
-            let count =
-                if let Input::Orders(signed) = &submission.0 { signed.body.0.len() } else { 1 };
-            orders += count.max(1);
+            orders += if submission.0.is_from_owner() { submission.0.weight() } else { 1 };
             taken.push(submission);
         }
         self.conduct.leave_queue(taken.len());

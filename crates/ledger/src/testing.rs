@@ -39,13 +39,13 @@ pub fn shard(number: u64) -> ShardId {
 
 /// A transfer with a blank reference.
 pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
-    Transfer {
-        payer: account(payer),
-        nonce: Nonce(nonce),
-        payee: account(payee),
-        amount: Amount(amount),
-        reference: Reference::default(),
-    }
+    Transfer::new(
+        account(payer),
+        Nonce(nonce),
+        account(payee),
+        Amount(amount),
+        Reference::default(),
+    )
 }
 
 /// A machine that is named after `node`, with this port for peers and the next for clients.

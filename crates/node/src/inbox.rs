@@ -164,10 +164,7 @@ impl Input {
 
 fn orders_in(call: &Call) -> u64 {
     let Request::Submit(input) = &call.request else { return 0 };
-    match input.as_ref() {
-        kedge_ledger::Input::Orders(signed) => signed.body.0.len() as u64,
-        other => other.size().operations,
-    }
+    input.as_ref().weight() as u64
 }
 
 impl Arrivals {

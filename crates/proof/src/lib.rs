@@ -11,6 +11,8 @@
 //! segment has a [fixed cost](Cost::fixed), so a block costs more CPU that way, and less time.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+// A new kind of order, input or record must not compile until every match has a case for it.
+#![cfg_attr(not(test), deny(clippy::wildcard_enum_match_arm))]
 
 mod cost;
 mod prover;

@@ -55,7 +55,7 @@ impl<'a> Prior<'a> {
         // The prior root is only the sender's word until the main shard has matched it with the
         // anchored one, so the invariants that execution relies on are checked here.
         let covers_accounts = |(group, total): (&[(AccountId, Option<Account>)], Amount)| {
-            sum(group.iter().filter_map(|it| Some(it.1?.balance))) <= total.into()
+            sum(group.iter().filter_map(|it| Some(it.1?.total()))) <= total.into()
         };
         let totals = || witness.buckets.iter().map(|bucket| bucket.total);
         let held = buckets.iter().filter(|&&(id, _)| witness.books.holds(id));

@@ -22,7 +22,9 @@ impl SubmitEncoded {
     pub fn orders(&self) -> Result<Signed<Orders>, Malformed> {
         match Input::decode(&self.input)? {
             Input::Orders(orders) => Ok(orders),
-            _ => Err(Malformed("an exchange takes no input but orders".into())),
+            Input::Openings(_) | Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => {
+                Err(Malformed("an exchange takes no input but orders".into()))
+            }
         }
     }
 }

@@ -189,7 +189,7 @@ fn orders_in(entry: &Entry) -> Vec<Order> {
     };
     let batches = piece.inputs.into_iter().filter_map(|input| match input {
         Input::Orders(signed) => Some(signed.body),
-        _ => None,
+        Input::Openings(_) | Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => None,
     });
     // The second order of a salted batch is only its salt.
     let without_salt = |batch: Orders| {

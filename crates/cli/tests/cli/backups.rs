@@ -89,7 +89,7 @@ fn a_restored_ledger_has_the_money_and_nonces_of_that_height_and_takes_nothing_o
 fn nothing_carries_over(old: &Cluster, new: &Cluster) {
     let [payer, payee] = [4, 5].map(|id| AccountId::new(id).unwrap());
     let (nonce, amount, reference) = (Nonce(0), Amount(1000), Reference::default());
-    let order = Order::Pay(Transfer { payer, nonce, payee, amount, reference });
+    let order = Order::Pay(Transfer::new(payer, nonce, payee, amount, reference));
     let replayed =
         Signed::new(old.genesis.id(), Orders(vec![order]), &old.trial.unwrap().key(payer));
     tokio::runtime::Runtime::new().unwrap().block_on(async {

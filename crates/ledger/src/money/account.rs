@@ -24,6 +24,16 @@ impl Account {
         Self { owner, balance, nonce: Nonce(0) }
     }
 
+    /// What it adds to the totals of its bucket and its shard.
+    pub fn total(&self) -> Amount {
+        self.balance
+    }
+
+    /// Whether `signer` can spend from it.
+    pub fn obeys(&self, signer: PublicKey) -> bool {
+        self.owner == signer
+    }
+
     /// The part that changes.
     pub fn standing(&self) -> Standing {
         Standing { balance: self.balance, nonce: self.nonce }

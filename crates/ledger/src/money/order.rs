@@ -1,11 +1,11 @@
 //! What owners and the operator sign.
 
-use std::collections::BTreeSet;
+use std::{borrow::Borrow, collections::BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{AccountId, Amount, Nonce, PublicKey, at_most, formats};
+use crate::{Account, AccountId, Amount, Nonce, PublicKey, at_most, formats};
 
 /// The most orders, or openings, under one signature.
 pub const MAX_BATCH: usize = 4096;
@@ -54,6 +54,17 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// An order for `payer` to pay `amount` to `payee`.
+    pub const fn new(
+        payer: AccountId,
+        nonce: Nonce,
+        payee: AccountId,
+        amount: Amount,
+        reference: Reference,
+    ) -> Self {
+        Self { payer, nonce, payee, amount, reference }
+    }
+
     /// The idempotency key.
     pub fn id(&self) -> OrderId {
         OrderId { payer: self.payer, nonce: self.nonce }
@@ -77,6 +88,60 @@ impl Order {
             Self::Cancel(id) => *id,
         }
     }
+
+    /// The accounts that it names.
+    pub fn accounts(&self) -> Parties {
+        match self {
+            Self::Pay(transfer) => Parties { payer: transfer.payer, payee: Some(transfer.payee) },
+            Self::Cancel(id) => Parties { payer: id.payer, payee: None },
+        }
+    }
+
+    /// How many of a block's operations it takes up.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Pay(_) | Self::Cancel(_) => 1,
+        }
+    }
+
+    /// Gives the payer's account, if `signer` may give this order at some nonce. Admission and
+    /// execution both decide by this, each with its own way to `find` an account.
+    #[inline]
+    pub fn authorize<A: Borrow<Account>>(
+        &self,
+        signer: PublicKey,
+        find: impl FnOnce(AccountId) -> Result<Option<A>, Invalid>,
+    ) -> Result<A, Invalid> {
+        match self {
+            Self::Pay(transfer) if transfer.amount == Amount::ZERO => Err(Invalid::ZeroAmount),
+            Self::Pay(_) | Self::Cancel(_) => {
+                let payer = find(self.accounts().payer)?.ok_or(Invalid::NoSuchPayer)?;
+                if payer.borrow().obeys(signer) { Ok(payer) } else { Err(Invalid::NotOwner) }
+            }
+        }
+    }
+}
+
+/// The accounts that an order names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Parties {
+    /// The account whose nonce the order takes.
+    pub payer: AccountId,
+    /// The account that the order pays, which may live on any shard.
+    pub payee: Option<AccountId>,
+}
+
+/// Why an order cannot execute on a shard, whatever its nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Invalid {
+    /// The order is a transfer of nothing.
+    ZeroAmount,
+    /// The payer lives on another shard.
+    Elsewhere,
+    /// The payer does not exist.
+    NoSuchPayer,
+    /// The signer does not own the payer's account.
+    NotOwner,
 }
 
 /// What an owner signs: 1 to [`MAX_BATCH`] orders, whose payers share that owner. Each succeeds or

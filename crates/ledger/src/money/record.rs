@@ -56,6 +56,26 @@ pub enum Delivery {
     Forwarded(Ticket),
 }
 
+/// A change to one account's balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    /// The account whose balance changed.
+    pub account: AccountId,
+    /// Whether the balance went down or up.
+    pub side: Side,
+    /// The size of the change.
+    pub amount: Amount,
+}
+
+/// The direction of a [`Posting`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The balance went down.
+    Debit,
+    /// The balance went up.
+    Credit,
+}
+
 impl Record {
     /// The order that took a nonce here, if any did.
     pub fn order(&self) -> Option<Order> {
@@ -72,7 +92,12 @@ impl Record {
     pub fn arrival(&self) -> Option<Ticket> {
         match *self {
             Self::Received(_, ticket, _) | Self::Adopted(_, ticket) => Some(ticket),
-            _ => None,
+            Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::Declined(..)
+            | Self::Paid(_)
+            | Self::Sent(..)
+            | Self::HandedOver(..) => None,
         }
     }
 
@@ -84,39 +109,67 @@ impl Record {
             Self::Received(receipt, _, Delivery::Returned(ticket)) => {
                 Some((ticket, Receipt::Return(*receipt.transfer())))
             }
-            _ => None,
+            Self::Received(_, _, Delivery::Credited | Delivery::Refunded)
+            | Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::Declined(..)
+            | Self::Paid(_)
+            | Self::HandedOver(..)
+            | Self::Adopted(..) => None,
         }
     }
 
-    /// Whose balance went down, and by how much.
-    pub fn debit(&self) -> Option<(AccountId, Amount)> {
-        match self {
-            Self::Paid(transfer) | Self::Sent(transfer, _) => {
-                Some((transfer.payer, transfer.amount))
+    /// The bucket that left here, if any did.
+    pub fn hand_over(&self) -> Option<(HandOver, Ticket)> {
+        match *self {
+            Self::HandedOver(hand_over, ticket) => Some((hand_over, ticket)),
+            Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::Declined(..)
+            | Self::Paid(_)
+            | Self::Sent(..)
+            | Self::Received(..)
+            | Self::Adopted(..) => None,
+        }
+    }
+
+    /// Every change that this record made to a balance, the debit first.
+    pub fn postings(&self) -> impl Iterator<Item = Posting> + use<> {
+        let posting = |account, side, transfer: &Transfer| {
+            Some(Posting { account, side, amount: transfer.amount })
+        };
+        let postings = match self {
+            Self::Paid(it) => {
+                [posting(it.payer, Side::Debit, it), posting(it.payee, Side::Credit, it)]
             }
-            _ => None,
-        }
-    }
-
-    /// Whose balance went up, and by how much.
-    pub fn credit(&self) -> Option<(AccountId, Amount)> {
-        match self {
-            Self::Paid(transfer) => Some((transfer.payee, transfer.amount)),
+            Self::Sent(it, _) => [posting(it.payer, Side::Debit, it), None],
             Self::Received(receipt, _, Delivery::Credited) => {
-                Some((receipt.beneficiary(), receipt.transfer().amount))
+                [None, posting(receipt.beneficiary(), Side::Credit, receipt.transfer())]
             }
             Self::Received(receipt, _, Delivery::Refunded) => {
-                Some((receipt.transfer().payer, receipt.transfer().amount))
+                [None, posting(receipt.transfer().payer, Side::Credit, receipt.transfer())]
             }
-            _ => None,
-        }
+            Self::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
+            | Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::Declined(..)
+            | Self::HandedOver(..)
+            | Self::Adopted(..) => [None, None],
+        };
+        postings.into_iter().flatten()
     }
 
     /// Whether this is a line of `account`'s statement.
     pub fn concerns(&self, account: AccountId) -> bool {
-        matches!(self, Self::Opened(opening) if opening.account == account)
-            || self.order().is_some_and(|order| order.id().payer == account)
-            || self.credit().is_some_and(|(credited, _)| credited == account)
+        match self {
+            Self::Opened(opening) => opening.account == account,
+            Self::Cancelled(id) => id.payer == account,
+            Self::Declined(transfer, _) => transfer.payer == account,
+            Self::Paid(_) | Self::Sent(..) | Self::Received(..) => {
+                self.postings().any(|posting| posting.account == account)
+            }
+            Self::HandedOver(..) | Self::Adopted(..) => false,
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
-    Commitment, Genesis, HandOver, Input, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
+    Commitment, Genesis, HandOver, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
     Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void, hand_overs,
 };
 
@@ -200,15 +200,12 @@ impl Executor {
     /// A bucket that `piece` might adopt, and whose accounts are not whole.
     pub(crate) fn lacks(&self, piece: &Piece<Checked>) -> Option<BucketId> {
         let books = self.open.books();
-        let mut coming = piece.inputs.iter().flat_map(|input| match input.sound() {
-            Ok(Input::Bundle(it))
-                if it.claim.destination == books.shard
-                    && it.claim.first >= books.channel(it.source).received.count =>
-            {
-                &it.claim.hand_overs[..]
-            }
-            _ => &[],
+        let shipments = piece.inputs.iter().filter_map(|input| input.sound().ok()?.shipment());
+        let due = shipments.filter(|it| {
+            it.claim.destination == books.shard
+                && it.claim.first >= books.channel(it.source).received.count
         });
+        let mut coming = due.flat_map(|it| &it.claim.hand_overs);
         coming.find(|it| self.staging.wanted(it).is_some()).map(|it| it.bucket)
     }
 

@@ -154,7 +154,7 @@ impl State {
                 return Err(StateError::Repeated(id));
             }
             books.balances =
-                books.balances.checked_add(account.balance).ok_or(StateError::Balances)?;
+                books.balances.checked_add(account.total()).ok_or(StateError::Balances)?;
             sealed.bucket_mut(id.bucket()).accounts.set(id.slot(), Some(account));
         }
         sealed.books = books;

@@ -27,8 +27,8 @@ impl Touched {
     pub fn total_after(total: Amount, group: &[Self]) -> Option<Amount> {
         let mut before = group.iter().filter_map(|account| account.before);
         let mut after = group.iter().filter_map(|account| account.after);
-        let others = before.try_fold(total, |sum, account| sum.checked_sub(account.balance))?;
-        after.try_fold(others, |sum, account| sum.checked_add(account.balance))
+        let others = before.try_fold(total, |sum, account| sum.checked_sub(account.total()))?;
+        after.try_fold(others, |sum, account| sum.checked_add(account.total()))
     }
 }
 

@@ -87,7 +87,7 @@ impl Residents {
     }
 
     pub(crate) fn total(&self) -> Option<Amount> {
-        self.from(0).try_fold(Amount::ZERO, |sum, (_, account)| sum.checked_add(account.balance))
+        self.from(0).try_fold(Amount::ZERO, |sum, (_, account)| sum.checked_add(account.total()))
     }
 
     pub(crate) fn tree(&self) -> Tree {
@@ -232,9 +232,9 @@ impl Staged {
             if !(self.next..BucketId::SLOTS).contains(&slot) {
                 return false;
             }
-            self.total -= self.residents.get(slot).map_or(0, |it| u128::from(it.balance));
+            self.total -= self.residents.get(slot).map_or(0, |it| u128::from(it.total()));
             self.residents.set(slot, Some(account));
-            self.total += u128::from(account.balance);
+            self.total += u128::from(account.total());
             self.next = slot + 1;
         }
         self.tree.update(accounts.iter().map(|(slot, account)| (*slot, account.leaf())));

@@ -61,7 +61,7 @@ pub(crate) fn add_accounts(anchor: &Anchor, state: &State) -> Result<Total, Find
     if *state.summary() != anchor.header.state {
         return Err(Finding::Root(anchor.header.shard()));
     }
-    Ok(state.sealed().accounts().map(|(_, it)| Total { count: 1, amount: it.balance.into() }).sum())
+    Ok(state.sealed().accounts().map(|(_, it)| Total { count: 1, amount: it.total().into() }).sum())
 }
 
 /// How many of `source`'s receipts each shard had received, by the checked books of all.

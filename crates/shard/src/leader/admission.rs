@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Amount, Busy, Checked, Input, Nonce, Opening, Order, OrderId, Orders, Signed, Size,
+    AccountId, Busy, Checked, Input, Invalid, Nonce, Opening, Order, OrderId, Orders, Signed, Size,
 };
 use kedge_service::{Answer, Counter, Failure, Opened, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
@@ -289,18 +289,18 @@ impl Admission {
         }
         for (index, order) in signed.body.0.iter().enumerate() {
             let id = order.id();
-            if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
-                return Err(Refusal::ZeroAmount);
-            }
-            let Ok(payer) = chain.account(id.payer) else {
-                repeats.push(index);
-                *has_strangers = true;
-                continue;
+            let find = |payer| chain.account(payer).map_err(|_| Invalid::Elsewhere);
+            let payer = match order.authorize(signed.signer, find) {
+                Ok(payer) => payer,
+                Err(Invalid::ZeroAmount) => return Err(Refusal::ZeroAmount),
+                Err(Invalid::NoSuchPayer) => return Err(Refusal::NoSuchAccount(id.payer)),
+                Err(Invalid::NotOwner) => return Err(Refusal::NotOwner(id.payer)),
+                Err(Invalid::Elsewhere) => {
+                    repeats.push(index);
+                    *has_strangers = true;
+                    continue;
+                }
             };
-            let payer = payer.ok_or(Refusal::NoSuchAccount(id.payer))?;
-            if payer.owner != signed.signer {
-                return Err(Refusal::NotOwner(id.payer));
-            }
             let next = moved.get(&id.payer).or(self.next_nonces.get(&id.payer));
             let next = next.map_or(payer.nonce, |&next| next.max(payer.nonce));
             if id.nonce > next {

@@ -12,7 +12,7 @@ use std::{
 
 use kedge_committee::Moment;
 use kedge_ledger::{
-    BucketId, BucketMap, Busy, Checked, Epoch, Evidence, Home, Input, MapPage, Order, Seat,
+    AccountId, BucketId, BucketMap, Busy, Checked, Epoch, Evidence, Home, Input, MapPage, Seat,
     ShardId, Size, check_inputs,
 };
 use kedge_wire::Moving;
@@ -94,16 +94,9 @@ impl Homes {
         chain: &Chain,
         inputs: &[Checked],
     ) -> impl Iterator<Item = Busy> + use<> {
-        let mut busy = BTreeSet::new();
-        for input in inputs.iter().take_while(|_| !self.stranded.is_empty()) {
-            let Input::Orders(signed) = input.as_ref() else { continue };
-            for order in &signed.body.0 {
-                let Order::Pay(transfer) = order else { continue };
-                busy.extend(
-                    Some(transfer.payee.bucket()).filter(|&it| self.is_stranded(chain, it)),
-                );
-            }
-        }
+        let inputs = inputs.iter().take_while(|_| !self.stranded.is_empty());
+        let buckets = inputs.flat_map(|input| input.as_ref().payees()).map(AccountId::bucket);
+        let busy = BTreeSet::from_iter(buckets.filter(|&it| self.is_stranded(chain, it)));
         busy.into_iter().map(Busy::Bucket)
     }
 

@@ -339,13 +339,7 @@ impl Payer {
     /// Its random reference makes it unlike any other.
     fn transfer(&mut self, nonce: u64, payee: AccountId, amount: u64) -> Order {
         let (payer, reference) = (self.account, Reference(self.dice.random()));
-        Order::Pay(Transfer {
-            payer,
-            nonce: Nonce(nonce),
-            payee,
-            amount: Amount(amount),
-            reference,
-        })
+        Order::Pay(Transfer::new(payer, Nonce(nonce), payee, Amount(amount), reference))
     }
 
     fn cancel(&self, nonce: u64) -> Order {

@@ -101,8 +101,7 @@ async fn survivors_refuse(
 ) -> Result<bool> {
     let (cluster, payer) = (&stage.ledger.cluster, AccountId::TREASURY);
     let (nonce, amount, reference) = (Nonce(0), Amount::ZERO, Reference::default());
-    let orders =
-        Orders(vec![Order::Pay(Transfer { payer, nonce, payee: payer, amount, reference })]);
+    let orders = Orders(vec![Order::Pay(Transfer::new(payer, nonce, payer, amount, reference))]);
     let key = cluster.trial.context("the ledger has trial accounts")?.key(payer);
     let input = Input::Orders(Signed::new(cluster.genesis.id(), orders, &key));
     let refuses = async |node| {

@@ -234,13 +234,13 @@ impl<'a> Forger<'a> {
     /// A transfer that would move money if its payer signed it now. Half of the funds stay.
     pub(super) fn payment(&mut self) -> Option<Transfer> {
         let (payer, account) = self.resident().filter(|(_, account)| account.balance.0 >= 4)?;
-        Some(Transfer {
+        Some(Transfer::new(
             payer,
-            nonce: account.nonce,
-            payee: self.payee(payer)?,
-            amount: Amount(self.random.random_range(1..=account.balance.0 / 2)),
-            reference: Reference(self.random.random()),
-        })
+            account.nonce,
+            self.payee(payer)?,
+            Amount(self.random.random_range(1..=account.balance.0 / 2)),
+            Reference(self.random.random()),
+        ))
     }
 
     /// An account that a payment can go to, here or elsewhere.

@@ -205,7 +205,7 @@ impl History {
                 _ => random.random_range(1..=standing.balance.0 / 4 + 1),
             });
             let (payee, reference) = (self.any_account(random), Reference(random.random()));
-            Order::Pay(Transfer { payer, nonce, payee, amount, reference })
+            Order::Pay(Transfer::new(payer, nonce, payee, amount, reference))
         };
         Some(self.ledger.orders((standing.nonce.0..).take(count).map(Nonce).map(order)))
     }

@@ -84,8 +84,7 @@ impl Lie {
         // A payee on another shard needs no witness.
         let payee = forger.payee(id).filter(|&payee| forger.start.elsewhere(payee).is_some())?;
         let reference = Reference::default();
-        let spend =
-            Transfer { payer: id, nonce: phantom.nonce, payee, amount: phantom.balance, reference };
+        let spend = Transfer::new(id, phantom.nonce, payee, phantom.balance, reference);
         let orders = Orders(vec![Order::Pay(spend)]);
         let signed = forger.ledger.sign(orders, &forger.ledger.keys.owner(signer));
         forger.execute(forger.ledger.piece([Input::Orders(signed)]));

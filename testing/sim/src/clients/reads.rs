@@ -58,7 +58,7 @@ impl Clients {
     pub(super) fn read_back(&mut self, world: &mut World, shard: ShardId, recorded: Recorded) {
         let Recorded { record, place, .. } = recorded;
         let payer = record.order().map(|order| order.id().payer);
-        let account = payer.or(record.credit().map(|(credited, _)| credited));
+        let account = payer.or(record.postings().next().map(|posting| posting.account));
         let requests = [
             record.order().map(|order| Request::Order(order.id())),
             record.arrival().map(Request::Delivery),

@@ -207,7 +207,7 @@ impl Wallets {
         self.references += 1;
         let reference = u128::from(self.references) << 64 | u128::from(u64::from_le_bytes(MARK));
         let reference = Reference(reference.to_le_bytes());
-        Order::Pay(Transfer { payer, nonce, payee, amount: Amount(amount), reference })
+        Order::Pay(Transfer::new(payer, nonce, payee, Amount(amount), reference))
     }
 
     fn sign(&self, orders: Vec<Order>, owner: PublicKey) -> Checked {

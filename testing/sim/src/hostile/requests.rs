@@ -136,7 +136,7 @@ impl<'a> Attacker<'a> {
         let nonce = if self.choices.one_in(4) { Nonce(next.0.saturating_sub(1)) } else { next };
         self.nonces.insert(payer, next.max(nonce.next()));
         let (payee, reference) = (self.account(), Reference::default());
-        let transfer = Transfer { payer, nonce, payee, amount: Amount(1), reference };
+        let transfer = Transfer::new(payer, nonce, payee, Amount(1), reference);
         let salt = [self.choices.byte(); 16];
         let signed = world.fixture.sign(Orders::salted(transfer, salt), &self.owner(payer));
         self.salted.push(SaltedBatch { order: transfer.id(), salt, signature: signed.signature });
@@ -169,7 +169,7 @@ impl<'a> Attacker<'a> {
             0..3 => {
                 let amount = Amount(self.choices.pick(&[1, 60, 1000, 1 << 58]));
                 let (payee, reference) = (self.account(), Reference::default());
-                Order::Pay(Transfer { payer, nonce, payee, amount, reference })
+                Order::Pay(Transfer::new(payer, nonce, payee, amount, reference))
             }
             _ => Order::Cancel(id),
         }

@@ -71,8 +71,7 @@ impl Forger {
         }
         let (payer, account) = witness.accounts.iter().find_map(|&(id, it)| Some((id, it?)))?;
         let (payee, nonce) = (self.dice.pick(&witness.accounts).0, account.nonce);
-        let transfer =
-            Transfer { payer, nonce, payee, amount: Amount(1), reference: Reference::default() };
+        let transfer = Transfer::new(payer, nonce, payee, Amount(1), Reference::default());
         let orders = Orders(vec![Order::Pay(transfer)]);
         let signed = Signed::new(self.genesis.id(), orders, &self.keys.owner(payer));
         let time = pieces.first()?.time;

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use crate::{
     Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Busy, Checked, Decline,
-    Delivery, Flaw, Flaws, Genesis, Input, Nonce, Opening, Order, Overlay, Piece, PublicKey,
-    Receipt, Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer,
+    Delivery, Flaw, Flaws, Genesis, Input, Invalid, Nonce, Opening, Order, Overlay, Piece,
+    PublicKey, Receipt, Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer,
 };
 
 /// Some accounts.
@@ -75,6 +75,17 @@ pub enum Void {
     /// of its block, so a verifier rejects a block that has one.
     #[error("the accounts of bucket {0} are not those that were handed over")]
     OtherAccounts(BucketId),
+}
+
+impl From<Invalid> for Void {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::ZeroAmount => Self::ZeroAmount,
+            Invalid::Elsewhere => Self::Elsewhere,
+            Invalid::NoSuchPayer => Self::NoSuchPayer,
+            Invalid::NotOwner => Self::NotOwner,
+        }
+    }
 }
 
 /// The piece does not fit in what is left of the block. Nothing was done.
@@ -221,17 +232,8 @@ impl<A: PriorState> Step<'_, A> {
 
     /// A decline still uses up the nonce, so that "no" is as final as "yes".
     fn order(&mut self, signer: PublicKey, order: &Order) -> Result<(), Void> {
-        if matches!(order, Order::Pay(transfer) if transfer.amount == Amount::ZERO) {
-            return Err(Void::ZeroAmount);
-        }
+        let payer = order.authorize(signer, |payer| self.resident(payer))?;
         let id = order.id();
-        if self.elsewhere(id.payer).is_some() {
-            return Err(Void::Elsewhere);
-        }
-        let payer = self.slot(id.payer).as_mut().ok_or(Void::NoSuchPayer)?;
-        if payer.owner != signer {
-            return Err(Void::NotOwner);
-        }
         if payer.nonce != id.nonce || id.nonce == Nonce(u64::MAX) {
             return Err(Void::WrongNonce);
         }
@@ -345,6 +347,14 @@ impl<A: PriorState> Step<'_, A> {
     /// The shard where `id` lives, unless that is this one.
     fn elsewhere(&self, id: AccountId) -> Option<ShardId> {
         Some(self.block.books.map.shard_of(id)).filter(|&shard| shard != self.block.books.shard)
+    }
+
+    /// The account `id`, if it exists. It fails for one that lives on another shard.
+    fn resident(&mut self, id: AccountId) -> Result<Option<&mut Account>, Invalid> {
+        match self.elsewhere(id) {
+            Some(_) => Err(Invalid::Elsewhere),
+            None => Ok(self.slot(id).as_mut()),
+        }
     }
 
     /// The only way to an account, so that whatever is read ends up in the witness.
