@@ -5,11 +5,11 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Result;
-use kedge_node::{Assignment, Config};
+use anyhow::{Context, Result};
+use kedge_node::{Assignment, Config, Trial};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::dev::tether;
+use crate::{dev::tether, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -22,6 +22,9 @@ pub(crate) struct Args {
     /// Override a setting, as in --set proof.cpu_ms=250
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Assignment>,
+    /// Only try whether this build can start the node, and change nothing. The node may be running
+    #[arg(long)]
+    check: bool,
     /// Write the process's id to this file, and keep it locked
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
@@ -64,6 +67,24 @@ fn start(args: &Args) -> Result<()> {
         if args.config.is_dir() { args.config.join("node.toml") } else { args.config.clone() };
     let mut config = Config::load(&file, &args.set)?;
     config.data = args.data.clone().unwrap_or(config.data);
+    if args.check {
+        return check(config);
+    }
     args.pid_file.as_deref().map(tether::claim).transpose()?;
     Ok(kedge_node::run(config)?)
+}
+
+fn check(config: Config) -> Result<()> {
+    let node = config.node;
+    let Trial { format_version, would_migrate, log_entries } =
+        kedge_node::check(config).with_context(|| format!("{node} has failed the check"))?;
+    let migration = if would_migrate {
+        "A start will migrate it, and the earlier build will then refuse it."
+    } else {
+        "It needs no migration."
+    };
+    output::print_line(format!(
+        "ok: this build can start {node}, and reads all {log_entries} entries of its log. \
+         Its data folder is in format {format_version}. {migration}"
+    ))
 }

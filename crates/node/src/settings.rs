@@ -8,6 +8,10 @@ use toml::{Table, Value};
 
 use crate::{LinkSettings, process};
 
+/// The dotted names of settings that an earlier release had. Its files must still load, so these
+/// are ignored with a warning.
+const REMOVED: &[&str] = &[];
+
 /// A node's settings, by the table that each is in.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -60,6 +64,9 @@ pub struct BadSetting(String);
 impl Settings {
     /// Reads the settings in `table`, which must hold nothing else.
     pub fn from_table(mut table: Table) -> Result<Self, BadSetting> {
+        for key in REMOVED.iter().filter(|key| remove(&mut table, key).is_some()) {
+            tracing::warn!("the setting {key} no longer does anything; take it out of node.toml");
+        }
         let links: LinkSettings = take(&mut table, "links")?;
         if u64::from(links.send_queue_bytes.get()) < MIN_LINK_QUEUE_BYTES {
             return Err(BadSetting(format!(
@@ -74,6 +81,14 @@ impl Settings {
         host.committee.validate().map_err(|error| BadSetting(error.to_string()))?;
         host.proof.validate().map_err(|error| BadSetting(error.to_string()))?;
         Ok(Self { links, runtime, gateway, host })
+    }
+}
+
+/// Removes the setting with a dotted name.
+fn remove(table: &mut Table, key: &str) -> Option<Value> {
+    match key.split_once('.') {
+        Some((name, rest)) => remove(table.get_mut(name)?.as_table_mut()?, rest),
+        None => table.remove(key),
     }
 }
 

@@ -1,7 +1,7 @@
 //! What can go wrong with a disk, and what to do about it.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The result of a call to a store.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -18,9 +18,13 @@ pub enum StoreError {
     #[error("{} belongs to {found}, not to {expected}; choose another folder", folder.display())]
     WrongOwner { folder: PathBuf, found: String, expected: String },
 
-    /// The folder is in a format that this build does not know.
-    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it. To upgrade, make a backup with that build and restore it with this one, as \"Upgrading\" in CHANGELOG.md says", folder.display())]
-    UnknownVersion { folder: PathBuf, found: u32 },
+    /// The folder is from before the first release, and has no migration.
+    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it. To upgrade, make a backup with that build and restore it with this one", folder.display())]
+    TooOld { folder: PathBuf, found: u32 },
+
+    /// A later build has written the folder.
+    #[error("{} is in format {found}, which this build cannot read; run the build that wrote it, or a later one. A folder cannot go back to an earlier format", folder.display())]
+    TooNew { folder: PathBuf, found: u32 },
 
     /// The folder holds data, but nothing legible says whose.
     #[error("{} holds data but no legible identity file. Delete nothing, since this may be the last copy. If `kedge status` shows a leader and three healthy members in its committee, start the node on a new, empty folder. If not, see \"A folder without its identity\" in the runbook", folder.display())]
@@ -67,6 +71,14 @@ impl StoreError {
     pub(crate) fn io(file: &str, source: io::Error) -> Self {
         let file = file.to_owned();
         if is_full(&source) { Self::Full { file } } else { Self::Io { file, source } }
+    }
+
+    /// Names the folder too, if this is about a file that could not be written.
+    pub(crate) fn within(mut self, folder: &Path) -> Self {
+        if let Self::Full { file } | Self::Io { file, .. } = &mut self {
+            *file = folder.join(&*file).display().to_string();
+        }
+        self
     }
 }
 

@@ -26,6 +26,7 @@ mod error;
 mod frame;
 mod index;
 mod log;
+mod migration;
 mod note;
 pub mod runs;
 mod settings;
@@ -36,11 +37,12 @@ pub use archive::{Archive, Heights, MAX_PART_BYTES, Part, Scrubbed, Spot};
 pub use checkpoints::{Checkpoints, Chunk};
 #[cfg(any(test, feature = "simulation"))]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, FORMAT_VERSION, FileId, FolderDisk};
+pub use disk::{Disk, DiskFile, FileId, FolderDisk, OverlayDisk};
 pub use error::{Result, StoreError};
 #[cfg(any(test, feature = "simulation"))]
 pub use index::MemoryIndex;
 pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
 pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
+pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, migrate};
 pub use note::{KeptNotes, mend_notes, read_note, write_note};
 pub use settings::Settings;

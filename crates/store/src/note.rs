@@ -41,6 +41,11 @@ pub fn read_note(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
 pub fn write_note(disk: &dyn Disk, name: &str, content: &[u8]) -> Result<()> {
     let mut bytes = Vec::new();
     frame::write(&mut bytes, 0, |out| out.extend(content));
+    replace_and_keep(disk, name, bytes)
+}
+
+/// Replaces a small file durably, and has [`mend_notes`] keep these bytes in it from now on.
+pub(crate) fn replace_and_keep(disk: &dyn Disk, name: &str, bytes: Vec<u8>) -> Result<()> {
     let kept = disk.kept_notes().map(|it| it.0.lock());
     let written = replace(disk, name, &bytes).about(name);
     if let Some(mut kept) = kept {

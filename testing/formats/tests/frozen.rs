@@ -9,7 +9,7 @@ use tempfile::TempDir;
 ///
 /// Only two kinds may be listed: messages between nodes, and a node's own files once a tested
 /// migration reads them. Nothing that is hashed, signed or in a log is ever replaced.
-const REPLACED: &[&str] = &[];
+const REPLACED: &[&str] = &["kedge-message", "committee-message"];
 
 #[test]
 fn every_encoding_of_9ce1192c_keeps_its_bytes() {

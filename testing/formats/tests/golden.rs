@@ -36,7 +36,7 @@ fn the_encodings_are_the_pinned_ones() {
         fs::write(&path, &lines).unwrap();
     }
     let pinned = fs::read_to_string(path).unwrap();
-    let advice = "if this is meant, raise the format's version and run again with KEDGE_PIN=1";
+    let advice = "if this is meant, and frozen.rs passes, run again with KEDGE_PIN=1";
     lines.lines().zip(pinned.lines()).for_each(|(now, then)| assert_eq!(now, then, "{advice}"));
     assert_eq!(lines.len(), pinned.len(), "{advice}");
 }

@@ -57,15 +57,18 @@ fn a_rolling_restart_of_every_node_fails_no_payment() {
 
 #[test]
 fn a_node_says_that_it_cannot_read_data_of_another_version_and_leaves_it_alone() {
-    assert_a_folder_is_refused_untouched(99);
+    assert_a_folder_is_refused_untouched(99, "or a later one");
 }
 
 #[test]
 fn a_node_refuses_a_folder_of_version_three_and_leaves_it_alone() {
-    assert_a_folder_is_refused_untouched(3);
+    assert_a_folder_is_refused_untouched(
+        3,
+        "make a backup with that build and restore it with this one",
+    );
 }
 
-fn assert_a_folder_is_refused_untouched(version: u32) {
+fn assert_a_folder_is_refused_untouched(version: u32, remedy: &str) {
     let dev = Dev::start(&["--shards", "1"]);
     let node = dev.node("shard-0-0");
     node.kill();
@@ -78,7 +81,7 @@ fn assert_a_folder_is_refused_untouched(version: u32) {
 
     let why = format!("in format {version}, which this build cannot read; run the build that");
     refuse(&mut node.command(), &why);
-    refuse(&mut node.command(), "make a backup with that build and restore it with this one");
+    refuse(&mut node.command(), remedy);
     assert_eq!(fs::read_to_string(&path).unwrap(), identity);
 }
 
@@ -98,5 +101,7 @@ fn a_node_says_that_a_peer_speaks_another_version_and_carries_on() {
     let _ = stream.read_to_end(&mut Vec::new());
 
     log.expect("it speaks version 9999 of the protocol, and this build version");
+    let status = dev.kedge(&["status"]).output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("upgrade this node"));
     succeed(&mut dev.kedge(&["wait", "shard-0-0"]));
 }

@@ -290,8 +290,7 @@ impl Link {
             let name =
                 ServerName::try_from(self.peer.to_string()).expect("a node's name is a DNS name");
             let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
-            let own = Hello::of(&self.endpoint, self.peer, self.traffic);
-            let hello = own.exchange(&mut stream).await?;
+            let hello = self.endpoint.exchange_hellos(self.peer, self.traffic, &mut stream).await?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             let certified = self.endpoint.vet(self.peer, certificate, &hello)?;
             Ok((stream, hello, certified))

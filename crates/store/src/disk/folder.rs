@@ -1,8 +1,5 @@
 //! A real folder, locked for one process and marked with its owner.
 //!
-//! The file `identity` holds the line `CHECKSUM VERSION OWNER` twice. It is the one file that peers
-//! cannot replace, so flipped bits must not cost it, even if they are in both lines.
-//!
 //! Every file is reached through the descriptor that holds the lock, and never through the path. So
 //! nothing is written into another folder that takes the path, and nothing is missed while the path
 //! leads nowhere.
@@ -17,16 +14,13 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use super::{Disk, DiskFile, FileId};
+use super::{Disk, DiskFile, FileId, Identity, identity};
 use crate::error::About;
-use crate::{KeptNotes, Result, StoreError, archive, checkpoints, frame, log};
+use crate::{
+    FORMAT_VERSION, KeptNotes, OLDEST_FORMAT_VERSION, Result, StoreError, archive, checkpoints, log,
+};
 
-/// The version of every format in a data folder.
-pub const FORMAT_VERSION: u32 = 6;
-
-const IDENTITY: &str = "identity";
 const MAX_OWNER_BYTES: usize = 1024;
-const MAX_IDENTITY_BYTES: u64 = 4096;
 /// With fewer free inodes than this, a disk is full. They are for the work that is already accepted.
 const RESERVE_INODES: u64 = 64;
 
@@ -36,52 +30,57 @@ pub struct FolderDisk {
     path: PathBuf,
     folder: File,
     is_writable: bool,
-    /// Whom it was opened for. Empty if it is only read.
-    owner: String,
+    /// Whom it was opened for, and the version that it had then.
+    identity: Identity,
     notes: KeptNotes,
 }
 
 impl FolderDisk {
     /// Opens the folder, making it if need be, for `owner`: one line that names a node and its
     /// ledger. A folder that is in use, another's, or in an unknown format is refused and left
-    /// exactly as it was.
+    /// exactly as it was. One of an earlier release stays so until it is [migrated](crate::migrate).
     pub fn open(path: impl AsRef<Path>, owner: &str) -> Result<Self> {
         if owner.len() > MAX_OWNER_BYTES || owner.contains('\n') {
             return Err(StoreError::Refused { what: "an owner that is not one short line" });
         }
-        let path = path.as_ref().to_owned();
-        let shown = path.display().to_string();
-        let folder = lock_folder(&path)?;
-        let notes = KeptNotes::default();
-        let disk = Self { path, folder, is_writable: true, owner: owner.to_owned(), notes };
-        let found = disk.read_identity().about(&shown)?;
-        disk.check_identity(&found, owner)?;
-        let line = identity_line(FORMAT_VERSION, owner);
-        let wanted = format!("{line}\n{line}\n");
-        if found != wanted.as_bytes() {
-            super::replace(&disk, IDENTITY, wanted.as_bytes()).about(&shown)?;
-        }
-        disk.notes.remember(IDENTITY, wanted.as_bytes());
+        let path = path.as_ref();
+        let mut disk = Self::new(path, lock_folder(path)?, owner);
+        disk.identity.version = disk.check_identity()?;
+        disk.is_writable = true;
+        disk.identity.write(&disk).map_err(|error| error.within(path))?;
+        Ok(disk)
+    }
+
+    /// Opens the existing folder of `owner` only to read it, and without its lock. So a running node
+    /// may be changing it.
+    pub fn open_read_only(path: &Path, owner: &str) -> Result<Self> {
+        require_identity(path)?;
+        let mut disk = Self::new(path, File::open(path).about(&path.display().to_string())?, owner);
+        disk.identity.version = disk.check_identity()?;
         Ok(disk)
     }
 
     /// Opens a folder that exists, whoever owns it, and gives that owner. Its files open only to be read.
     pub(crate) fn open_as_found(path: &Path) -> Result<(Self, String)> {
-        let shown = path.display().to_string();
-        fs::metadata(path.join(IDENTITY)).about(&format!("{shown}/{IDENTITY}"))?;
-        let (folder, notes) = (lock_folder(path)?, KeptNotes::default());
-        let disk =
-            Self { path: path.to_owned(), folder, is_writable: false, owner: String::new(), notes };
-        let identity = disk.read_identity().about(&shown)?;
-        let (first, second) = identity.split_at(identity.len() / 2);
-        let (version, owner) =
-            parse_identity(first).or(parse_identity(second)).ok_or_else(|| {
-                StoreError::io(&shown, io::Error::other("its identity file is not legible"))
-            })?;
-        if version != FORMAT_VERSION {
-            return Err(StoreError::UnknownVersion { folder: disk.path, found: version });
-        }
-        Ok((disk, owner.to_owned()))
+        require_identity(path)?;
+        let mut disk = Self::new(path, lock_folder(path)?, "");
+        let illegible = io::Error::other("its identity file is not legible");
+        disk.identity =
+            disk.read_identity()?.ok_or(illegible).about(&path.display().to_string())?;
+        disk.check_identity()?;
+        let owner = disk.identity.owner.clone();
+        Ok((disk, owner))
+    }
+
+    fn new(path: &Path, folder: File, owner: &str) -> Self {
+        let identity = Identity { version: FORMAT_VERSION, owner: owner.to_owned() };
+        let notes = KeptNotes::default();
+        Self { path: path.to_owned(), folder, is_writable: false, identity, notes }
+    }
+
+    /// The version of the folder's format when it was opened.
+    pub fn found_version(&self) -> u32 {
+        self.identity.version
     }
 
     /// Where the folder is.
@@ -109,27 +108,30 @@ impl FolderDisk {
         }
     }
 
-    fn read_identity(&self) -> io::Result<Vec<u8>> {
-        match Disk::open(self, IDENTITY) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            file => file?.read_up_to(0, MAX_IDENTITY_BYTES),
-        }
+    fn read_identity(&self) -> Result<Option<Identity>> {
+        Identity::read(self, &self.identity.owner).about(&self.path.display().to_string())
     }
 
-    fn check_identity(&self, identity: &[u8], expected: &str) -> Result<()> {
-        let folder = self.path.clone();
-        let (first, second) = identity.split_at(identity.len() / 2);
-        match parse_identity(first).or_else(|| parse_identity(second)) {
-            Some((FORMAT_VERSION, found)) if found == expected => Ok(()),
-            Some((FORMAT_VERSION, found)) => Err(StoreError::WrongOwner {
-                folder,
-                found: found.to_owned(),
-                expected: expected.to_owned(),
-            }),
-            Some((found, _)) => Err(StoreError::UnknownVersion { folder, found }),
-            None if spell_between_them(first, second, expected) => Ok(()),
+    /// Gives the folder's version, if it is its owner's to use.
+    fn check_identity(&self) -> Result<u32> {
+        self.judge(self.read_identity()?)
+    }
+
+    fn judge(&self, found: Option<Identity>) -> Result<u32> {
+        let (folder, expected) = (self.path.clone(), self.identity.owner.clone());
+        match found {
+            Some(Identity { version: found, .. }) if found < OLDEST_FORMAT_VERSION => {
+                Err(StoreError::TooOld { folder, found })
+            }
+            Some(Identity { version: found, .. }) if found > FORMAT_VERSION => {
+                Err(StoreError::TooNew { folder, found })
+            }
+            Some(Identity { owner: found, .. }) if found != expected => {
+                Err(StoreError::WrongOwner { folder, found, expected })
+            }
+            Some(identity) => Ok(identity.version),
             None if self.holds_data()? => Err(StoreError::Unidentified { folder }),
-            None => Ok(()),
+            None => Ok(FORMAT_VERSION),
         }
     }
 
@@ -159,23 +161,9 @@ fn create_folder(path: &Path) -> io::Result<()> {
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-pub(super) fn identity_line(version: u32, owner: &str) -> String {
-    let body = format!("{version} {owner}");
-    format!("{:08x} {body}", frame::checksum(&[body.as_bytes()]))
-}
-
-/// Whether each byte of `owner`'s line, its checksum included, is in one damaged copy or the other.
-fn spell_between_them(first: &[u8], second: &[u8], owner: &str) -> bool {
-    let line = identity_line(FORMAT_VERSION, owner) + "\n";
-    [first.len(), second.len()] == [line.len(); 2]
-        && line.bytes().enumerate().all(|(at, byte)| first[at] == byte || second[at] == byte)
-}
-
-fn parse_identity(line: &[u8]) -> Option<(u32, &str)> {
-    let line = str::from_utf8(line).ok()?.strip_suffix('\n')?;
-    let (version, owner) = line.split_once(' ')?.1.split_once(' ')?;
-    let version = version.parse().ok()?;
-    (line == identity_line(version, owner)).then_some((version, owner))
+fn require_identity(folder: &Path) -> Result<()> {
+    let path = folder.join(identity::FILE);
+    fs::metadata(&path).map(drop).about(&path.display().to_string())
 }
 
 impl Disk for FolderDisk {
@@ -225,9 +213,9 @@ impl Disk for FolderDisk {
     }
 
     fn check_owner(&self) -> Result<()> {
-        match self.check_identity(&self.read_identity().unwrap_or_default(), &self.owner) {
+        match self.judge(self.read_identity().unwrap_or_default()) {
             Err(StoreError::Unidentified { .. }) => Ok(()),
-            checked => checked,
+            checked => checked.map(drop),
         }
     }
 

@@ -2,10 +2,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 
-use super::folder::identity_line;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
-use crate::StoreError;
-use crate::testing::{contents, plant};
+use crate::testing::{contents, noise, plant};
+use crate::{FORMAT_VERSION, StoreError};
 
 fn behaves_as_a_folder(disk: &dyn Disk) {
     let file = disk.create("a").unwrap();
@@ -31,6 +33,53 @@ fn the_simulated_disk_behaves_as_the_real_one() {
     let folder = tempfile::tempdir().unwrap();
     behaves_as_a_folder(&FolderDisk::open(folder.path().join("new/data"), "node 1").unwrap());
     behaves_as_a_folder(&MemoryDisk::new());
+    behaves_as_a_folder(&OverlayDisk::over(MemoryDisk::new().shared()).unwrap());
+}
+
+#[test]
+fn an_overlay_reads_as_a_copy_would_and_leaves_its_base_alone() {
+    for seed in 0..200 {
+        let name = ["log-000001", "archive-000000000001-000000000004"][seed as usize % 2];
+        let base = MemoryDisk::new();
+        plant(&base, name, &noise(seed, 40));
+        let (copy, overlay) = (base.fork(), OverlayDisk::over(base.shared()).unwrap());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..12 {
+            let [offset, from, limit] = [(); 3].map(|()| random.random_range(0..60));
+            let bytes = noise(random.random(), random.random_range(0..4) * 5);
+            let read = [&copy as &dyn Disk, &overlay].map(|disk| {
+                let file = disk.open(name).unwrap();
+                let changed = if bytes.is_empty() {
+                    file.set_len(offset)
+                } else {
+                    file.write_at(offset, &bytes)
+                };
+                changed.unwrap();
+                (file.read_up_to(from, limit).unwrap(), contents(disk, name))
+            });
+            assert_eq!(read[0], read[1]);
+        }
+        overlay.rename(name, "other").unwrap();
+        assert_eq!(contents(&overlay, "other"), contents(&copy, name));
+        assert_eq!(base.list().unwrap(), [name]);
+        assert_eq!(contents(&base, name), noise(seed, 40));
+    }
+}
+
+#[test]
+fn an_overlay_of_a_folder_in_use_keeps_the_files_that_its_node_removes() {
+    let folder = tempfile::tempdir().unwrap();
+    let running = FolderDisk::open(&folder, "node 1").unwrap();
+    plant(&running, "checkpoint-1", b"state");
+    let read_only = FolderDisk::open_read_only(folder.path(), "node 1").unwrap();
+    let overlay = OverlayDisk::over(Arc::new(read_only)).unwrap();
+    running.remove("checkpoint-1").unwrap();
+    assert_eq!(contents(&overlay, "checkpoint-1"), b"state");
+
+    let stranger = FolderDisk::open_read_only(folder.path(), "node 2");
+    assert!(matches!(stranger, Err(StoreError::WrongOwner { .. })));
+    let absent = folder.path().join("absent");
+    assert!(FolderDisk::open_read_only(&absent, "node 1").is_err() && !absent.exists());
 }
 
 #[test]
@@ -52,12 +101,15 @@ fn a_folder_that_is_not_ours_is_refused_and_left_as_it_was() {
         assert_eq!(fs::read_to_string(folder.path().join(name)).unwrap(), text);
         error
     };
-    let identity = |version, owner| format!("{}\n", identity_line(version, owner)).repeat(2);
+    let identity =
+        |version, owner: &str| Identity { version, owner: owner.into() }.line().repeat(2);
 
     let error = refusal("identity", identity(FORMAT_VERSION, "node 2"));
     assert!(matches!(error, StoreError::WrongOwner { found, .. } if found == "node 2"));
     let error = refusal("identity", identity(99, "node 1"));
-    assert!(matches!(error, StoreError::UnknownVersion { found: 99, .. }));
+    assert!(matches!(error, StoreError::TooNew { found: 99, .. }));
+    let error = refusal("identity", identity(5, "node 1"));
+    assert!(matches!(error, StoreError::TooOld { found: 5, .. }));
     assert!(matches!(refusal("log-000001", "data".into()), StoreError::Unidentified { .. }));
 }
 
@@ -67,7 +119,7 @@ fn the_identity_has_its_pinned_bytes_and_outlives_a_flipped_bit() {
     plant(&FolderDisk::open(&folder, "node 1").unwrap(), "log-000001", b"data");
     let path = folder.path().join("identity");
     let sound = fs::read(&path).unwrap();
-    assert_eq!(str::from_utf8(&sound).unwrap(), "fea37fbe 6 node 1\n".repeat(2));
+    assert_eq!(str::from_utf8(&sound).unwrap(), "32097f20 7 node 1\n".repeat(2));
 
     for offset in 0..sound.len() {
         let mut flipped = sound.clone();

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use kedge_committee::{Entry, Position};
+use kedge_committee::{Entry, LogIndex, Position};
 
 use super::recovery::{Damage, Replay};
-use super::spares;
+use super::{Log, spares};
 use crate::error::About;
 use crate::{Disk, FolderDisk, Result, checkpoints};
 
@@ -50,6 +50,18 @@ impl StoppedLog {
         entries.extend(replay.entries.unwrap_or_default());
         let overwritten = overwritten_among(replay.written.unwrap_or_default());
         Ok(Self { owner, checkpoint, entries, overwritten, is_adrift, damage: replay.damage })
+    }
+}
+
+impl Log {
+    /// Every entry that is legible in any segment on `disk`, in the order of writing. It changes
+    /// nothing, and a running member may be appending meanwhile.
+    pub fn written_entries(disk: &dyn Disk) -> Result<Vec<Entry>> {
+        let mut names = disk.list().about("the data folder")?;
+        names.retain(|name| spares::number_of(name).is_some());
+        // No gap ends a log whose base is past all its entries.
+        let base = Position { index: LogIndex(u64::MAX), ..Position::default() };
+        Ok(Replay::run_noting(disk, &names, base, Some(Vec::new()))?.written.unwrap_or_default())
     }
 }
 

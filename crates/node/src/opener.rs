@@ -1,0 +1,131 @@
+//! Opening a node's data folder and its host, for real or as a trial.
+//!
+//! A trial is a whole start, migration included, on a copy-on-write view of the folder. A folder of
+//! an earlier release is migrated only once a trial has passed. So if this build cannot start from
+//! it, the earlier build still can.
+
+use std::{
+    env, io,
+    path::PathBuf,
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
+
+use kedge_committee::{BootId, Moment};
+use kedge_host::{Host, Identity, Now, Origin, Storage};
+use kedge_ledger::{Generation, NodeId, Timestamp};
+use kedge_store::{Disk, FORMAT_VERSION, FjallIndex, FolderDisk, OverlayDisk, migrate};
+
+use crate::{Config, NodeError, cgroup::Limits, file, pki::Tls, process, read_origin};
+
+/// The index's own folder, within the data folder.
+pub(crate) const INDEX_FOLDER: &str = "index";
+
+/// What a trial start has found.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// The version of the data folder.
+    pub format_version: u32,
+    /// Whether a start would migrate it, after which the build that wrote it refuses it.
+    pub would_migrate: bool,
+    /// How many entries of the log were read.
+    pub log_entries: usize,
+}
+
+/// Tries whether this build can start the node, and changes nothing. The node may be running, on
+/// any build. The trial takes as much memory as the node's accounts do.
+pub fn check(config: Config) -> Result<Trial, NodeError> {
+    process::allow_many_files();
+    Tls::new(config.node, &config.credentials)?;
+    let folder = FolderDisk::open_read_only(&config.data, &owner(&config))?;
+    try_start(&Arc::new(config), Arc::new(folder))
+}
+
+fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, NodeError> {
+    let format_version = folder.found_version();
+    let disk = Arc::new(OverlayDisk::over(folder)?);
+    migrate(&*disk, &owner(config))?;
+    let log_entries = kedge_host::check_log(config.node, &*disk)?;
+    let index = env::temp_dir().join(format!("kedge-trial-{:016x}", rand::random::<u64>()));
+    let opened = Opener::on(config.clone(), disk, index.clone()).open().map(drop);
+    _ = std::fs::remove_dir_all(index);
+    opened?;
+    Ok(Trial { format_version, would_migrate: format_version < FORMAT_VERSION, log_entries })
+}
+
+/// An old machine that is given its successor's folder must not start as that one's twin.
+fn owner(config: &Config) -> String {
+    let machine = match config.generation {
+        Generation(0) => config.node.to_string(),
+        generation => format!("generation {generation} of {}", config.node),
+    };
+    format!("{machine} of ledger {}", config.genesis.id())
+}
+
+/// Opens hosts, and tells them the time.
+pub(crate) struct Opener {
+    pub(crate) config: Arc<Config>,
+    /// It keeps the data folder locked from one host to the next.
+    disk: Arc<dyn Disk>,
+    index: PathBuf,
+    pub(crate) epoch: Instant,
+    pub(crate) limits: Limits,
+}
+
+impl Opener {
+    /// Locks the data folder, and migrates it if an earlier release wrote it.
+    pub(crate) fn new(config: Arc<Config>) -> Result<Self, NodeError> {
+        let owner = owner(&config);
+        let folder = Arc::new(FolderDisk::open(&config.data, &owner)?);
+        let found = folder.found_version();
+        if found < FORMAT_VERSION {
+            try_start(&config, folder.clone()).map_err(|it| NodeError::NotMigrated(it.into()))?;
+            tracing::info!("migrating the data folder from format {found} to {FORMAT_VERSION}");
+        }
+        migrate(&*folder, &owner)?;
+        let index = folder.pinned_path().join(INDEX_FOLDER);
+        Ok(Self::on(config, folder, index))
+    }
+
+    fn on(config: Arc<Config>, disk: Arc<dyn Disk>, index: PathBuf) -> Self {
+        Self { config, disk, index, epoch: Instant::now(), limits: Limits::read() }
+    }
+
+    /// A host with a boot id of its own.
+    pub(crate) fn open(&self) -> Result<Host, NodeError> {
+        let Config { node, generation, genesis, key, settings, folder, .. } = &*self.config;
+        let (generation, key) = (*generation, key.clone());
+        let identity = Identity { genesis: genesis.clone(), node: *node, generation, key };
+        let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
+        Ok(match *node {
+            NodeId::Verifier(_) => {
+                Host::open_verifier(identity, &settings, self.disk.clone(), self.now())?
+            }
+            NodeId::Main(_) => {
+                Host::open_main(identity, settings, self.storage()?, boot, self.now())?
+            }
+            NodeId::Shard(shard, _) => {
+                let (path, map) = (folder.join(file::ACCOUNTS), genesis.map());
+                let origin: Origin = Arc::new(move || {
+                    read_origin(&path, shard, map.clone()).map_err(|error| {
+                        io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+                    })
+                });
+                Host::open_shard(identity, settings, self.storage()?, origin, boot, self.now())?
+            }
+        })
+    }
+
+    fn storage(&self) -> Result<Storage, NodeError> {
+        let index = FjallIndex::open(&self.index, &self.config.settings.host.store)?;
+        if let Some(reason) = index.wiped() {
+            tracing::warn!("the history index will be built again: {reason}");
+        }
+        Ok(Storage { disk: self.disk.clone(), index: Arc::new(index) })
+    }
+
+    pub(crate) fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { moment: Moment(self.epoch.elapsed()), wall: Timestamp(wall.as_micros() as u64) }
+    }
+}

@@ -1,0 +1,78 @@
+"""A node tries a start on a released build's folder before it migrates it."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from .conftest import FROZEN, HERE, KEDGE
+
+
+def node(ledger, name, *flags):
+    paths = ["--config", f"ledger/nodes/{name}", "--data", f"ledger/data/{name}"]
+    ports = [f"--set=listen.{side}=127.0.0.1:0" for side in ("peers", "clients")]
+    command = [KEDGE, "node", *paths, *ports, *flags]
+    return subprocess.run(
+        command, cwd=ledger.folder, capture_output=True, text=True, timeout=120, check=False
+    )
+
+
+def files(ledger):
+    """Any write, also to a folder's names, changes one of these."""
+    found = {path: path.stat() for path in (ledger.folder / "ledger").rglob("*")}
+    return {path: (it.st_ino, it.st_size, it.st_mtime_ns) for path, it in found.items()}
+
+
+@pytest.mark.parametrize("name", FROZEN)
+def test_the_check_passes_on_every_node_and_changes_nothing(thaw, name):
+    ledger = thaw(name)
+    before = files(ledger)
+    for member in ledger.cluster()["nodes"]:
+        checked = node(ledger, member, "--check")
+        assert checked.returncode == 0, checked.stderr
+        assert "A start will migrate it" in checked.stdout
+        entries = int(re.search(r"(\d+) entries", checked.stdout)[1])
+        assert (entries == 0) == member.startswith("verifier")
+    assert files(ledger) == before
+
+
+def test_the_check_runs_beside_nodes_that_are_paying(thaw):
+    with thaw("9ce1192c/whole").resumed() as ledger:
+        with ledger.start("bench --workload peak --rate 300 --seconds 4 --check") as load:
+            while load.poll() is None:
+                for member in ("shard-0-0", "main-0"):
+                    checked = node(ledger, member, "--check")
+                    assert "needs no migration" in checked.stdout, checked.stderr
+        assert load.returncode == 0
+
+
+def test_a_folder_that_this_build_cannot_start_from_is_not_migrated(thaw):
+    ledger = thaw("9ce1192c/whole")
+    data = ledger.folder / "ledger/data"
+    for own in (data / "shard-0-0").glob("checkpoint-*"):
+        own.unlink()
+    shutil.copy(max((data / "shard-1-0").glob("checkpoint-*")), data / "shard-0-0")
+    before = files(ledger)
+
+    checked, started = node(ledger, "shard-0-0", "--check"), node(ledger, "shard-0-0")
+    assert (checked.returncode, started.returncode) == (1, 1)
+    assert re.search("has failed the check.*checkpoint", checked.stderr)
+    assert re.search("was not migrated.*checkpoint", started.stderr)
+    assert files(ledger) == before
+
+
+def test_the_check_fails_on_a_data_folder_that_is_not_there(thaw):
+    ledger = thaw("9ce1192c/whole")
+    shutil.rmtree(ledger.folder / "ledger/data/main-0")
+    assert node(ledger, "main-0", "--check").returncode == 1
+    assert not (ledger.folder / "ledger/data/main-0").exists()
+
+
+def test_every_setting_of_the_release_still_loads(thaw):
+    ledger = thaw("9ce1192c/whole")
+    file = ledger.folder / "ledger/nodes/shard-0-0/node.toml"
+    own = file.read_text().split("[block]")[0]
+    file.write_text(own + (HERE / "9ce1192c/settings.toml").read_text())
+    checked = node(ledger, "shard-0-0", "--check")
+    assert checked.returncode == 0, checked.stderr
