@@ -25,14 +25,13 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use kedge_api::{Token, TokenKey};
+use kedge_files::{SECRET, WriteError, create_file, write_file};
 use kedge_ledger::{AccountId, Charter, Edition, Format, Generation, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -133,13 +132,19 @@ pub struct FileError {
     pub source: io::Error,
 }
 
+impl From<WriteError> for FileError {
+    fn from(WriteError { path, source }: WriteError) -> Self {
+        Self { path, source }
+    }
+}
+
 impl Cluster {
     /// Reads a cluster file, and the files that it names.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let file = ClusterFile::load(path)?;
         let beside = |name: &Path| path.parent().unwrap_or(Path::new("")).join(name);
         let trial = |TrialFile { seed, accounts, custodial }| {
-            Ok(Trial { seed: read_seed(&beside(&seed))?, accounts, custodial })
+            read_seed(&beside(&seed)).map(|seed| Trial { seed, accounts, custodial })
         };
         let operator = file.operator_key.map(|name| read_seed(&beside(&name))).transpose()?;
         Ok(Self {
@@ -168,9 +173,8 @@ impl ClusterFile {
 
     /// Writes the file, which only its owner can read because it holds a token.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        with_file(path, |path| {
-            write_private(path, &toml::to_string(self).map_err(io::Error::other)?)
-        })
+        let text = with_file(path, |_| toml::to_string(self).map_err(io::Error::other))?;
+        Ok(write_file(path, text, SECRET)?)
     }
 }
 
@@ -190,18 +194,13 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     })
 }
 
-/// Writes a seed, durably, to a file that only its owner can read.
+/// Writes a seed, durably, to a new file that only its owner can read. It fails if `path` holds
+/// anything but that same seed.
 pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
-    with_file(path, |path| write_private(path, &(hex::encode(seed) + "\n")))
-}
-
-fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    let mut options = fs::File::options();
-    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    // A new file is found again only once its folder is synced too.
-    fs::canonicalize(path)?.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
+    if read_seed(path).is_ok_and(|found| found == *seed) {
+        return Ok(());
+    }
+    Ok(create_file(path, hex::encode(seed) + "\n", SECRET)?)
 }
 
 fn with_file<T>(path: &Path, work: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, FileError> {

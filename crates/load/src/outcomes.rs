@@ -3,6 +3,7 @@
 use std::{fmt, path::Path};
 
 use derive_more::{Display, FromStr};
+use kedge_files::{OutputKind, starts_with};
 
 use crate::{
     FileError, Payment,
@@ -41,6 +42,10 @@ pub struct Row {
     /// When the payee could spend it.
     pub credited_us: Option<u64>,
 }
+
+/// A file of [`Row`]s.
+pub const OUTCOMES: OutputKind =
+    OutputKind { name: "an outcomes file", recognises: |file| starts_with(file, Row::HEADER) };
 
 impl Row {
     /// The file's first line.

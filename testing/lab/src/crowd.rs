@@ -29,7 +29,7 @@ pub use self::{
     player::Manner,
     report::Report,
 };
-use crate::{local::kedge_binary, publish};
+use crate::{local::kedge_binary, publish, scenario::PLOT};
 
 /// The command's arguments.
 #[derive(clap::Args)]
@@ -86,9 +86,10 @@ enum Step {
 
 /// Does one step.
 pub fn main(Options { dir, plot, step }: Options, json: bool) -> Result<ExitCode> {
+    plot.iter().try_for_each(|path| PLOT.check(path))?;
     let publish = |report: &Report| {
         if let Some(path) = &plot {
-            fs::write(path, report.to_svg()?)?;
+            PLOT.write(path, report.to_svg()?)?;
         }
         publish(report, json)
     };

@@ -4,7 +4,7 @@ mod record;
 mod summary;
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::Client;
-use kedge_load::{Bench, Counts, Measurements, Options, Part, Plan, Recipe, Standings, Workload};
+use kedge_files::{OutputKind, starts_with};
+use kedge_load::{
+    Bench, Counts, Measurements, OUTCOMES, Options, Part, Plan, Recipe, Standings, Workload,
+};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use tokio::runtime;
@@ -27,6 +30,11 @@ use crate::{
 const QUIET_WITHIN: Duration = Duration::from_secs(60);
 /// The named workloads are meant to stay below this share of declines.
 const USUAL_DECLINES: f64 = 0.001;
+
+const HISTOGRAMS: OutputKind = OutputKind {
+    name: "a histograms file",
+    recognises: |file| starts_with(file, r#"{"run":{"ledger":"#),
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("plan").required(true))]
@@ -109,6 +117,7 @@ pub(crate) struct MergeArgs {
 pub(crate) fn run(args: Args) -> Result<()> {
     // The ledger may be on this machine.
     kedge_node::keep_off_provers()?;
+    args.check_outputs()?;
     let settings = args.settings.read()?;
     let (plan, shards) = (args.plan()?, args.target.load()?.genesis.map().shards());
     let workers = plan.workers(args.part.unwrap_or(Part::WHOLE), shards);
@@ -154,6 +163,19 @@ fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
 }
 
 impl Args {
+    /// Refuses a mistaken path before the other output has been emptied.
+    fn check_outputs(&self) -> Result<()> {
+        self.outcomes.iter().try_for_each(|path| OUTCOMES.check(path))?;
+        self.histograms.iter().try_for_each(|path| HISTOGRAMS.check(path))?;
+        if let (Some(outcomes), Some(histograms)) = (&self.outcomes, &self.histograms) {
+            ensure!(
+                std::path::absolute(outcomes)? != std::path::absolute(histograms)?,
+                "--outcomes and --histograms need a file each"
+            );
+        }
+        Ok(())
+    }
+
     async fn measure(
         &self,
         to: &Connection,
@@ -173,9 +195,10 @@ impl Args {
                 "warning: shard {shard} does not answer; its payments are held until it does"
             );
         }
-        let histograms = self.histograms.as_deref().map(create).transpose()?;
+        let histograms =
+            self.histograms.as_deref().map(|path| HISTOGRAMS.create(path)).transpose()?;
         let outcomes: Box<dyn Write + Send> = match outcomes {
-            Some(path) => Box::new(create(path)?),
+            Some(path) => Box::new(OUTCOMES.create(path)?),
             None => Box::new(io::sink()),
         };
         let bar = output::progress("payments have ended", bench.payments());
@@ -241,10 +264,6 @@ fn show(results: &Results, json: bool) -> Result<()> {
         "the ledger is not what the outcomes imply"
     );
     Ok(())
-}
-
-fn create(path: &Path) -> Result<File> {
-    File::create(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn unix_time(text: &str) -> Result<Duration> {

@@ -11,13 +11,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use kedge_files::{PUBLIC, write_file};
 use kedge_ledger::NodeId;
 use kedge_node::file;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::{share::Sharing, tether};
-use crate::provision::{Ledger, PUBLIC, write_file};
+use crate::provision::Ledger;
 
 /// How long nodes are given to stop before they are killed.
 const STOP_PATIENCE: Duration = Duration::from_secs(3);
@@ -46,7 +47,7 @@ impl Fleet {
             .into_iter()
             .try_for_each(|name| fs::create_dir_all(self.folder.join(name)))?;
         let (program, sharing) = (env::current_exe()?, Sharing::choose(&ledger.topology)?);
-        let (path, mut listing) = (self.folder.join("nodes.json"), Vec::new());
+        let (path, mut listing) = (self.folder.join(super::NODES_JSON), Vec::new());
         if !self.nodes.is_empty() {
             // A script that has restarted a node may have noted its pid there.
             listing = serde_json::from_slice(&fs::read(&path)?)?;
@@ -80,7 +81,7 @@ impl Fleet {
                 json!({"name": node, "shard": shard, "pid": pid, "data_dir": data, "argv": argv}),
             );
         }
-        write_file(&path, serde_json::to_vec_pretty(&listing)?, PUBLIC)
+        Ok(write_file(&path, serde_json::to_vec_pretty(&listing)?, PUBLIC)?)
     }
 
     /// The nodes that have ended since the last call.

@@ -43,6 +43,7 @@ const DEFAULT_TRIAL: TrialAccounts =
 /// Marks a folder as that of `kedge dev`, and keeps a second one out of it.
 const PID_FILE: &str = "dev.pid";
 const DATA: &str = "data";
+const NODES_JSON: &str = "nodes.json";
 /// How much of a failed node's log is shown.
 const LOG_LINES: usize = 5;
 /// How long the main shard, once it is up, has to name the nodes that have been admitted.
@@ -132,12 +133,12 @@ fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     args.apply_settings(&mut topology);
     let ports = claim_all(&mut topology)?;
     topology.check()?;
-    take_folder(folder)?;
     ensure!(
         !folder.join(DATA).exists(),
         "{} holds data, but no ledger; choose another folder",
         folder.display()
     );
+    take_folder(folder)?;
     Ledger::discard_incomplete(folder);
 
     output::remark!("Making a ledger in {}", folder.display());
@@ -173,7 +174,8 @@ fn claim_all(topology: &mut Topology) -> Result<Claim> {
 
 fn take_folder(folder: &Path) -> Result<()> {
     let (pid_file, shown) = (folder.join(PID_FILE), folder.display());
-    let is_foreign = Ledger::is_begun(folder) && !pid_file.exists();
+    let is_used = Ledger::is_begun(folder) || folder.join(NODES_JSON).exists();
+    let is_foreign = is_used && !pid_file.exists();
     ensure!(!is_foreign, "{shown} holds files that `kedge dev` did not make; choose another --dir");
     fs::create_dir_all(folder).with_context(|| format!("cannot create {shown}"))?;
     tether::claim(&pid_file)

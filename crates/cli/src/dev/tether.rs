@@ -7,12 +7,14 @@ use std::{
     env,
     fs::{self, File},
     future::pending,
-    io::Write,
+    io::{self, Read, Write},
+    num::NonZeroU32,
     path::Path,
     process::{self, Command},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use kedge_files::OutputKind;
 use rustix::{
     fs::{FlockOperation, fcntl_lock},
     process::{Flock, FlockType, Pid, fcntl_getlk},
@@ -23,11 +25,19 @@ use tokio::signal::unix::{SignalKind, signal};
 /// from those is free of it.
 const PARENT: &str = "KEDGE_DEV_PID";
 
+const PID_FILE: OutputKind = OutputKind {
+    name: "a pid file",
+    recognises: |file| {
+        const MAX_BYTES: usize = "4294967295\n".len();
+        io::read_to_string(file.take(MAX_BYTES as u64 + 1))
+            .is_ok_and(|text| text.len() <= MAX_BYTES && text.trim().parse::<NonZeroU32>().is_ok())
+    },
+};
+
 /// Locks a pid file until this process ends.
 pub(crate) fn claim(path: &Path) -> Result<()> {
     let shown = path.display();
-    let opened = File::options().create(true).append(true).open(path);
-    let mut file = opened.with_context(|| format!("cannot write {shown}"))?;
+    let mut file = PID_FILE.append(path)?;
     let is_locked = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).is_ok();
     ensure!(is_locked, "{shown} is in use by another process; stop that first");
     file.set_len(0)?;

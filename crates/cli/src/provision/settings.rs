@@ -33,7 +33,7 @@ impl Ledger {
     fn write_node_file(&self, contents: &NodeFile) -> Result<()> {
         let folder = self.node_folder(contents.node);
         create_private_folder(&folder)?;
-        write_file(&folder.join(file::SETTINGS), toml::to_string(contents)?, PUBLIC)
+        Ok(write_file(&folder.join(file::SETTINGS), toml::to_string(contents)?, PUBLIC)?)
     }
 
     /// Writes into the file what the topology has changed since `before`, and any required key that
@@ -65,7 +65,7 @@ impl Ledger {
             // A command that was killed may have replaced the file, and not synced its name.
             return Ok(sync(&self.node_folder(node))?);
         }
-        write_file(&path, document.to_string(), PUBLIC)
+        Ok(write_file(&path, document.to_string(), PUBLIC)?)
     }
 
     /// The topology may have settings that the operator has since taken out of every node's file.

@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     pub(crate) fn set_bootstrapped(&self, committees: &[Committee]) -> Result<()> {
-        write_file(&self.folder.join(BOOTSTRAPPED), lines(committees), PUBLIC)
+        Ok(write_file(&self.folder.join(BOOTSTRAPPED), lines(committees), PUBLIC)?)
     }
 
     /// The committees that this very folder has made or admitted, and has not yet tried to start.
@@ -58,7 +58,11 @@ impl Ledger {
     }
 
     pub(crate) fn set_unstarted(&self, committees: &[Committee]) -> Result<()> {
-        write_file(&self.folder.join(UNSTARTED), self.fingerprint()? + &lines(committees), PUBLIC)
+        Ok(write_file(
+            &self.folder.join(UNSTARTED),
+            self.fingerprint()? + &lines(committees),
+            PUBLIC,
+        )?)
     }
 
     /// A line that no copy of the folder shares, unless the whole file system is copied.

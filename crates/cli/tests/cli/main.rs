@@ -21,6 +21,7 @@ mod liars;
 mod lines;
 mod moves;
 mod operating;
+mod overwriting;
 mod payouts;
 mod provision;
 mod proxy;

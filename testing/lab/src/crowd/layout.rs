@@ -129,6 +129,9 @@ impl Layout {
     pub(super) fn create(folder: &Path, plan: Plan) -> Result<Self> {
         plan.check()?;
         ensure!(!Self::exists(folder), "{} holds a ledger already", folder.display());
+        // Its files have the same names as the keys in a real ledger's folders.
+        let is_empty = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_empty, "{} is not empty; choose another folder", folder.display());
         let secrets = Secrets(rand::random());
         let genesis = Arc::new(genesis(&plan, secrets)?);
         let authority = Authority::generate(genesis.id())?;

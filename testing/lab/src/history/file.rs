@@ -10,6 +10,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
+use kedge_files::{OutputKind, starts_with};
 use lz4_flex::frame::{FrameDecoder, FrameEncoder};
 use parking_lot::Mutex;
 
@@ -18,6 +19,11 @@ use super::Operation;
 const MAGIC: [u8; 16] = *b"kedge history 2\n";
 /// With this many operations waiting for the disk, clients wait too.
 const QUEUE_OPERATIONS: usize = 1 << 16;
+
+const HISTORY: OutputKind = OutputKind {
+    name: "a history",
+    recognises: |file| starts_with(FrameDecoder::new(file), MAGIC),
+};
 
 /// Writes a history, on a thread of its own.
 pub struct Writer {
@@ -28,7 +34,7 @@ pub struct Writer {
 impl Writer {
     /// Begins a file.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let mut file = FrameEncoder::new(File::create(path)?);
+        let mut file = FrameEncoder::new(HISTORY.create(path).map_err(|error| error.source)?);
         let (queue, operations) = mpsc::sync_channel(QUEUE_OPERATIONS);
         let thread = thread::spawn(move || {
             let mut count = 0;

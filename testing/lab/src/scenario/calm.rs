@@ -2,14 +2,15 @@
 
 use std::{
     fmt::{self, Display},
-    fs::{self, File},
+    fs,
     io::{BufWriter, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
+use kedge_files::{PUBLIC, create_file};
 use kedge_ledger::BucketMap;
-use kedge_load::Row;
+use kedge_load::{OUTCOMES, Row};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -67,11 +68,11 @@ impl Calm {
 
     fn write(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
-        let mut file = BufWriter::new(File::create(folder.join(ROWS))?);
+        let mut file = BufWriter::new(OUTCOMES.create(&folder.join(ROWS))?);
         writeln!(file, "{}", Row::HEADER)?;
         self.rows.iter().try_for_each(|row| writeln!(file, "{row}"))?;
         file.flush()?;
-        Ok(fs::write(folder.join(FACTS), serde_json::to_vec(&self.facts)?)?)
+        Ok(create_file(&folder.join(FACTS), serde_json::to_vec(&self.facts)?, PUBLIC)?)
     }
 
     fn read(folder: &Path, size: &Size, load: &Load) -> Result<Self> {

@@ -30,6 +30,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, bail};
 
+pub(crate) use self::plot::PLOT;
 pub use self::{
     calm::Calm,
     ledger::{Fault, Ledger},
@@ -139,7 +140,7 @@ pub fn run(options: &Options) -> Result<Report> {
     })?;
     let path = out.join(report.name);
     record::append(&path.with_extension("jsonl"), &build, &report)?;
-    fs::write(path.with_extension("svg"), report.plot.to_svg(report.name)?)?;
+    PLOT.write(&path.with_extension("svg"), report.plot.to_svg(report.name)?)?;
     eprintln!("Wrote {0}.jsonl and {0}.svg", path.display());
     Ok(report)
 }

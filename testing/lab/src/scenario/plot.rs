@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use kedge_files::{OutputKind, starts_with};
 use kedge_ledger::NodeId;
 use kedge_load::Row;
 use plotters::{coord::Shift, prelude::*};
@@ -142,6 +143,12 @@ impl Plot {
         Ok(svg)
     }
 }
+
+/// What [`Plot::to_svg`] gives.
+pub(crate) const PLOT: OutputKind = OutputKind {
+    name: "a plot",
+    recognises: |file| starts_with(file, format!("<svg width=\"{WIDTH}\"")),
+};
 
 impl Panel {
     fn points(&self) -> impl Iterator<Item = (f64, f64)> {

@@ -1,12 +1,16 @@
 //! The raw record of a scenario: one line of JSON, which is added to those of its earlier runs.
 
-use std::{fs::File, io::Write, path::Path, process::Command, thread};
+use std::{io::Write, path::Path, process::Command, thread};
 
 use anyhow::{Context, Result, ensure};
+use kedge_files::{OutputKind, starts_with};
 use serde::Serialize;
 
 use super::Report;
 use crate::{Findings, local::kedge_binary};
+
+const RECORDS: OutputKind =
+    OutputKind { name: "a file of JSON lines", recognises: |file| starts_with(file, "{\"") };
 
 /// What was measured, and on what.
 #[derive(Serialize)]
@@ -42,8 +46,9 @@ impl Build {
 
 pub(super) fn append(path: &Path, build: &Build, report: &Report) -> Result<()> {
     let line = serde_json::to_string(&Record { build, sound: report.passed(), report })? + "\n";
-    let file = File::options().create(true).append(true).open(path);
-    file.and_then(|mut file| file.write_all(line.as_bytes()))
+    RECORDS
+        .append(path)?
+        .write_all(line.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
