@@ -32,7 +32,9 @@ use std::{
 
 use kedge_api::{Token, TokenKey};
 use kedge_files::{SECRET, WriteError, create_file, write_file};
-use kedge_ledger::{AccountId, Charter, Edition, Format, Generation, Genesis, NodeId, SecretKey};
+use kedge_ledger::{
+    AccountId, Charter, Edition, Format, Generation, Genesis, NodeId, PublicKey, SecretKey,
+};
 use serde::{Deserialize, Serialize};
 
 /// A ledger as a client knows it.
@@ -184,6 +186,17 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
         let charter = Charter::decode(&fs::read(path)?).map_err(io::Error::other)?;
         Genesis::new(charter).map_err(io::Error::other)
     })
+}
+
+/// Draws a secret that every node refuses as an account's owner, so that it cannot be published by
+/// being taken for a public key. Half of all values qualify, which leaves 255 random bits.
+pub fn new_seed() -> [u8; 32] {
+    loop {
+        let seed = rand::random();
+        if PublicKey(seed).is_weak() {
+            return seed;
+        }
+    }
 }
 
 /// Reads a key's seed, or the seed of the trial accounts.

@@ -35,6 +35,14 @@ impl PublicKey {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
     }
 
+    /// Whether some secret key has this as its public key. Of random bytes, such as a secret that
+    /// was given by mistake, 1 in 16 pass, where 1 in 2 are not [weak](Self::is_weak). It costs a
+    /// scalar multiplication, so clients check it and the rules of a block do not.
+    pub fn is_valid(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| !point.is_small_order() && point.is_torsion_free())
+    }
+
     /// Whether this key signed `value`. Many signatures are cheaper in a [`SignatureBatch`].
     pub fn signed(self, ledger: LedgerId, value: &impl Format, signature: Signature) -> bool {
         let mut batch = SignatureBatch::new(ledger);

@@ -29,7 +29,10 @@ class Key:
 
     @classmethod
     def generate(cls) -> Self:
-        return cls(secrets.token_bytes(32))
+        """A new key. Every node refuses its secret as an owner, so no mix-up can publish it."""
+        while _is_curve_point(secret := secrets.token_bytes(32)):
+            pass
+        return cls(secret)
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
@@ -61,6 +64,14 @@ class Key:
             "signer": self.public.hex(),
             "signature": signature.hex(),
         }
+
+
+def _is_curve_point(encoded: bytes) -> bool:
+    """Whether the curve's equation has an x for the y that these bytes give, by Euler's criterion."""
+    prime = 2**255 - 19
+    d = -121665 * pow(121666, -1, prime)
+    y = int.from_bytes(encoded, "little") % 2**255
+    return pow((y * y - 1) * (d * y * y + 1), (prime - 1) // 2, prime) != prime - 1
 
 
 def signing_bytes(ledger_id: bytes, name: Name, items: Items) -> bytes:

@@ -22,6 +22,7 @@ mod lines;
 mod moves;
 mod operating;
 mod overwriting;
+mod owners;
 mod payouts;
 mod provision;
 mod proxy;

@@ -1,0 +1,20 @@
+"""A secret key that is sent as an owner over HTTP is not published."""
+
+import pytest
+
+import kedge
+
+#: Bytes that are a point of the curve, but the public key of no secret.
+OUTSIDE_THE_GROUP = bytes([3]) + bytes(31)
+
+
+def test_a_secret_key_is_refused_as_an_owner(bank, tmp_path):
+    secrets = [OUTSIDE_THE_GROUP]
+    for number in range(200):
+        kedge.Key.generate().save(path := tmp_path / f"{number}.key")
+        secrets.append(bytes.fromhex(path.read_text()))
+    for secret in secrets:
+        with pytest.raises(kedge.Refused, match="weak_key"):
+            bank.client.open_accounts(bank.operator, kedge.Opening(account=777_777, owner=secret))
+    opening = kedge.Opening(account=777_777, owner=bank.key.public)
+    assert bank.client.open_accounts(bank.operator, opening) == [True]

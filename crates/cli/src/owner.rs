@@ -1,0 +1,66 @@
+//! Reading a new account's owner, which is published for good and so must never be a secret key.
+//!
+//! Secret and public keys are both 64 hexadecimal digits. A secret from
+//! [`new_seed`](kedge_client::new_seed) is never a valid public key. One in sixteen secrets from
+//! elsewhere is, so the owner is also compared with the secrets that this command can see.
+
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_client::{Cluster, read_seed};
+use kedge_ledger::{PublicKey, SecretKey};
+
+use crate::provision::is_nodes_seed;
+
+/// The most entries of the working folder that are looked at, so that a huge one costs little.
+const MAX_ENTRIES: usize = 4096;
+/// The sizes of a key file, with each kind of line ending.
+const KEY_FILE_BYTES: [u64; 3] = [64, 65, 66];
+
+/// Reads the public key in `text`. No error repeats the text, since it may be a secret.
+pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
+    let owner: PublicKey = text.trim().parse().ok().context(
+        "--owner takes a public key of 64 hexadecimal digits, as `kedge key show FILE` prints it",
+    )?;
+    ensure!(
+        owner.is_valid(),
+        "--owner is not a public key, and may be a secret one, so nothing was sent; \
+         `kedge key show FILE` prints the public key of a key file"
+    );
+    ensure!(
+        !is_secret_of(cluster, owner.0),
+        "--owner is one of this ledger's own secrets, so nothing was sent"
+    );
+    if let Some(file) = key_file_holding(owner.0) {
+        bail!(
+            "--owner is the secret key in {0}, so nothing was sent; `kedge key show {0}` prints \
+             its public key",
+            file.display()
+        );
+    }
+    Ok(owner)
+}
+
+fn is_secret_of(cluster: &Cluster, seed: [u8; 32]) -> bool {
+    let public = SecretKey::from_seed(seed).public();
+    let registry = &cluster.genesis.registry;
+    public == cluster.genesis.operator
+        || registry.verifiers.contains(&public)
+        || registry.committees.iter().any(|keys| keys.0.contains(&public))
+        || cluster.trial.is_some_and(|trial| trial.seed == seed)
+        || is_nodes_seed(&cluster.genesis, &seed)
+}
+
+/// Only `*.key` counts, because a saved public key, such as `alice.pub`, has the same form.
+fn key_file_holding(seed: [u8; 32]) -> Option<PathBuf> {
+    let entries = fs::read_dir(".").ok()?.take(MAX_ENTRIES).flatten();
+    entries
+        .map(|entry| entry.path())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "key"))
+        .filter(|path| path.metadata().is_ok_and(|it| is_private_key_file(&it)))
+        .find(|path| read_seed(path).is_ok_and(|found| found == seed))
+}
+
+fn is_private_key_file(file: &fs::Metadata) -> bool {
+    KEY_FILE_BYTES.contains(&file.len()) && file.mode() & 0o077 == 0
+}

@@ -1,0 +1,50 @@
+//! `kedge open` gives an account only to a public key that was meant for it.
+
+use std::fs;
+
+use kedge_client::{read_seed, write_seed};
+use kedge_ledger::PublicKey;
+use serde_json::json;
+
+use crate::common::{Dev, kedge, refuse, succeed};
+
+fn refuse_as_owner(dev: &Dev, secret: [u8; 32], reason: &str) {
+    let secret = hex::encode(secret);
+    let output = dev.command_line(&format!("open 500 --owner {secret}")).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains(reason), "{said}");
+    assert!(!said.contains(&secret), "the secret is in the error");
+}
+
+/// A secret of any bytes, as other tools and earlier releases draw them.
+fn secret_that(looks: impl Fn(&PublicKey) -> bool) -> [u8; 32] {
+    (0..=u8::MAX).map(|byte| PublicKey([byte; 32])).find(looks).unwrap().0
+}
+
+#[test]
+fn a_secret_key_is_never_published_as_an_owner() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let mut files = Vec::from_iter((0..30).map(|number| format!("{number}.key")));
+    for file in &files {
+        succeed(kedge(["key", "new", file]).current_dir(dev.path()));
+    }
+    files
+        .extend(["operator.key", "accounts.seed", "nodes.seed"].map(|it| format!("operator/{it}")));
+    for file in files {
+        let secret = read_seed(&dev.path().join(&file)).unwrap();
+        assert!(PublicKey(secret).is_weak(), "a block could hold {file} as an owner");
+        refuse_as_owner(&dev, secret, "may be a secret");
+    }
+    refuse_as_owner(&dev, secret_that(|it| !it.is_weak() && !it.is_valid()), "may be a secret");
+
+    let ambiguous = secret_that(PublicKey::is_valid);
+    write_seed(&dev.path().join("old.key"), &ambiguous).unwrap();
+    refuse_as_owner(&dev, ambiguous, "the secret key in ./old.key");
+    fs::rename(dev.path().join("old.key"), dev.path().join("operator/accounts.seed")).unwrap();
+    refuse_as_owner(&dev, ambiguous, "this ledger's own secrets");
+    refuse(&mut dev.command_line("balance 500"), "does not exist");
+
+    let public = succeed(kedge(["key", "show", "0.key"]).current_dir(dev.path()));
+    fs::write(dev.path().join("0.pub"), &public).unwrap();
+    assert_eq!(dev.ask(&format!("open 500 --owner {public}"))["open"], json!([500]));
+}
