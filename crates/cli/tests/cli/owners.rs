@@ -48,3 +48,11 @@ fn a_secret_key_is_never_published_as_an_owner() {
     fs::write(dev.path().join("0.pub"), &public).unwrap();
     assert_eq!(dev.ask(&format!("open 500 --owner {public}"))["open"], json!([500]));
 }
+
+#[test]
+fn numbers_that_xargs_reads_from_a_windows_file_are_taken_as_from_a_clean_one() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let words = "\u{feff}700\r 701\r \r 702\r";
+    assert_eq!(dev.ask(&format!("open {words}"))["open"], json!([700, 701, 702]));
+    assert_eq!(dev.ask(&format!("balance {words}")), dev.ask("balance 700 701 702"));
+}
