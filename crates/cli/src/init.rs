@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::{
-    output,
+    output::{self, grouped},
     provision::{Ledger, Topology},
 };
 
@@ -34,7 +34,18 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let topology = Topology::load(&args.topology)?;
     topology.require_spread(0, args.force)?;
-    announce(&Ledger::create(&args.dir, topology, !args.no_accounts_files)?)
+    let is_treasury_chosen = topology.treasury.is_some();
+    let ledger = Ledger::create(&args.dir, topology, !args.no_accounts_files)?;
+    announce(&ledger)?;
+    if !is_treasury_chosen {
+        output::remark!(
+            "\nWARNING: {} sets no `treasury`, so the treasury has the default of {}. For another \
+             amount, set it, and run this again with a new --dir before you bootstrap.",
+            args.topology.display(),
+            grouped(ledger.topology.treasury())
+        );
+    }
+    Ok(())
 }
 
 /// Says which folder goes to which machine.
@@ -48,10 +59,12 @@ pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
     }
     output::remark!(
         "\nMade ledger {}.\n\
+         Its supply is {} minor units, and can never change.\n\
          Copy each folder above to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
          When all are running, start the ledger with `kedge bootstrap`, which is needed only once.\n\
          Clients use {}. Keep that and the operator folder secret, and back them up after the bootstrap.",
         ledger.genesis.id(),
+        grouped(ledger.genesis.supply),
         ledger.cluster_file().display()
     );
     Ok(())

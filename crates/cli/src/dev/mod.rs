@@ -29,7 +29,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::{fleet::Fleet, ports::Claim, share::Sharing};
 use crate::{
     bootstrap, output,
-    provision::{Address, Committee, DEFAULT_TREASURY, Ledger, Topology, TrialAccounts},
+    provision::{Address, Committee, Ledger, Topology, TrialAccounts},
     wait,
 };
 
@@ -292,7 +292,7 @@ impl Shape {
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
             verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],
             preferred_zone: None,
-            treasury: DEFAULT_TREASURY,
+            treasury: None,
             trial: TrialAccounts {
                 accounts: self.accounts.unwrap_or(DEFAULT_TRIAL.accounts),
                 balance: self.balance.unwrap_or(DEFAULT_TRIAL.balance),

@@ -44,7 +44,7 @@ impl Seeder {
         Ok(Self {
             trial,
             balance,
-            treasury: topology.treasury,
+            treasury: topology.treasury(),
             map: BucketMap::dealt(topology.shards.len()),
             custodian: custodial.then_some(trial.key(AccountId::new(1)?).public()),
             progress: ProgressBar::new(expected).with_style(ProgressStyle::with_template(style)?),

@@ -19,7 +19,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 /// The port of the first node on a machine, unless the file says otherwise.
 const FIRST_PORT: u16 = 7100;
 /// What the treasury starts with, unless the file says otherwise.
-pub(crate) const DEFAULT_TREASURY: Amount = Amount(1_000_000_000_000);
+const DEFAULT_TREASURY: Amount = Amount(1_000_000_000_000);
 
 /// A topology. The operator's copy has every port filled in.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,8 +43,8 @@ pub(crate) struct Topology {
     // ms, against 2,059 with leaders spread (docs/failover.md). Set it if zones are far apart and
     // the clients are in one. See journal/decisions/048-lost-provers.md.
     pub(crate) preferred_zone: Option<String>,
-    #[serde(default = "default_treasury")]
-    pub(crate) treasury: Amount,
+    /// What account 0 starts with. The operator's copy always has it.
+    pub(crate) treasury: Option<Amount>,
     // None by default, because whoever has one seed has all of their keys. They give a load test
     // funded accounts with no openings; the time saved was not measured. Ask for them only in a
     // ledger for trials. No journal entry covers the choice: see docs/running.md.
@@ -59,10 +59,6 @@ pub(crate) struct Topology {
     /// For every node.
     #[serde(default)]
     pub(crate) settings: toml::Table,
-}
-
-fn default_treasury() -> Amount {
-    DEFAULT_TREASURY
 }
 
 /// Accounts 1 to `accounts`, whose keys follow from the operator's seed.
@@ -109,9 +105,13 @@ impl Topology {
         Ok(())
     }
 
+    pub(crate) fn treasury(&self) -> Amount {
+        self.treasury.unwrap_or(DEFAULT_TREASURY)
+    }
+
     pub(crate) fn supply(&self) -> Result<Amount> {
         let seeded = self.trial.balance.0.checked_mul(self.trial.accounts).map(Amount);
-        let supply = seeded.and_then(|seeded| seeded.checked_add(self.treasury));
+        let supply = seeded.and_then(|seeded| seeded.checked_add(self.treasury()));
         supply.context("the balances add up to more than 64 bits can hold")
     }
 
@@ -157,10 +157,10 @@ impl Topology {
     pub(crate) fn assign_ports(&mut self) {
         let mut taken = BTreeMap::<String, BTreeSet<u16>>::new();
         for (_, address) in self.nodes().filter(|(_, address)| address.port.is_some()) {
-            taken.entry(address.host.clone()).or_default().extend(address.ports());
+            taken.entry(address.machine()).or_default().extend(address.ports());
         }
         for (_, address) in self.nodes_mut().filter(|(_, address)| address.port.is_none()) {
-            let taken = taken.entry(address.host.clone()).or_default();
+            let taken = taken.entry(address.machine()).or_default();
             let is_free = |port: &u16| !taken.contains(port) && !taken.contains(&(port + 1));
             address.port = (FIRST_PORT..u16::MAX).find(is_free);
             taken.extend(address.ports());
@@ -190,6 +190,14 @@ pub(crate) struct Address {
 impl Address {
     pub(crate) fn loopback(port: u16) -> Self {
         Self { host: Ipv4Addr::LOCALHOST.to_string(), port: Some(port), zone: None }
+    }
+
+    /// The host in one spelling. Names ignore case, and an IPv6 address can be written in many ways.
+    pub(super) fn machine(&self) -> String {
+        match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(address) => address.to_canonical().to_string(),
+            Err(_) => self.host.trim_end_matches('.').to_ascii_lowercase(),
+        }
     }
 
     /// The zone stays, unless `new` names another.

@@ -11,7 +11,8 @@ impl Topology {
     /// Checks that each committee would keep a majority without any one zone or host, leaving out
     /// the first `skip`, of which the main shard's is first. Without zones, nothing is checked.
     pub(crate) fn check_spread(&self, skip: usize) -> Result<()> {
-        if self.zones().is_empty() {
+        let all_zones = self.zones();
+        if all_zones.is_empty() {
             return Ok(());
         }
         for (index, seats) in self.committees().enumerate().skip(skip) {
@@ -20,8 +21,16 @@ impl Topology {
             if let Some(address) = seats.iter().find(|it| it.zone.is_none()) {
                 bail!("{name} has a seat at {address}, in no zone; write {address}@ZONE");
             }
+            for zone in seats.iter().flat_map(|it| &it.zone) {
+                if let Some(other) = all_zones.iter().find(|other| are_lookalikes(zone, other)) {
+                    bail!(
+                        "{name} has a seat in zone {zone}, which is also written {other}, and \
+                         would count as two zones; spell it one way"
+                    );
+                }
+            }
             let zones = seats.iter().flat_map(|it| &it.zone).map(|zone| format!("in zone {zone}"));
-            let hosts = seats.iter().map(|it| format!("on host {}", it.host));
+            let hosts = seats.iter().map(|it| format!("on host {}", it.machine()));
             let mut counts = BTreeMap::<String, usize>::new();
             zones.chain(hosts).for_each(|place| *counts.entry(place).or_default() += 1);
             for (place, count) in counts {
@@ -72,4 +81,10 @@ impl Topology {
     fn zones(&self) -> BTreeSet<&str> {
         self.committees().flatten().filter_map(|it| it.zone.as_deref()).collect()
     }
+}
+
+/// Whether two names differ, but only in letter case or in what separates their words.
+fn are_lookalikes(first: &str, second: &str) -> bool {
+    let bare = |name: &str| name.replace(['-', '_', '.'], "");
+    first != second && bare(first).eq_ignore_ascii_case(&bare(second))
 }

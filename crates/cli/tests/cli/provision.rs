@@ -145,10 +145,25 @@ fn a_bad_topology_leaves_nothing_behind() {
         (r#""127.0.0.2", "#, "", "length"),
         ("127.0.0.6", "127.0.0.1:7103", "shares a port"),
         ("127.0.0.6", "http://host", "is not an address"),
+        ("127.0.0.6", "127.0.0.6 @east", "is not an address"),
+        ("127.0.0.6", "127.0.0.6@east ", "letters, digits and dashes"),
         ("balance = 10", "balance = 9000000000000000000", "64 bits"),
     ] {
         let folder = Folder::with(&TOPOLOGY.replace(good, bad));
         folder.refuse(&mut folder.kedge("init topology.toml --dir ."), reason);
+    }
+}
+
+#[test]
+fn init_states_the_supply_and_warns_if_nobody_chose_it() {
+    for (line, supply, is_warned) in
+        [("treasury = 7", "90,007", false), ("", "1,000,000,090,000", true)]
+    {
+        let folder = Folder::with(&TOPOLOGY.replace("treasury = 7", line));
+        let said = folder.kedge("init topology.toml").output().unwrap().stderr;
+        let said = String::from_utf8(said).unwrap();
+        assert!(said.contains(&format!("Its supply is {supply} minor units")), "{said}");
+        assert_eq!(said.contains("WARNING: topology.toml sets no `treasury`"), is_warned);
     }
 }
 
@@ -413,6 +428,10 @@ fn three_seats_in_one_zone_or_on_one_host_are_refused_unless_forced() {
         ("s2@b", "s2@a", "shard 0 has 3 seats in zone a"),
         (r#""m1@a", "m2@b""#, r#""m0@a", "m0@b""#, "the main shard has 3 seats on host m0"),
         ("t4@c", "t4", "in no zone"),
+        ("s2@b", "s2@A", "zone a, which is also written A"),
+        (r#""s2@b", "s3@b""#, r#""s2@d-1", "s3@d_1""#, "zone d-1, which is also written d_1"),
+        (r#""m1@a", "m2@b""#, r#""M0@a", "m0@b""#, "the main shard has 3 seats on host m0"),
+        (r#""s0@a", "s1@a", "s2@b""#, r#""[::1]@a", "[::01]@a", "[0::1]@b""#, "seats on host ::1"),
     ] {
         let folder = Folder::with(&ZONED.replace(from, to));
         folder.refuse(&mut folder.kedge("init topology.toml"), reason);
