@@ -168,9 +168,9 @@ fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() 
             .count()
     };
     members.iter().for_each(|member| member.signal(Signal::STOP));
-    let mut first = Process(dev.command_line("backup backups/first").spawn().unwrap());
+    let mut first = Process(dev.command_line("backup backups/first --at 0").spawn().unwrap());
     eventually("it has begun", || (drafts() == 1).then_some(()));
-    let mut second = Process(dev.command_line("backup backups/second").spawn().unwrap());
+    let mut second = Process(dev.command_line("backup backups/second --at 0").spawn().unwrap());
     eventually("both have begun", || (drafts() == 2).then_some(()));
     first.0.kill().unwrap();
     first.0.wait().unwrap();
@@ -179,4 +179,34 @@ fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() 
 
     dev.ask("backup backups/third");
     assert_eq!(drafts(), 0, "a draft is left");
+}
+
+#[test]
+fn a_backup_holds_every_payment_that_was_acknowledged_before_it_began() {
+    let dev = Dev::start(&["--proof-ms", "500"]);
+    dev.ask("pay 1 3 7 --wait acknowledged");
+    dev.ask("pay 2 5 9 --wait acknowledged");
+    let height = dev.ask("backup backup")["height"].clone();
+    let held = succeed(&mut dev.command_line(&format!("export --at {height}")));
+    let rows = format!("\n1,{},1", BALANCE - 7);
+    assert!(held.contains(&rows) && held.contains(&format!("\n2,{},1", BALANCE - 9)), "{held}");
+}
+
+#[test]
+fn a_backup_does_not_wait_for_a_busy_ledger_to_come_to_rest() {
+    let dev = Dev::start(&[]);
+    let mut bench = dev.command_line("bench --workload peak --rate 100 --seconds 600");
+    let mut bench = Process(bench.spawn().unwrap());
+    succeed(&mut dev.command_line("follow 0 --from 0 --limit 20"));
+    assert_eq!(dev.ask("backup backup")["ok"], true);
+    assert_eq!(bench.0.try_wait().unwrap(), None);
+}
+
+#[test]
+fn no_backup_is_made_while_a_shard_cannot_say_what_it_has_acknowledged() {
+    let dev = Dev::start(&["--shards", "1"]);
+    [0, 1, 2].iter().for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
+    let mut backup = dev.kedge(&["backup", "backup", "--timeout", "10"]);
+    refuse(backup.current_dir(dev.path()), "To back up only what is final, add --at");
+    assert!(!dev.path().join("backup").exists());
 }
