@@ -56,7 +56,7 @@ pub struct Cluster {
     pub token_key: Option<TokenKey>,
     /// The key that opens accounts, if this is the operator's file.
     pub operator: Option<SecretKey>,
-    /// The seeded accounts, if this is a ledger for trials.
+    /// The seeded accounts. On a real ledger that is the treasury alone.
     pub trial: Option<Trial>,
 }
 
@@ -162,6 +162,12 @@ impl Cluster {
             operator: operator.map(SecretKey::from_seed),
             trial: file.trial.map(trial).transpose()?,
         })
+    }
+
+    /// The seeded accounts, if the ledger was made with trial accounts and so holds no real money.
+    /// Load generators get their keys here. A cluster file cannot overrule the genesis in this.
+    pub fn for_trials(&self) -> Option<Trial> {
+        self.trial.filter(|trial| trial.accounts > 0 && !self.genesis.confirms_trial_accounts(0))
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_client::Client;
+use kedge_client::{Client, Cluster, Trial};
 use kedge_files::{OutputKind, starts_with};
 use kedge_load::{
     Bench, Counts, Measurements, OUTCOMES, Options, Part, Plan, Recipe, Standings, Workload,
@@ -124,6 +124,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {
+        trial(&connection.cluster)?;
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
         let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
@@ -189,7 +190,7 @@ impl Args {
             drain: self.drain_seconds,
             step: Duration::from_millis(self.timeline_ms.into()),
         };
-        let bench = Bench::prepare(&to.client, to.trial()?, plan, options).await?;
+        let bench = Bench::prepare(&to.client, trial(&to.cluster)?, plan, options).await?;
         for shard in bench.shards_down() {
             output::remark!(
                 "warning: shard {shard} does not answer; its payments are held until it does"
@@ -222,6 +223,13 @@ impl Args {
         let (seconds, cross_share) = (time.as_secs_f64(), self.cross_share);
         Ok(Plan::Workload(Recipe { workload, rate, seconds, seed, cross_share }))
     }
+}
+
+fn trial(cluster: &Cluster) -> Result<Trial> {
+    cluster.for_trials().context(
+        "a bench makes payments that cannot be undone, so it runs only on a ledger that was made \
+         with [trial] accounts, and needs their seed in the cluster file",
+    )
 }
 
 async fn at_rest(client: &Client) -> Result<Standings> {

@@ -35,5 +35,6 @@ mod seats;
 mod side_by_side;
 mod strays;
 mod switched_off;
+mod treasury;
 mod upgrades;
 mod wallets;

@@ -99,6 +99,9 @@ impl Call<'_> {
 
 impl Session {
     pub(crate) async fn begin(cluster: Cluster, load: Load, out: &Path) -> Result<Arc<Self>> {
+        let trial = cluster
+            .for_trials()
+            .context("a recording spends the treasury, so it needs a ledger with trial accounts")?;
         let client = Client::connect(&cluster)?;
         let mut first_account = FIRST_ACCOUNT;
         let patient = client.with_timeout(load.patience());
@@ -120,7 +123,7 @@ impl Session {
             office: office.with_timeout(ATTEMPT),
             doors: cluster.nodes.keys().map(door).collect::<Result<_>>()?,
             nodes: cluster.nodes.keys().copied().collect(),
-            trial: cluster.trial.context("the cluster file has no trial accounts")?,
+            trial,
             operator: cluster.operator.context("the cluster file has no operator's key")?,
             memories: Mutex::default(),
             first_account,
