@@ -225,6 +225,10 @@ async fn read_history(me: &Integrator) {
     }
     assert_eq!(balances, [0, 30, 35]);
 
+    // The statement's cursor is not the feed's, but the place in it is.
+    let foreign = me.ledger().follow_feed(me.request(FeedRequest { shard: 1, from })).await;
+    assert_eq!(foreign.unwrap_err().code(), Code::InvalidArgument);
+    from.as_mut().unwrap().ledger = None;
     let feed = me.ledger().follow_feed(me.request(FeedRequest { shard: 1, from })).await.unwrap();
     let records = feed.into_inner().flat_map(|page| stream::iter(page.unwrap().records));
     me.pay(me.payment(6, SHOP, 9, Stage::Acknowledged)).await;

@@ -205,7 +205,9 @@ impl Dev {
     /// Sends `signal` to `kedge dev`, and waits for it to end.
     pub(crate) fn stop(&mut self, signal: Signal) -> ExitStatus {
         let mut process = self.process.take().expect("it is running");
-        let ports = self.cluster().nodes.into_values().map(|address| {
+        // A `kedge dev` that was given no folder has its file elsewhere.
+        let cluster = self.cluster_file().exists().then(|| self.cluster());
+        let ports = cluster.into_iter().flat_map(|it| it.nodes.into_values()).map(|address| {
             address.rsplit(':').next().unwrap().parse::<u16>().expect("an address ends in a port")
         });
         process.signal(signal);
