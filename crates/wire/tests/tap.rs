@@ -1,7 +1,7 @@
 //! The review's tap names each frame by its variant's index, and its check fails on one that it cannot
 //! name. A rare message would fail that only now and then, so the lists are compared here.
 
-const WIRE: &str = include_str!("../src/lib.rs");
+const WIRE: &str = concat!(include_str!("../src/lib.rs"), include_str!("../src/shard.rs"));
 const TAP: &str = include_str!("../../../testing/review/impostor.py");
 
 fn between<'a>(text: &'a str, start: &str, end: &str) -> &'a str {
