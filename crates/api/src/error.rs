@@ -76,6 +76,7 @@ impl Error {
             Self::Token(_) => Code::Unauthenticated,
             Self::Forbidden(_) | Self::Refused(Refusal::NotOwner(_)) => Code::PermissionDenied,
             Self::BadReply(_) => Code::Internal,
+            Self::Refused(Refusal::Unsupported) => Code::Unimplemented,
             Self::Malformed(_)
             | Self::OtherLedger
             | Self::Refused(Refusal::Flawed(_) | Refusal::ZeroAmount | Refusal::TooLarge) => {
@@ -221,6 +222,7 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::TooOld => (Reason::TooOld, 0),
         Refusal::Amendment(error) => (Reason::BadAmendment, error as u64),
         Refusal::WrongRole => (Reason::WrongRole, 0),
+        Refusal::Unsupported => (Reason::Unsupported, 0),
     }
 }
 
@@ -289,6 +291,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
             let error = AmendmentError::ALL.into_iter().find(|&it| it as u64 == subject);
             Refusal::from(error.ok_or_else(|| Malformed("there is no such subject".into()))?).into()
         }
+        Reason::Unsupported => Refusal::Unsupported.into(),
         Reason::WrongRole => Refusal::WrongRole.into(),
     })
 }

@@ -13,7 +13,7 @@ mod instruction;
 mod progress;
 mod token;
 
-pub use convert::{AccountChunk, Malformed, MaybeBalance, list, number, required};
+pub use convert::{AccountChunk, Malformed, MaybeBalance, MaybeRequests, list, number, required};
 pub use error::Error;
 pub use instruction::{Addressee, Authorization, Delegation, Instruction, TokenKey};
 pub use progress::{Outcome, Progress, Stage};

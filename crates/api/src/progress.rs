@@ -64,7 +64,11 @@ impl Outcome {
             Record::Received(_, _, Delivery::Credited | Delivery::Refunded) => Self::Returned,
             Record::Sent(..) | Record::Received(..) | Record::HandedOver(..) => Self::InFlight,
             Record::Declined(_, decline) => Self::Declined(*decline),
-            Record::Cancelled(_) | Record::Opened(_) => Self::Cancelled,
+            Record::Cancelled(_)
+            | Record::Opened(_)
+            | Record::Requested(_)
+            | Record::Changed(_)
+            | Record::Issued(..) => Self::Cancelled,
         }
     }
 }

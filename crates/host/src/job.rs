@@ -13,6 +13,7 @@ use crate::{
     archive::ArchiveOutcome,
     checkpoint::{CheckpointOutcome, Served},
     history::Stepped,
+    key_lookups::LookedUp,
 };
 
 /// The jobs of one lane run one at a time, in order. The host bounds how many it hands out.
@@ -38,6 +39,8 @@ pub enum Lane {
     Query,
     /// Reading for clients whose tokens can only read.
     ReaderQuery,
+    /// Looking idempotency keys up.
+    Keys,
 }
 
 /// Some work, with all that it needs.
@@ -101,6 +104,7 @@ pub(crate) enum Outcome {
     Judged(u8, Judged),
     RosterKept(bool),
     Queried(RequestId, Stepped),
+    LookedUp(LookedUp),
 }
 
 /// The result of one of a replica's jobs.

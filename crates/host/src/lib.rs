@@ -24,6 +24,7 @@ mod effect;
 mod history;
 mod host;
 mod job;
+mod key_lookups;
 mod kind;
 mod leadership;
 mod log_check;

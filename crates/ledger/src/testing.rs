@@ -20,10 +20,11 @@ use kedge_merkle::{Hash, Tag};
 
 use crate::{
     Account, AccountId, Amendment, Amount, Anchor, Block, BucketId, BucketMap, Bundle, Certified,
-    Charter, Checked, Clause, CommitteeKeys, Enrolment, Evidence, Finding, Format, Genesis, Header,
-    Input, Limits, Listing, Location, MAJORITY, MainBlock, MainHeight, Move, MoveOrder, NodeId,
-    Nonce, Opening, Openings, Order, Orders, Parcel, Piece, Quorum, Reference, Registry, Roster,
-    RosterEvidence, SEATS, Sealed, Seat, SecretKey, ShardId, Signed, State, Timestamp, Transfer,
+    Charter, Checked, Clause, CommitteeKeys, Currency, Digest, Enrolment, Evidence, Finding,
+    Format, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing, Location, MAJORITY,
+    MainBlock, MainHeight, Move, MoveOrder, NodeId, Nonce, Opening, Openings, Order, OrderId,
+    Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster, RosterEvidence, SEATS,
+    ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed, State, Step, Timestamp, Transfer,
     Verdict, VerifierId, check_inputs,
 };
 
@@ -46,6 +47,22 @@ pub fn transfer(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
         Amount(amount),
         Reference::default(),
     )
+}
+
+/// A leg in the first currency, with a blank reference.
+pub fn leg(payer: u64, payee: u64, amount: u64) -> Leg {
+    let (payer, payee, amount) = (account(payer), account(payee), Amount(amount));
+    Leg { payer, payee, currency: Currency::FIRST, amount, reference: Reference::default() }
+}
+
+/// The key for `text`, in the scope of the account with this number.
+pub fn key(scope: u64, text: &str) -> ScopedKey {
+    ScopedKey { scope: account(scope), key: Key::of(text.as_bytes()) }
+}
+
+/// A request that makes these payments.
+pub fn request(id: ScopedKey, legs: impl IntoIterator<Item = Leg>) -> KeyedRequest {
+    KeyedRequest::new(id, Digest::of(&id.key.0), legs.into_iter().map(Step::Pay))
 }
 
 /// A machine that is named after `node`, with this port for peers and the next for clients.
@@ -228,6 +245,17 @@ impl Fixture {
     /// One transfer, signed by its payer.
     pub fn pay(&self, transfer: Transfer) -> Input {
         self.orders([Order::Pay(transfer)])
+    }
+
+    /// Requests, signed by the owner of their lane.
+    pub fn batch(
+        &self,
+        lane: OrderId,
+        seen: Seen,
+        requests: impl IntoIterator<Item = KeyedRequest>,
+    ) -> Input {
+        let requests = Requests { lane, seen, requests: requests.into_iter().collect() };
+        self.sign(requests, &self.keys.owner(lane.payer)).into()
     }
 
     /// The operator's opening of `accounts`, each for its [owner](Keys::owner).

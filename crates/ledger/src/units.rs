@@ -158,7 +158,7 @@ quantity!(
     Amount
 );
 quantity!(
-    /// Microseconds since 1970 by some leader's clock. For statements only: no rule reads it.
+    /// Microseconds since 1970 by some leader's clock. Deadlines and the expiry of holds go by it.
     Timestamp
 );
 counter!(
@@ -241,6 +241,12 @@ impl Amount {
     /// The difference, unless it is negative.
     pub fn checked_sub(self, other: Self) -> Option<Self> {
         self.0.checked_sub(other.0).map(Self)
+    }
+
+    /// The difference, or zero if that is negative.
+    #[must_use]
+    pub fn saturating_sub(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
     }
 }
 

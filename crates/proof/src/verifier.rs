@@ -4,8 +4,8 @@ use std::mem;
 
 use derive_more::Deref;
 use kedge_ledger::{
-    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, ThisThread,
-    Threads, Void,
+    Checked, CommitteeKeys, Genesis, Hash, Header, OpenBlock, Piece, Size, Summary, Surplus,
+    ThisThread, Threads, Void,
 };
 
 use crate::{
@@ -49,10 +49,12 @@ pub fn verify_on(
     let mut pieces = cpu.check_pieces(genesis, pieces).into_iter();
     let mut block = OpenBlock::after(&segments[0].witness.books);
     block.reserve(segments[0].witness.accounts.len(), size.operations as usize);
+    let mut surplus = Surplus::default();
     for (index, (prior, length)) in priors.iter().zip(lengths).enumerate() {
         execute(genesis, &mut block, prior, pieces.by_ref().take(length))?;
         if let Some(next) = segments.get(index + 1) {
-            let root = block.books().summary(prior.buckets_after(cpu, &block)?).root();
+            let buckets = prior.buckets_after(cpu, &block, &mut surplus)?;
+            let root = block.books().summary(buckets).root();
             if next.intermediate_root != Some(root) {
                 return Err(Rejection::BrokenChain);
             }
@@ -65,10 +67,13 @@ pub fn verify_on(
     let threads: &dyn Threads = cpu;
     let (buckets, lists) = threads.both(
         EAGERNESS * block.records().len(),
-        || prior.buckets_after(threads, &block),
+        || prior.buckets_after(threads, &block, &mut surplus),
         || block.header(threads, genesis, prior_root, header.checkpoint),
     );
     compare(&header, &Header { state: block.books().summary(buckets?), ..lists })?;
+    if !surplus.is_explained_by(block.records()) {
+        return Err(Rejection::ImpossibleState);
+    }
     Ok(Verified(header))
 }
 

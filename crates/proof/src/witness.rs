@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, BucketWitness,
-    Channel, Format, Genesis, Hash, OpenBlock, PriorState, Tally, Threads, Touched, Witness,
-    runs_of_buckets,
+    Channel, Format, Genesis, Hash, OpenBlock, PriorState, Surplus, Tally, Threads, Touched,
+    Witness, runs_of_buckets,
 };
 use kedge_merkle::{Leaf, Multiproof, ProofError};
 
@@ -42,7 +42,9 @@ impl<'a> Prior<'a> {
         if groups().count() != witness.buckets.len() {
             return Err(Rejection::BucketCount);
         }
-        let roots = bucket_roots(threads, &witness.accounts, &witness.buckets, Multiproof::roots)?;
+        let before = (|it: &(AccountId, _)| it.0, |it: &(_, Option<Account>)| it.1);
+        let roots =
+            bucket_roots(threads, &witness.accounts, before, &witness.buckets, Multiproof::roots)?;
         let summary = |((group, bucket), root): ((&[(AccountId, _)], &BucketWitness), _)| {
             (group[0].0.bucket(), BucketSummary { root, total: bucket.total })
         };
@@ -77,10 +79,12 @@ impl<'a> Prior<'a> {
     }
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
+    /// What they gained is added to `surplus`.
     pub(crate) fn buckets_after(
         &self,
         threads: &dyn Threads,
         block: &OpenBlock,
+        surplus: &mut Surplus,
     ) -> Result<Hash, Rejection> {
         let touched = block.touched();
         if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
@@ -89,8 +93,10 @@ impl<'a> Prior<'a> {
                 missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
             );
         }
-        let after = Vec::from_iter(touched.iter().map(|it| (it.id, it.after)));
-        let roots = bucket_roots(threads, &after, &self.witness.buckets, Multiproof::roots_after)?;
+        touched.iter().for_each(|account| surplus.add_change(account));
+        let after = (|it: &Touched| it.id, Touched::after);
+        let roots =
+            bucket_roots(threads, &touched, after, &self.witness.buckets, Multiproof::roots_after)?;
         let summary = |((group, bucket), root): ((&[Touched], &BucketWitness), _)| {
             let total = Touched::total_after(bucket.total, group).expect("the totals were checked");
             (group[0].id.bucket(), BucketSummary { root, total })
@@ -128,16 +134,19 @@ impl PriorState for Prior<'_> {
 
 /// The root of each bucket that has some of `accounts`, as `roots` finds them. There must be one of
 /// `buckets` for each.
-fn bucket_roots(
+fn bucket_roots<T: Sync>(
     threads: &dyn Threads,
-    accounts: &[(AccountId, Option<Account>)],
+    accounts: &[T],
+    (id, account): (impl Fn(&T) -> AccountId + Sync, impl Fn(&T) -> Option<Account> + Sync),
     mut buckets: &[BucketWitness],
     roots: impl Fn(&[(&Multiproof, &[(u32, Leaf)])]) -> Result<Vec<Hash>, ProofError> + Sync,
 ) -> Result<Vec<Hash>, ProofError> {
+    let is_same_bucket = |left: &T, right: &T| id(left).bucket() == id(right).bucket();
+    let by_bucket = |run| <[T]>::chunk_by(run, is_same_bucket);
     let with_buckets = |run| (run, buckets.split_off(..by_bucket(run).count()).expect("one each"));
-    let runs = runs_of_buckets(accounts, |it| it.0.bucket()).into_iter().map(with_buckets);
+    let runs = runs_of_buckets(accounts, |it| id(it).bucket()).into_iter().map(with_buckets);
     let roots = threads.map(EAGERNESS * accounts.len(), runs.collect(), &|(run, buckets)| {
-        let leaves = Account::leaves_at(run.iter().map(|&(id, it)| (id.slot(), it)));
+        let leaves = Account::leaves_at(run.iter().map(|it| (id(it).slot(), account(it))));
         let mut rest = &leaves[..];
         let own = by_bucket(run).map(|group| rest.split_off(..group.len()).expect("one each"));
         roots(&Vec::from_iter(buckets.iter().map(|bucket| &bucket.proof).zip(own)))

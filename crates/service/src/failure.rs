@@ -92,6 +92,9 @@ pub enum Refusal {
     /// The request is for another kind of node.
     #[error("this kind of node does not answer that")]
     WrongRole,
+    /// The ledger's rules allow it, and this build does not offer it.
+    #[error("this version takes only payments and cancellations, in the ledger's first currency")]
+    Unsupported,
 }
 
 fn what_is_left(from: Cursor) -> String {
@@ -127,7 +130,8 @@ impl Refusal {
             | Self::NotKept
             | Self::Pruned(_)
             | Self::Amendment(_)
-            | Self::WrongRole => None,
+            | Self::WrongRole
+            | Self::Unsupported => None,
         }
     }
 }

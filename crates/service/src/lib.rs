@@ -14,6 +14,7 @@ mod bulk;
 mod counters;
 mod cursor;
 mod failure;
+mod keys;
 mod outlook;
 mod reply;
 mod request;
@@ -24,6 +25,9 @@ pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use failure::{Failure, Overload, Refusal};
+pub use keys::{
+    BatchAnswer, Executed, Fate, KeyLookup, KeyReport, KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
+};
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};

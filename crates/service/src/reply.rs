@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Account, Amount, Anchor, Balance, BucketMap, Bundle, Evidence, Height, Home, Inclusion,
     MainHeight, Order, Place, Record, RosterEvidence, ShardId, Snapshot, Stamp, Standing,
     Timestamp,
 };
 
-use crate::{Cursor, Status};
+use crate::{BatchAnswer, Cursor, Executed, KeyReport, Status};
 
 /// The answer to a request that succeeded.
 #[derive(Clone, Debug)]
@@ -22,6 +23,12 @@ pub enum Reply {
         /// They are all final once this block is.
         height: Height,
     },
+    /// What came of a batch of keyed requests.
+    Batch(BatchAnswer),
+    /// What this member knows of some keys.
+    Keys(KeyReport),
+    /// One for each place, in order, with `None` if the record there is no request's.
+    Requests(Vec<Option<Executed>>),
     /// The account, if it exists.
     Account(Option<Account>),
     /// The record that was asked for, if there is one yet.
@@ -163,7 +170,9 @@ pub struct Page<T, C = Place> {
 }
 
 /// How far a shard is final.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Finality {
     /// This block and all before it are anchored.
     pub height: Height,

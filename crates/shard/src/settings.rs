@@ -1,6 +1,6 @@
 //! What an operator can tune. None of it is part of the rules, so members need not agree on it.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 use kedge_proof::Cost;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,17 @@ pub struct Settings {
     pub limits: LimitSettings,
 }
 
+impl Settings {
+    /// How many blocks a lookup of idempotency keys searches. It counts blocks, so that no wrong
+    /// clock can have a key forgotten. A new leader or a full block can seal before the interval is
+    /// over, so there is a sixteenth to spare.
+    pub fn key_window_blocks(&self) -> u64 {
+        let window = Duration::from_hours(self.block.key_window_hours.get().into());
+        let blocks = (window.as_millis() as u64).div_ceil(self.block.interval_ms.max(1).into());
+        blocks.saturating_add(blocks.div_ceil(16))
+    }
+}
+
 /// The pace of the log and of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -24,11 +35,15 @@ pub struct BlockSettings {
     pub interval_ms: u32,
     /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
+    /// How long an idempotency key is honoured at least. Give every member the same. No block of
+    /// this time is pruned, from a shard's first key on.
+    pub key_window_hours: NonZeroU32,
 }
 
 impl Default for BlockSettings {
     fn default() -> Self {
-        Self { interval_ms: 500, group_commit_us: 2000 }
+        let key_window_hours = const { NonZeroU32::new(7 * 24).unwrap() };
+        Self { interval_ms: 500, group_commit_us: 2000, key_window_hours }
     }
 }
 

@@ -4,8 +4,8 @@ use std::{iter, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Anchor, Block, BucketId, BucketMap, Format, Height, MainHeight, Record, Residents, SaltedBatch,
-    Snapshot, Stamp, formats,
+    Anchor, Batch, Block, BucketId, BucketMap, Format, Height, MainHeight, Record, Residents,
+    SaltedBatch, Snapshot, Stamp, formats,
 };
 
 /// A final block: the first part of a record of the archive. The [others](Block::parts) follow it.
@@ -70,6 +70,8 @@ pub struct View {
     pub open_stamps: Vec<Stamp>,
     /// The open block's salted batches.
     pub open_salted: Vec<SaltedBatch>,
+    /// The open block's batches of keyed requests.
+    pub open_batches: Vec<Batch>,
     /// The map, with the open block.
     pub open_map: BucketMap,
     /// The buckets that the open block has adopted, as they came.

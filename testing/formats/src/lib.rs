@@ -77,6 +77,13 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_api::Delegation>(),
     Decoder::of::<kedge_api::Instruction>(),
     Decoder::of::<kedge_api::Authorization>(),
+    Decoder::of::<ledger::Requests>(),
+    Decoder::of::<ledger::Appointments>(),
+    Decoder::bare::<kedge_shard::RecentKeys>("recent-keys"),
+    Decoder::of::<kedge_service::KeyLookup>(),
+    Decoder::of::<kedge_service::KeyReport>(),
+    Decoder::of::<kedge_service::BatchAnswer>(),
+    Decoder::of::<kedge_api::MaybeRequests>(),
 ];
 
 /// The fuzzer's way in. The first byte chooses the decoder, and the rest is given to it.

@@ -70,6 +70,9 @@ impl Story {
         match input {
             Input::Orders(signed) => self.keep(&signed.body),
             Input::Openings(signed) => self.keep(&signed.body),
+            Input::Requests(batch) => self.keep(&batch.signed.body),
+            Input::Appointments(signed) => self.keep(&signed.body),
+            Input::Amended(evidence) => self.keep(&evidence.amendment),
             Input::Bundle(evidence) => {
                 self.keep(&**evidence);
                 self.keep(&evidence.claim);

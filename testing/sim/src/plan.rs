@@ -203,6 +203,7 @@ pub(super) fn settings(dice: &mut Dice) -> Settings {
         block: BlockSettings {
             interval_ms: dice.pick(&[150, 300, 500, 500]),
             group_commit_us: dice.pick(&[0, 2000, 20_000]),
+            ..BlockSettings::default()
         },
         proof: Cost {
             cpu_ms: dice.pick(&[0, 50, 300, 1000]),

@@ -20,12 +20,10 @@ impl SubmitEncoded {
 
     /// What is submitted.
     pub fn orders(&self) -> Result<Signed<Orders>, Malformed> {
-        match Input::decode(&self.input)? {
-            Input::Orders(orders) => Ok(orders),
-            Input::Openings(_) | Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => {
-                Err(Malformed("an exchange takes no input but orders".into()))
-            }
-        }
+        let Input::Orders(orders) = Input::decode(&self.input)? else {
+            return Err(Malformed("an exchange takes no input but orders".into()));
+        };
+        Ok(orders)
     }
 }
 

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{Account, AccountId, BadNumber, DecodeError, at_most, formats};
 use kedge_service::Cursor;
-pub use replies::MaybeBalance;
+pub use replies::{MaybeBalance, MaybeRequests};
 
 /// A message that follows the schema's syntax and not its rules.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

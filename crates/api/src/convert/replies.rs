@@ -3,11 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Generation, Height,
-    Home, Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, formats,
+    Home, Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, at_most,
+    formats,
 };
 use kedge_service::{
-    Answer, Counters, Cursor, Gauge, Gauges, Histogram, Line, MAX_ACCOUNTS, MAX_PAGE, Opened, Page,
-    Readiness, Recorded, Reply, Status, Waits,
+    Answer, BatchAnswer, Counters, Cursor, Executed, Gauge, Gauges, Histogram, KeyReport, Line,
+    MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply, Status, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -21,7 +22,13 @@ use crate::proto::{
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct MaybeBalance(Option<Box<Inclusion<Balance>>>);
 
-formats!(MaybeBalance = "balance-inclusion");
+/// The request that left each of some records, if one did.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct MaybeRequests(
+    #[borsh(deserialize_with = "at_most::<MAX_PLACES, _>")] Vec<Option<Executed>>,
+);
+
+formats!(MaybeBalance = "balance-inclusion", MaybeRequests = "executed-requests");
 
 impl TryFrom<Reply> for proto::Reply {
     type Error = Malformed;
@@ -30,6 +37,9 @@ impl TryFrom<Reply> for proto::Reply {
         let kind = match reply {
             Reply::Orders(answers) => Kind::Orders(answers.into()),
             Reply::Openings { results, height } => Kind::Openings((results, height).into()),
+            Reply::Batch(answer) => Kind::Batch(answer.encode().into()),
+            Reply::Keys(report) => Kind::Keys(report.encode().into()),
+            Reply::Requests(all) => Kind::Requests(MaybeRequests(all).encode().into()),
             Reply::Account(it) => Kind::Account(MaybeAccount { account: it.map(Into::into) }),
             Reply::Record(it) => Kind::Record(proto::MaybeRecord { record: it.map(Into::into) }),
             Reply::Statement(page) => Kind::Statement(page.into()),
@@ -71,6 +81,9 @@ impl TryFrom<proto::Reply> for Reply {
                 let results = list(results, ("results", MAX_BATCH), opened)?;
                 Self::Openings { results, height: Height(height) }
             }
+            Kind::Batch(bytes) => Self::Batch(BatchAnswer::decode(&bytes)?),
+            Kind::Keys(bytes) => Self::Keys(KeyReport::decode(&bytes)?),
+            Kind::Requests(bytes) => Self::Requests(MaybeRequests::decode(&bytes)?.0),
             Kind::Account(maybe) => Self::Account(optional(maybe.account)?),
             Kind::Record(maybe) => Self::Record(maybe.try_into()?),
             Kind::Statement(page) => Self::Statement(page.try_into()?),

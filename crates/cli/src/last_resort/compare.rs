@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kedge_committee::{Entry, LogIndex, Seating};
-use kedge_ledger::{Format, Input, NodeId, Order, Orders};
+use kedge_ledger::{Format, Input, KeyedRequest, NodeId, Order, OrderId, Requests, Signed, Step};
 use kedge_store::StoppedLog;
 use serde::Serialize;
 
@@ -179,24 +179,41 @@ fn content(entry: &Entry) -> Option<&[u8]> {
 fn list_orders<'a>(node: NodeId, entries: impl IntoIterator<Item = &'a Entry>) -> Vec<String> {
     let has_orders = !matches!(node, NodeId::Main(_));
     let orders = entries.into_iter().filter(|_| has_orders).flat_map(orders_in);
-    let orders = BTreeSet::from_iter(orders.map(|order| (order.id(), describe_order(order))));
-    orders.into_iter().map(|(_, text)| text).collect()
+    BTreeSet::from_iter(orders).into_iter().map(|(_, text)| text).collect()
 }
 
-fn orders_in(entry: &Entry) -> Vec<Order> {
+/// The orders and keyed requests in words, each with the nonce that it or its batch would take.
+fn orders_in(entry: &Entry) -> Vec<(OrderId, String)> {
     let Ok(kedge_shard::Entry::Piece(piece)) = <kedge_shard::Entry>::decode(&entry.payload) else {
         return Vec::new();
     };
-    let batches = piece.inputs.into_iter().filter_map(|input| match input {
-        Input::Orders(signed) => Some(signed.body),
-        Input::Openings(_) | Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => None,
-    });
-    // The second order of a salted batch is only its salt.
-    let without_salt = |batch: Orders| {
-        let count = batch.0.len() - usize::from(batch.is_salted());
-        batch.0.into_iter().take(count)
+    let describe = |input: &Input| match input {
+        Input::Orders(Signed { body, .. }) => {
+            // The second order of a salted batch is only its salt.
+            let orders = &body.0[..body.0.len() - usize::from(body.is_salted())];
+            orders.iter().map(|&order| (order.id(), describe_order(order))).collect()
+        }
+        Input::Requests(batch) => {
+            let Requests { lane, requests, .. } = &batch.signed.body;
+            requests.iter().map(|request| (*lane, describe_request(request))).collect()
+        }
+        Input::Openings(_)
+        | Input::Bundle(_)
+        | Input::Move(_)
+        | Input::Homes(_)
+        | Input::Appointments(_)
+        | Input::Amended(_) => Vec::new(),
     };
-    batches.flat_map(without_salt).collect()
+    piece.inputs.iter().flat_map(describe).collect()
+}
+
+fn describe_request(request: &KeyedRequest) -> String {
+    let steps = Vec::from_iter(request.steps.iter().map(|step| match step {
+        Step::Pay(leg) => format!("pays {} from {} to {}", leg.amount, leg.payer, leg.payee),
+        other => format!("does {other:?}"),
+    }));
+    let what = if steps.is_empty() { "is cancelled".to_owned() } else { steps.join(", and ") };
+    format!("key {} {what}", request.id)
 }
 
 fn describe_order(order: Order) -> String {

@@ -80,7 +80,13 @@ pub(super) struct Record {
 impl From<proto::Record> for Record {
     fn from(record: proto::Record) -> Self {
         let proto::Record { shard, place, time_us, anchored_height, kind } = record;
-        Self { shard, place: given(place), time_us, anchored_height, event: kind.map(Into::into) }
+        Self {
+            shard,
+            place: given(place),
+            time_us,
+            anchored_height,
+            event: kind.and_then(Event::of),
+        }
     }
 }
 
@@ -142,10 +148,11 @@ impl From<record::HandOver> for HandOver {
     }
 }
 
-impl From<record::Kind> for Event {
-    fn from(kind: record::Kind) -> Self {
+impl Event {
+    fn of(kind: record::Kind) -> Option<Self> {
         use record::Kind;
-        match kind {
+        Some(match kind {
+            Kind::Encoded(_) => return None,
             Kind::Opened(it) => Self::Opened { account: it.account, owner: Hex(it.owner) },
             Kind::Cancelled(it) => Self::Cancelled { payer: it.payer, nonce: it.nonce },
             Kind::Declined(it) => Self::Declined {
@@ -163,7 +170,7 @@ impl From<record::Kind> for Event {
                 ticket: given(it.ticket),
                 onward: it.onward.map(Into::into),
             },
-        }
+        })
     }
 }
 
@@ -215,7 +222,7 @@ pub(super) struct Account {
 }
 
 impl From<proto::Account> for Account {
-    fn from(proto::Account { owner, balance, nonce }: proto::Account) -> Self {
+    fn from(proto::Account { owner, balance, nonce, .. }: proto::Account) -> Self {
         Self { owner: Hex(owner), balance: Amount(balance), nonce }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures_util::future::join_all;
-use kedge_client::{EventKind::*, *};
+use kedge_client::{EventKind::*, Outcome, *};
 use kedge_ledger::{testing::*, *};
 use kedge_service::{Failure, Opened, Refusal};
 

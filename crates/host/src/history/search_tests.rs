@@ -61,6 +61,7 @@ impl Shard {
             open_records: Vec::new(),
             open_stamps: Vec::new(),
             open_salted: Default::default(),
+            open_batches: Default::default(),
             open_map: ledger.genesis.map(),
             adopted: Vec::new(),
         };

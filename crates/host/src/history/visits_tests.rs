@@ -61,7 +61,7 @@ impl Story {
             let (balance, nonce) = (u64::MAX >> (self.top.0 % 64), visits.len() as u64 / 2);
             let after = Standing { balance: Amount(balance), nonce: Nonce(nonce) };
             visits.push(Visit { account: id, height: self.top, after });
-            Change { id, before: None, after }
+            Change { id, before: None, prior: None, after }
         };
         let (changes, mut rows) = (Vec::from_iter(accounts.into_iter().map(change)), Rows::new());
         add(&self.index, self.top, &changes, &mut rows).unwrap();

@@ -1,14 +1,16 @@
 //! Accounts, and the buckets that hold them.
 
-use std::sync::LazyLock;
+use std::{io, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Tree};
 
-use crate::{AccountId, Amount, BucketId, Format, Nonce, PublicKey, formats};
+use crate::{
+    AccountId, Amount, BucketId, Currency, Decline, Format, Nonce, PublicKey, Terms, formats,
+};
 
-/// An account. Once opened it is never deleted, and its owner never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// An account. Once opened it is never deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     /// Whose signature spends from it.
     pub owner: PublicKey,
@@ -16,25 +18,83 @@ pub struct Account {
     pub balance: Amount,
     /// The nonce that its next order must have.
     pub nonce: Nonce,
+    /// Its currency, controls and role.
+    pub terms: Terms,
+}
+
+/// This bit of the written nonce says that terms follow. Plain terms are never written.
+const HAS_TERMS: u64 = 1 << 63;
+
+impl BorshSerialize for Account {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { owner, balance, nonce, terms } = self;
+        if terms.is_plain() {
+            (owner, balance, nonce).serialize(writer)
+        } else {
+            (owner, balance, nonce.0 | HAS_TERMS, terms).serialize(writer)
+        }
+    }
+}
+
+impl BorshDeserialize for Account {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (owner, balance, nonce) = <(PublicKey, Amount, u64)>::deserialize_reader(reader)?;
+        let mut account = Self { nonce: Nonce(nonce & !HAS_TERMS), ..Self::new(owner, balance) };
+        if nonce & HAS_TERMS != 0 {
+            account.terms = Terms::deserialize_reader(reader)?;
+            if account.terms.is_plain() {
+                return Err(io::Error::other("plain terms are written out"));
+            }
+        }
+        Ok(account)
+    }
 }
 
 impl Account {
-    /// An account that has given no orders yet.
+    /// No order can take this nonce, so the top bit of a nonce stays free.
+    pub const LAST_NONCE: Nonce = Nonce(HAS_TERMS - 1);
+
+    /// A plain account that has given no orders yet.
     pub fn new(owner: PublicKey, balance: Amount) -> Self {
-        Self { owner, balance, nonce: Nonce(0) }
+        Self { owner, balance, nonce: Nonce(0), terms: Terms::default() }
     }
 
     /// What it adds to the totals of its bucket and its shard.
+    #[inline]
     pub fn total(&self) -> Amount {
-        self.balance
+        self.terms.currency.total(self.balance)
     }
 
     /// Whether `signer` can spend from it.
+    #[inline]
     pub fn obeys(&self, signer: PublicKey) -> bool {
-        self.owner == signer
+        self.owner == signer && !self.terms.role.is_hold()
     }
 
-    /// The part that changes.
+    /// Whether it accepts a payment in `currency`.
+    #[inline]
+    pub fn takes(&self, currency: Currency) -> bool {
+        self.terms.currency == currency && !self.terms.is_closed && !self.terms.role.is_hold()
+    }
+
+    /// Checks that it can spend so much of `currency`.
+    #[inline]
+    pub(crate) fn can_pay(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
+        if self.terms.currency != currency {
+            return Err(Decline::WrongCurrency);
+        }
+        if self.terms.is_frozen {
+            return Err(Decline::Frozen);
+        }
+        if self.balance.saturating_sub(self.terms.role.overdue()) < amount {
+            return Err(Decline::InsufficientFunds);
+        }
+        Ok(())
+    }
+
+    /// The part that payments change.
     pub fn standing(&self) -> Standing {
         Standing { balance: self.balance, nonce: self.nonce }
     }

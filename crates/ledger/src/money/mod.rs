@@ -1,13 +1,19 @@
 //! Accounts, what owners can ask of them, and the transition function that does it.
 
 mod account;
+mod key;
 mod order;
 mod receipt;
 mod record;
+mod request;
+mod terms;
 mod transition;
 
 pub use account::*;
+pub use key::*;
 pub use order::*;
 pub use receipt::*;
 pub use record::*;
+pub use request::*;
+pub use terms::*;
 pub use transition::*;

@@ -1,11 +1,11 @@
 //! What owners and the operator sign.
 
-use std::{borrow::Borrow, collections::BTreeSet};
+use std::{borrow::Borrow, collections::BTreeSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{Account, AccountId, Amount, Nonce, PublicKey, at_most, formats};
+use crate::{Account, AccountId, Amount, Currency, Nonce, PublicKey, at_most, formats};
 
 /// The most orders, or openings, under one signature.
 pub const MAX_BATCH: usize = 4096;
@@ -39,7 +39,7 @@ pub struct OrderId {
 }
 
 /// An order to move money.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transfer {
     /// Who pays.
     pub payer: AccountId,
@@ -51,10 +51,40 @@ pub struct Transfer {
     pub amount: Amount,
     /// Whatever the client likes.
     pub reference: Reference,
+    /// The money that both accounts must hold.
+    pub currency: Currency,
+}
+
+/// The currency is written in the top two bytes of the payer's number, which needs only five.
+const CURRENCY_SHIFT: u32 = 48;
+
+impl BorshSerialize for Transfer {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { payer, nonce, payee, amount, reference, currency } = self;
+        let payer = payer.get() | u64::from(currency.0) << CURRENCY_SHIFT;
+        (payer, nonce, payee, amount, reference).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transfer {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let packed = u64::deserialize_reader(reader)?;
+        let payer = AccountId::new(packed & !(u64::MAX << CURRENCY_SHIFT));
+        Ok(Self {
+            payer: payer.map_err(io::Error::other)?,
+            currency: Currency((packed >> CURRENCY_SHIFT) as u16),
+            nonce: Nonce::deserialize_reader(reader)?,
+            payee: AccountId::deserialize_reader(reader)?,
+            amount: Amount::deserialize_reader(reader)?,
+            reference: Reference::deserialize_reader(reader)?,
+        })
+    }
 }
 
 impl Transfer {
-    /// An order for `payer` to pay `amount` to `payee`.
+    /// An order for `payer` to pay `amount` of the first currency to `payee`.
     pub const fn new(
         payer: AccountId,
         nonce: Nonce,
@@ -62,7 +92,13 @@ impl Transfer {
         amount: Amount,
         reference: Reference,
     ) -> Self {
-        Self { payer, nonce, payee, amount, reference }
+        Self { payer, nonce, payee, amount, reference, currency: Currency::FIRST }
+    }
+
+    /// What it adds to the total of a channel.
+    #[inline]
+    pub fn total(&self) -> Amount {
+        self.currency.total(self.amount)
     }
 
     /// The idempotency key.
@@ -112,13 +148,17 @@ impl Order {
         signer: PublicKey,
         find: impl FnOnce(AccountId) -> Result<Option<A>, Invalid>,
     ) -> Result<A, Invalid> {
-        match self {
-            Self::Pay(transfer) if transfer.amount == Amount::ZERO => Err(Invalid::ZeroAmount),
-            Self::Pay(_) | Self::Cancel(_) => {
-                let payer = find(self.accounts().payer)?.ok_or(Invalid::NoSuchPayer)?;
-                if payer.borrow().obeys(signer) { Ok(payer) } else { Err(Invalid::NotOwner) }
-            }
+        if self.pays_nothing() {
+            return Err(Invalid::ZeroAmount);
         }
+        let payer = find(self.accounts().payer)?.ok_or(Invalid::NoSuchPayer)?;
+        if payer.borrow().obeys(signer) { Ok(payer) } else { Err(Invalid::NotOwner) }
+    }
+
+    /// Whether it is a transfer of nothing. That is void before any account is looked at.
+    #[inline]
+    pub(crate) fn pays_nothing(&self) -> bool {
+        matches!(self, Self::Pay(transfer) if transfer.amount == Amount::ZERO)
     }
 }
 

@@ -13,7 +13,7 @@ pub const MAX_BUNDLE: usize = 4096;
 pub enum Receipt {
     /// It is owed to the payee.
     Credit(Transfer),
-    /// The payee does not exist, so it is owed back to the payer.
+    /// The payee does not exist or does not take it, so it is owed back to the payer.
     Return(Transfer),
 }
 
@@ -90,9 +90,9 @@ impl Bundle {
         self.first.plus(self.count() as u64)
     }
 
-    /// The money in it.
+    /// Its money of the first currency.
     pub fn total(&self) -> u128 {
-        let receipts = self.receipts.iter().map(|receipt| receipt.transfer().amount);
+        let receipts = self.receipts.iter().map(|receipt| receipt.transfer().total());
         receipts.chain(self.hand_overs.iter().map(|it| it.summary.total)).map(u128::from).sum()
     }
 }

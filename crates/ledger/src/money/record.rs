@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
 use crate::{
-    AccountId, Amount, HandOver, Height, Opening, Order, OrderId, Receipt, Ticket, Transfer,
-    formats,
+    AccountId, Amount, Currency, HandOver, Height, Opening, Order, OrderId, Receipt, Requested,
+    Ticket, Transfer, formats,
 };
 
 /// One thing that happened. A void input leaves none.
@@ -27,6 +27,12 @@ pub enum Record {
     HandedOver(HandOver, Ticket),
     /// A bucket arrived.
     Adopted(HandOver, Ticket),
+    /// A request used its key.
+    Requested(Requested),
+    /// An account's owner or terms were changed.
+    Changed(AccountId),
+    /// An issuer's account was given the whole supply of its currency.
+    Issued(AccountId, Currency),
 }
 
 /// Why a transfer moved no money.
@@ -35,12 +41,24 @@ pub enum Decline {
     /// The payer's balance was too small.
     #[display("insufficient funds")]
     InsufficientFunds,
-    /// The payee would live on the payer's shard, and does not exist.
+    /// The payee would live on the payer's shard, and does not exist or does not take the money.
     #[display("no such payee")]
     NoSuchPayee,
     /// Too many receipts were already waiting for the payee's shard.
     #[display("destination busy")]
     DestinationBusy,
+    /// The request's deadline had passed.
+    #[display("expired")]
+    Expired,
+    /// The payer holds another currency.
+    #[display("wrong currency")]
+    WrongCurrency,
+    /// The payer is frozen.
+    #[display("frozen")]
+    Frozen,
+    /// The hold has ended, or never existed.
+    #[display("no such hold")]
+    NoSuchHold,
 }
 
 /// What became of a receipt.
@@ -77,6 +95,50 @@ pub enum Side {
 }
 
 impl Record {
+    /// Whether a reader that knows only payments by nonce, in the first currency, understands it.
+    /// No other record is shown to such a reader.
+    pub fn is_plain(&self) -> bool {
+        let is_known = match self {
+            Self::Declined(_, why) => matches!(
+                why,
+                Decline::InsufficientFunds | Decline::NoSuchPayee | Decline::DestinationBusy
+            ),
+            Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::Paid(_)
+            | Self::Sent(..)
+            | Self::Received(..)
+            | Self::HandedOver(..)
+            | Self::Adopted(..) => true,
+            Self::Requested(_) | Self::Changed(_) | Self::Issued(..) => false,
+        };
+        is_known && self.currency() == Currency::FIRST
+    }
+
+    /// The currency of its amount. It is the first if the record has no amount.
+    #[inline]
+    pub fn currency(&self) -> Currency {
+        match self {
+            Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
+                transfer.currency
+            }
+            Self::Received(receipt, ..) => receipt.transfer().currency,
+            Self::Issued(_, currency) => *currency,
+            Self::Opened(_)
+            | Self::Cancelled(_)
+            | Self::HandedOver(..)
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Changed(_) => Currency::FIRST,
+        }
+    }
+
+    /// The use of a key that it records, if any.
+    #[inline]
+    pub fn requested(&self) -> Option<&Requested> {
+        if let Self::Requested(requested) = self { Some(requested) } else { None }
+    }
+
     /// The order that took a nonce here, if any did.
     pub fn order(&self) -> Option<Order> {
         match *self {
@@ -84,7 +146,13 @@ impl Record {
             Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
                 Some(Order::Pay(transfer))
             }
-            Self::Opened(_) | Self::Received(..) | Self::HandedOver(..) | Self::Adopted(..) => None,
+            Self::Opened(_)
+            | Self::Received(..)
+            | Self::HandedOver(..)
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Changed(_)
+            | Self::Issued(..) => None,
         }
     }
 
@@ -97,7 +165,10 @@ impl Record {
             | Self::Declined(..)
             | Self::Paid(_)
             | Self::Sent(..)
-            | Self::HandedOver(..) => None,
+            | Self::HandedOver(..)
+            | Self::Requested(_)
+            | Self::Changed(_)
+            | Self::Issued(..) => None,
         }
     }
 
@@ -115,7 +186,10 @@ impl Record {
             | Self::Declined(..)
             | Self::Paid(_)
             | Self::HandedOver(..)
-            | Self::Adopted(..) => None,
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Changed(_)
+            | Self::Issued(..) => None,
         }
     }
 
@@ -129,7 +203,10 @@ impl Record {
             | Self::Paid(_)
             | Self::Sent(..)
             | Self::Received(..)
-            | Self::Adopted(..) => None,
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Changed(_)
+            | Self::Issued(..) => None,
         }
     }
 
@@ -149,12 +226,17 @@ impl Record {
             Self::Received(receipt, _, Delivery::Refunded) => {
                 [None, posting(receipt.transfer().payer, Side::Credit, receipt.transfer())]
             }
+            &Self::Issued(account, _) => {
+                [None, Some(Posting { account, side: Side::Credit, amount: Currency::SUPPLY })]
+            }
             Self::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Self::Opened(_)
             | Self::Cancelled(_)
             | Self::Declined(..)
             | Self::HandedOver(..)
-            | Self::Adopted(..) => [None, None],
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Changed(_) => [None, None],
         };
         postings.into_iter().flatten()
     }
@@ -165,10 +247,11 @@ impl Record {
             Self::Opened(opening) => opening.account == account,
             Self::Cancelled(id) => id.payer == account,
             Self::Declined(transfer, _) => transfer.payer == account,
+            Self::Changed(id) | Self::Issued(id, _) => *id == account,
             Self::Paid(_) | Self::Sent(..) | Self::Received(..) => {
                 self.postings().any(|posting| posting.account == account)
             }
-            Self::HandedOver(..) | Self::Adopted(..) => false,
+            Self::HandedOver(..) | Self::Adopted(..) | Self::Requested(_) => false,
         }
     }
 }

@@ -135,9 +135,9 @@ impl Executor {
         }
         let departed = hand_overs(&block.records).map(|(it, _)| self.closed.remove(it.bucket));
         let departed = departed.collect();
-        for account in block.overlay.touched.iter().filter(|it| it.before != it.after) {
+        for account in block.overlay.touched.iter().filter(|it| it.is_changed()) {
             let bucket = self.closed.bucket_mut(account.id.bucket());
-            bucket.accounts.set(account.id.slot(), account.after);
+            bucket.accounts.set(account.id.slot(), account.after());
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
         Some(Closed { block, prior, adopted, departed })
@@ -152,9 +152,9 @@ impl Executor {
     ) -> BTreeSet<BucketId> {
         let mut buckets = BTreeSet::from_iter(buckets);
         closed.adopted.iter().for_each(|it| _ = buckets.remove(&it.hand_over.bucket));
-        let changed = closed.block.overlay.touched.iter().filter(|it| it.before != it.after);
+        let changed = closed.block.overlay.touched.iter().filter(|it| it.is_changed());
         let mut changed =
-            Vec::from_iter(changed.filter(|it| buckets.contains(&it.id.bucket())).copied());
+            Vec::from_iter(changed.filter(|it| buckets.contains(&it.id.bucket())).cloned());
         changed.sort_unstable_by_key(|it| it.id.tree_order());
         for group in Touched::by_bucket(&changed) {
             self.closed.bucket_mut(group[0].id.bucket()).summary = trees.foresee(group);
@@ -253,6 +253,6 @@ impl Accounts for Executor {
         if !self.open.books.holds(id.bucket()) {
             return None;
         }
-        self.open.overlay.get(id).map_or_else(|| self.before().account(id), |touched| touched.after)
+        self.open.overlay.get(id).map_or_else(|| self.before().account(id), Touched::after)
     }
 }

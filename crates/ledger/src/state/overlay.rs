@@ -4,20 +4,121 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::{Account, AccountId, Accounts, Amount};
+use crate::{Account, AccountId, Accounts, Amount, Change, Currency, Nonce, PublicKey, Standing};
 
 /// An account that a block has looked at, which its witness must therefore hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Touched {
     /// Which account.
     pub id: AccountId,
-    /// How it was before the block.
-    pub before: Option<Account>,
-    /// How it is now.
-    pub after: Option<Account>,
+    versions: Versions,
+}
+
+/// An account before the block, and now. Most are plain and are only paid from or to, and a block
+/// has them by the hundred thousand, so those take no room for terms or for a second owner.
+#[derive(Clone, Debug)]
+enum Versions {
+    Absent,
+    Plain { owner: PublicKey, standings: [Standing; 2] },
+    Other(Box<[Option<Account>; 2]>),
 }
 
 impl Touched {
+    /// An account that has not changed yet.
+    #[inline]
+    pub fn new(id: AccountId, account: Option<Account>) -> Self {
+        let versions = match account {
+            None => Versions::Absent,
+            Some(it) if it.terms.is_plain() => {
+                Versions::Plain { owner: it.owner, standings: [it.standing(); 2] }
+            }
+            Some(_) => Versions::Other(Box::new([account; 2])),
+        };
+        Self { id, versions }
+    }
+
+    /// How the account was before the block.
+    #[inline]
+    pub fn before(&self) -> Option<Account> {
+        self.version(0, |account| account.copied())
+    }
+
+    /// How the account is now.
+    #[inline]
+    pub fn after(&self) -> Option<Account> {
+        self.read(|account| account.copied())
+    }
+
+    /// Whether the block has changed the account.
+    #[inline]
+    pub fn is_changed(&self) -> bool {
+        match &self.versions {
+            Versions::Absent => false,
+            Versions::Plain { standings: [before, after], .. } => before != after,
+            Versions::Other(both) => both[0] != both[1],
+        }
+    }
+
+    /// What the block did to the account, if that exists.
+    #[inline]
+    pub(crate) fn change(&self) -> Option<Change> {
+        match self.versions {
+            Versions::Absent => None,
+            Versions::Plain { standings: [before, after], .. } => {
+                Some(Change { id: self.id, before: Some(before), after, prior: None })
+            }
+            Versions::Other(ref both) => {
+                Some(Change::between(self.id, both[0].as_ref(), both[1].as_ref()?))
+            }
+        }
+    }
+
+    /// Lets `look` see the account as it is now. Once this is inlined, its checks of a plain
+    /// account's terms fall away.
+    #[inline(always)]
+    pub(crate) fn read<T>(&self, look: impl FnOnce(Option<&Account>) -> T) -> T {
+        self.version(1, look)
+    }
+
+    /// Changes the account, or what is in its place.
+    pub fn set(&mut self, account: Option<Account>) {
+        match (&mut self.versions, account) {
+            (Versions::Absent, None) => {}
+            (Versions::Plain { owner, standings }, Some(it))
+                if it.owner == *owner && it.terms.is_plain() =>
+            {
+                standings[1] = it.standing();
+            }
+            (Versions::Other(both), _) => both[1] = account,
+            _ => self.versions = Versions::Other(Box::new([self.before(), account])),
+        }
+    }
+
+    /// The currency, the balance and the nonce of an account that is known to exist.
+    #[inline]
+    pub(crate) fn funds(&mut self) -> (Currency, &mut Amount, &mut Nonce) {
+        let account = match &mut self.versions {
+            Versions::Plain { standings: [_, Standing { balance, nonce }], .. } => {
+                return (Currency::FIRST, balance, nonce);
+            }
+            Versions::Other(both) => both[1].as_mut(),
+            Versions::Absent => None,
+        };
+        let Account { terms, balance, nonce, .. } = account.expect("it was seen to exist");
+        (terms.currency, balance, nonce)
+    }
+
+    #[inline(always)]
+    fn version<T>(&self, index: usize, look: impl FnOnce(Option<&Account>) -> T) -> T {
+        match self.versions {
+            Versions::Absent => look(None),
+            Versions::Plain { owner, standings } => {
+                look(Some(&Account::new(owner, Amount::ZERO).with(standings[index])))
+            }
+            Versions::Other(ref both) => look(both[index].as_ref()),
+        }
+    }
+
     /// Those of each bucket in turn, given all in tree order.
     pub fn by_bucket(all: &[Self]) -> impl Iterator<Item = &[Self]> {
         all.chunk_by(|left, right| left.id.bucket() == right.id.bucket())
@@ -25,8 +126,8 @@ impl Touched {
 
     /// A bucket's total once the accounts in `group` have changed, unless that is out of range.
     pub fn total_after(total: Amount, group: &[Self]) -> Option<Amount> {
-        let mut before = group.iter().filter_map(|account| account.before);
-        let mut after = group.iter().filter_map(|account| account.after);
+        let mut before = group.iter().filter_map(Self::before);
+        let mut after = group.iter().filter_map(Self::after);
         let others = before.try_fold(total, |sum, account| sum.checked_sub(account.total()))?;
         after.try_fold(others, |sum, account| sum.checked_add(account.total()))
     }
@@ -53,23 +154,23 @@ impl Overlay {
     }
 
     /// The account as the block has it, taken from `prior` if this is the first look.
-    pub(crate) fn touch(&mut self, prior: &impl Accounts, id: AccountId) -> &mut Option<Account> {
+    pub(crate) fn touch(&mut self, prior: &impl Accounts, id: AccountId) -> &mut Touched {
         let index = self.find(id).unwrap_or_else(|| {
             let (index, before) = (self.touched.len() as u32, prior.account(id));
-            self.touched.push(Touched { id, before, after: before });
+            self.touched.push(Touched::new(id, before));
             match before {
                 Some(_) => self.existing.insert(id, index),
                 None => self.absent.insert(id, index),
             };
             index
         });
-        &mut self.touched[index as usize].after
+        &mut self.touched[index as usize]
     }
 
     pub(crate) fn in_tree_order(&self) -> Vec<Touched> {
         let mut order: Vec<_> = self.touched.iter().map(|it| (it.id.tree_order(), it)).collect();
         order.sort_unstable_by_key(|&(key, _)| key);
-        order.into_iter().map(|(_, touched)| *touched).collect()
+        order.into_iter().map(|(_, touched)| touched.clone()).collect()
     }
 
     /// Frees what only finds an account by its number. No account can be looked at afterwards.

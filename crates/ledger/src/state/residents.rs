@@ -13,16 +13,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Paged, Tag, Tree};
 
 use crate::{
-    Account, AccountId, Amount, BUCKETS, BucketId, BucketSummary, Format, HandOver, at_most,
+    Account, AccountId, Amount, BUCKETS, BucketId, BucketSummary, Format, HandOver, PublicKey,
+    Standing, Terms, at_most,
 };
 
 /// The accounts of one bucket, by slot. Copies share memory until one of them changes.
 #[derive(Clone, Default, derive_more::Debug)]
 #[debug("{count} accounts")]
 pub struct Residents {
-    slots: Paged<Option<Account>>,
+    slots: Paged<Option<Basics>>,
+    /// Apart, so that they take no memory for a plain account.
+    terms: Paged<Terms>,
     count: u32,
 }
+
+type Basics = (PublicKey, Standing);
 
 impl Residents {
     /// How many there are.
@@ -36,13 +41,20 @@ impl Residents {
     }
 
     /// The one at `slot`.
+    #[inline]
     pub fn get(&self, slot: u32) -> Option<Account> {
-        self.slots.get(slot)
+        self.whole((slot, self.slots.get(slot))).map(|(_, account)| account)
+    }
+
+    #[inline]
+    fn whole(&self, (slot, basics): (u32, Option<Basics>)) -> Option<(u32, Account)> {
+        let (owner, Standing { balance, nonce }) = basics?;
+        Some((slot, Account { owner, balance, nonce, terms: self.terms.get(slot) }))
     }
 
     /// Those from the slot `first` on, in order.
     pub fn from(&self, first: u32) -> impl Iterator<Item = (u32, Account)> {
-        self.slots.iter_from(first).filter_map(|(slot, account)| Some((slot, account?)))
+        self.slots.iter_from(first).filter_map(|entry| self.whole(entry))
     }
 
     /// All of them with their ids, given their bucket.
@@ -66,7 +78,7 @@ impl Residents {
     /// bucket cost no long search, a parcel ends early once it has looked at many that do not.
     pub fn changes(&self, earlier: &Self, hand_over: HandOver, first: u32, most: usize) -> Parcel {
         let written = self.slots.written_since(&earlier.slots, first);
-        let mut rest = written.filter_map(|(slot, account)| Some((slot, account?)));
+        let mut rest = written.filter_map(|entry| self.whole(entry));
         let (most, mut accounts) = (most.min(Parcel::MAX), Vec::new());
         for (left, (slot, account)) in (0..Parcel::MAX_COMPARED).rev().zip(rest.by_ref()) {
             // The last one is sent in any case, to mark where the next parcel begins.
@@ -82,7 +94,11 @@ impl Residents {
 
     #[expect(clippy::arithmetic_side_effects, reason = "it counts slots, which have 28 bits")]
     pub(crate) fn set(&mut self, slot: u32, account: Option<Account>) {
-        let before = self.slots.set(slot, account);
+        let before = self.slots.set(slot, account.map(|it| (it.owner, it.standing())));
+        let terms = account.map(|it| it.terms).unwrap_or_default();
+        if terms != self.terms.get(slot) {
+            self.terms.set(slot, terms);
+        }
         self.count = self.count + u32::from(account.is_some()) - u32::from(before.is_some());
     }
 

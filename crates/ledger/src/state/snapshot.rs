@@ -71,8 +71,7 @@ impl Snapshot {
         self.books.channels.clone_from(&block.prior_channels);
         self.books.balances = block.prior_balances;
         for change in &block.changes {
-            let before = self.account(change.id).zip(change.before);
-            let before = before.map(|(account, standing)| account.with(standing));
+            let before = self.account(change.id).and_then(|after| change.undo(after));
             self.bucket_mut(change.id.bucket()).accounts.set(change.id.slot(), before);
         }
         for shift in &block.shifts {

@@ -117,8 +117,8 @@ impl Trees {
             touched.len(),
             || self.update_buckets(threads, &touched),
             || {
-                let accounts = touched.iter().map(|it| (it.id, it.before)).collect();
-                (accounts, touched.iter().filter_map(change).collect())
+                let accounts = touched.iter().map(|it| (it.id, it.before())).collect();
+                (accounts, touched.iter().filter_map(Touched::change).collect())
             },
         );
         for (hand_over, _) in hand_overs(block.records()) {
@@ -168,9 +168,9 @@ fn witness_bucket(held: &Held, group: &[Touched]) -> BucketWitness {
 
 /// Hashes the changed accounts of some buckets. `held` has each of those buckets in turn.
 fn update_run(held: &mut [Held], run: &[Touched]) {
-    let is_changed = |account: &&Touched| account.before != account.after;
+    let is_changed = |account: &&Touched| account.is_changed();
     let leaves =
-        Account::leaves_at(run.iter().filter(is_changed).map(|it| (it.id.slot(), it.after)));
+        Account::leaves_at(run.iter().filter(is_changed).map(|it| (it.id.slot(), it.after())));
     let (mut rest, mut changed) = (&leaves[..], Vec::new());
     for (held, group) in held.iter_mut().zip(Touched::by_bucket(run)) {
         let own = rest.split_off(..group.iter().filter(is_changed).count());
@@ -184,9 +184,4 @@ fn update_run(held: &mut [Held], run: &[Touched]) {
     }
     Tree::update_each(changed.iter_mut().map(|(tree, _, own)| (&mut **tree, own.iter().copied())));
     changed.into_iter().for_each(|(tree, summary, _)| summary.root = tree.root());
-}
-
-fn change(touched: &Touched) -> Option<Change> {
-    let before = touched.before.map(|account| account.standing());
-    Some(Change { id: touched.id, before, after: touched.after?.standing() })
 }

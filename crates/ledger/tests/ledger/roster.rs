@@ -62,7 +62,7 @@ fn a_key_is_sound_and_nobody_elses() {
         match &mut clause {
             Clause::Committee(_, members) => members.0.0[4] = key,
             Clause::Verifier(_, own, _) => *own = key,
-            Clause::Relocation(..) | Clause::Revocation(_) | Clause::Retirement(..) => {}
+            _ => {}
         }
         clause
     };

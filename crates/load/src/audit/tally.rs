@@ -95,7 +95,7 @@ pub(crate) fn add_receipts(
         let each = bundle
             .receipts
             .iter()
-            .map(|it| Total { count: 1, amount: it.transfer().amount.into() });
+            .map(|it| Total { count: 1, amount: it.transfer().total().into() });
         total = total + each.sum();
     }
     for (destination, tally) in reached {

@@ -1,7 +1,7 @@
 //! The checks that executing again applies to each input. Failing one leaves the money be.
 
 use kedge_ledger::{
-    Account, Amount, Bundle, Decline, EvidenceError, Flaw, Format, Header, Inclusion, Input, Nonce,
+    Account, Amount, Bundle, Decline, EvidenceError, Flaw, Format, Header, Inclusion, Input,
     Opening, Openings, Order, Orders, PublicKey, QuorumError, Receipt, Record, Sequence, Signed,
     State, Transfer, Void,
     testing::{Fixture, account, shard, transfer},
@@ -69,9 +69,9 @@ fn an_order_has_the_next_nonce() {
 fn the_last_nonce_cannot_be_used() {
     let ledger = ledger();
     let owner = ledger.keys.owner(account(0)).public();
-    let spent = Account { owner, balance: Amount(1), nonce: Nonce(u64::MAX) };
+    let spent = Account { nonce: Account::LAST_NONCE, ..Account::new(owner, Amount(1)) };
     let mut state = State::origin(shard(0), ledger.genesis.map(), [(account(0), spent)]).unwrap();
-    let piece = ledger.piece([ledger.pay(transfer(0, u64::MAX, 0, 1))]);
+    let piece = ledger.piece([ledger.pay(transfer(0, spent.nonce.0, 0, 1))]);
     assert_eq!(state.execute(&ledger.genesis, piece).unwrap().voids, [Void::WrongNonce]);
 }
 

@@ -1,10 +1,16 @@
-//! Finding what became of an order or a receipt, in the blocks that are still in memory.
+//! Finding what became of an order, a batch or a receipt, in the blocks that are still in memory.
 
-use kedge_ledger::{Account, OrderId, Place, Record, Stamp, Ticket};
-use kedge_service::Recorded;
+use std::sync::Arc;
+
+use kedge_ledger::{
+    Account, BatchRun, Debit, Height, KeyUse, MainHeight, OpenBlock, OrderId, Place, Record,
+    Requests, Signed, Stamp, Ticket,
+};
+use kedge_service::{Fate, Ran, Recorded};
 use rustc_hash::FxHashMap;
 
-use super::{Chain, Hashing};
+use super::{Adoption, Chain, Hashing};
+use crate::recent_keys::BlockKeys;
 
 /// What is known of a nonce or a receipt.
 pub(crate) enum Lookup {
@@ -13,28 +19,54 @@ pub(crate) enum Lookup {
     Archived,
 }
 
-/// Finds a block's records by what clients know them by. No client chooses these keys freely.
+/// Finds a block's records by what clients know them by.
 #[derive(Debug, Default)]
 pub(super) struct Directory {
+    /// No client chooses nonces or tickets freely, so a fast hash will do.
     orders: FxHashMap<OrderId, u32>,
     arrivals: FxHashMap<Ticket, u32>,
+    /// It is shared only once the block is closed.
+    pub(super) keys: Arc<BlockKeys>,
+    pub(super) adoptions: Vec<Adoption>,
+    batches: Vec<BatchRun>,
 }
 
 impl Directory {
-    pub(super) fn add(&mut self, record: &Record, index: u32) {
-        if let Some(order) = record.order() {
-            self.orders.insert(order.id(), index);
-        } else if let Some(ticket) = record.arrival() {
-            self.arrivals.insert(ticket, index);
+    /// Takes in what `block` has done since it had `known` records.
+    pub(super) fn extend(&mut self, block: &OpenBlock, known: usize) {
+        let keys = Arc::make_mut(&mut self.keys);
+        for (index, record) in (known as u32..).zip(&block.records()[known..]) {
+            if let Some(order) = record.order() {
+                self.orders.insert(order.id(), index);
+            } else if let Some(requested) = record.requested() {
+                requested.keys().for_each(|key| _ = keys.insert(key, index));
+            } else if let Some(ticket) = record.arrival() {
+                self.arrivals.insert(ticket, index);
+                // The map's old line for the bucket was only this shard's guess at the source.
+                if let Record::Adopted(hand_over, _) = record {
+                    self.adoptions.push((hand_over.bucket, hand_over.epoch, ticket.source));
+                }
+            }
         }
+        self.batches.extend_from_slice(&block.batches()[self.batches.len()..]);
     }
 
     /// Leaves an empty one, with room for a block of the same size.
     pub(super) fn take(&mut self) -> Self {
         let mut next = Self::default();
         next.orders.reserve(self.orders.len());
+        Arc::make_mut(&mut next.keys).reserve(self.keys.len());
         std::mem::replace(self, next)
     }
+}
+
+/// A block that is open, being hashed, or sealed and not yet left to the archive.
+pub(super) struct InMemory<'a> {
+    pub(super) height: Height,
+    pub(super) records: &'a [Record],
+    pub(super) directory: &'a Directory,
+    stamps: &'a [Stamp],
+    anchored: Option<MainHeight>,
 }
 
 impl Chain {
@@ -54,28 +86,61 @@ impl Chain {
         self.find(|directory| directory.arrivals.get(&ticket))
     }
 
-    fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
-        let found = |place, lists: (&[Record], &[Stamp]), anchored| {
-            let recorded = Recorded::at(self.books().shard, place, lists, anchored);
-            Lookup::Found(recorded.expect("a directory names only its own block's records"))
+    /// What came of this very batch, if it took its lane's nonce in a block that is in memory.
+    pub(crate) fn batch(&self, signed: &Signed<Requests>) -> Option<Ran> {
+        let (block, &lane_record) = self.in_memory().find_map(|block| {
+            let index = block.directory.orders.get(&signed.body.lane)?;
+            Some((block, index))
+        })?;
+        let runs = &block.directory.batches;
+        let run = &runs[runs.binary_search_by_key(&lane_record, |run| run.lane_record).ok()?];
+        if run.signature != signed.signature {
+            return None;
+        }
+
+        let mut used = (lane_record..block.records.len() as u32).filter_map(|index| {
+            let row = KeyUse::at(Place { height: block.height, index }, block.records)?;
+            let own = row.outcome.records(&block.records[..index as usize]);
+            Some(Fate::Used { row, later: own.iter().filter_map(Debit::of).skip(1).collect() })
+        });
+        let mut unused = run.unused.iter().peekable();
+        let fate = |position| match unused.next_if(|next| usize::from(next.0) == position) {
+            Some(&(_, why)) => Fate::Unused(why),
+            None => used.next().expect("every other request has left a record"),
         };
+        let fates = (0..signed.body.requests.len()).map(fate).collect();
+        Some(Ran { time: Stamp::time_of(block.stamps, lane_record), fates })
+    }
+
+    /// The blocks after the archived ones, newest first.
+    pub(super) fn in_memory(&self) -> impl Iterator<Item = InMemory<'_>> {
         let hashing = match &self.hashing {
-            Hashing::Busy { closed, directory, .. } => Some((closed.block(), directory)),
+            Hashing::Busy { closed, directory, .. } => Some((closed.block(), &**directory)),
             Hashing::Idle(_) => None,
         };
-        for (block, directory) in
-            [(self.executor.open(), &self.open_directory)].into_iter().chain(hashing)
-        {
+        let unsealed = [(self.executor.open(), &self.open_directory)].into_iter().chain(hashing);
+        let unsealed = unsealed.map(|(block, directory)| InMemory {
+            height: block.books().height,
+            records: block.records(),
+            directory,
+            stamps: block.stamps(),
+            anchored: None,
+        });
+        unsealed.chain(self.recent.iter().rev().map(|recent| InMemory {
+            height: recent.height(),
+            records: &recent.block.records,
+            directory: &recent.directory,
+            stamps: &recent.block.stamps,
+            anchored: recent.anchor().map(|anchor| anchor.main_height()),
+        }))
+    }
+
+    fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
+        for InMemory { height, records, directory, stamps, anchored } in self.in_memory() {
             if let Some(&index) = look(directory) {
-                let place = Place { height: block.books().height, index };
-                return found(place, (block.records(), block.stamps()), None);
-            }
-        }
-        for recent in self.recent.iter().rev() {
-            if let Some(&index) = look(&recent.directory) {
-                let (block, place) = (&recent.block, Place { height: recent.height(), index });
-                let anchored = recent.anchor().map(|anchor| anchor.main_height());
-                return found(place, (&block.records, &block.stamps), anchored);
+                let place = Place { height, index };
+                let found = Recorded::at(self.books().shard, place, (records, stamps), anchored);
+                return Lookup::Found(found.expect("a directory names its own block's records"));
             }
         }
         Lookup::Archived

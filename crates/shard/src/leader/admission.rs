@@ -6,17 +6,19 @@
 //! Admission foresees what execution will do. It passes over *strangers*, the payers of a batch who
 //! live elsewhere. So no bucket may be adopted between the judging of such a batch and its execution.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Busy, Checked, Input, Invalid, Nonce, Opening, Order, OrderId, Orders, Signed, Size,
+    AccountId, Batch, Busy, Checked, Currency, Input, Invalid, Nonce, Opening, Order, OrderId,
+    Orders, Requests, Signed, Size,
 };
 use kedge_service::{Answer, Counter, Failure, Opened, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::{
     Log, PIECE_BYTES,
+    batches::{self, PendingBatches},
     early::{Early, Gap, Submission},
     room::Room,
 };
@@ -41,6 +43,7 @@ type NextNonces = FxHashMap<AccountId, Nonce>;
 enum Asked {
     Orders(Vec<Order>, Foreseen),
     Openings(Vec<Opening>),
+    Requests { signed: Arc<Signed<Requests>>, weight: usize },
 }
 
 #[derive(Default)]
@@ -61,7 +64,7 @@ struct Draft {
 
 /// What a submission would add to the log.
 enum Novelty {
-    /// Nothing: all of it is applied.
+    /// Nothing: all of it is applied, or never will be.
     Applied,
     /// Nothing: the rest is on its way.
     Pending,
@@ -80,8 +83,10 @@ pub(crate) struct Admission {
     pending: usize,
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: NextNonces,
-    /// The last entry that adopts a bucket, and the batches with strangers that wait for it.
+    batches: PendingBatches,
+    /// The last entry that adopts a bucket.
     last_adoption: LogIndex,
+    /// What waits for that entry because it has strangers, or for a keyed request of its payer.
     held: Vec<Submission>,
 }
 
@@ -171,10 +176,16 @@ impl Admission {
             for waiter in waiters {
                 self.pending -= waiter.asked.len();
                 self.release(&waiter.reserved);
+                if let Asked::Requests { signed, .. } = &waiter.asked
+                    && !waiter.reserved.is_empty()
+                {
+                    self.batches.remove(signed.signer);
+                }
                 waiter.answer(context, chain);
             }
         }
-        if self.last_adoption <= applied {
+        if self.last_adoption <= applied && !self.held.is_empty() {
+            self.batches.forget_held();
             for submission in std::mem::take(&mut self.held) {
                 self.pending -= submission.operations();
                 self.admit(context, chain, room, submission);
@@ -220,8 +231,10 @@ impl Admission {
             Ok((_, asked))
                 if asked.has_strangers() && self.last_adoption > chain.applied().index =>
             {
-                self.pending += submission.operations();
-                self.held.push(submission);
+                self.hold(submission);
+            }
+            Ok((Novelty::New(_), _)) if self.batches.holds_back(submission.input.as_ref()) => {
+                self.hold(submission);
             }
             Ok((Novelty::Pending, asked)) => self.wait(Waiter::new(id, asked)),
             Ok((Novelty::New(reserved), asked)) => {
@@ -230,11 +243,19 @@ impl Admission {
                     awaited
                         .extend(reserved.iter().map(|(&payer, &nonce)| OrderId { payer, nonce }));
                 }
+                if let Asked::Requests { signed, .. } = &asked {
+                    self.batches.add(signed);
+                }
                 self.draft(submission.input);
                 self.wait(Waiter { id, asked, reserved });
             }
         }
         awaited
+    }
+
+    fn hold(&mut self, submission: Submission) {
+        self.pending += submission.operations();
+        self.held.push(submission);
     }
 
     fn judge(
@@ -253,7 +274,14 @@ impl Admission {
             Input::Openings(signed) => {
                 (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
             }
-            Input::Bundle(_) | Input::Move(_) | Input::Homes(_) => return Err(Refusal::WrongRole),
+            Input::Requests(batch) => {
+                let (signed, weight) = (batch.signed.clone(), batch.signed.body.weight());
+                (self.judge_batch(chain, batch)?, Asked::Requests { signed, weight })
+            }
+            Input::Appointments(_) => return Err(Refusal::Unsupported),
+            Input::Bundle(_) | Input::Move(_) | Input::Homes(_) | Input::Amended(_) => {
+                return Err(Refusal::WrongRole);
+            }
         };
         let queue_is_full = self.pending() >= context.settings.limits.pending_orders.max(1);
         let verdict = match novelty {
@@ -288,6 +316,9 @@ impl Admission {
             return Err(Refusal::Elsewhere(home));
         }
         for (index, order) in signed.body.0.iter().enumerate() {
+            if matches!(order, Order::Pay(transfer) if transfer.currency != Currency::FIRST) {
+                return Err(Refusal::Unsupported);
+            }
             let id = order.id();
             let find = |payer| chain.account(payer).map_err(|_| Invalid::Elsewhere);
             let payer = match order.authorize(signed.signer, find) {
@@ -317,6 +348,27 @@ impl Admission {
             (true, _) => Novelty::Applied,
             (false, true) => Novelty::Pending,
             (false, false) => Novelty::New(moved),
+        })
+    }
+
+    /// A batch counts as a cancellation of its lane's nonce. Its signer keeps one at a time on a
+    /// lane, so a nonce that is too high is a mistake, and has nothing to wait for.
+    fn judge_batch(&self, chain: &Chain, batch: &Batch) -> Result<Novelty, Refusal> {
+        if !batches::is_supported(batch) {
+            return Err(Refusal::Unsupported);
+        }
+        let OrderId { payer, nonce } = batch.signed.body.lane;
+        let lane = chain.account(payer)?.ok_or(Refusal::NoSuchAccount(payer))?;
+        if !lane.obeys(batch.signed.signer) {
+            return Err(Refusal::NotOwner(payer));
+        }
+        let next = self.next_nonces.get(&payer).map_or(lane.nonce, |&next| next.max(lane.nonce));
+        Ok(if nonce == next {
+            Novelty::New(NextNonces::from_iter([(payer, next.next())]))
+        } else if (lane.nonce..next).contains(&nonce) {
+            Novelty::Pending
+        } else {
+            Novelty::Applied
         })
     }
 
@@ -378,6 +430,7 @@ impl Asked {
         match self {
             Self::Orders(orders, _) => orders.len(),
             Self::Openings(openings) => openings.len(),
+            Self::Requests { weight, .. } => *weight,
         }
     }
 }
@@ -393,6 +446,10 @@ impl Waiter {
         let action = match self.asked {
             Asked::Orders(orders, it) => answer_orders(chain, self.id, orders, &it.repeats),
             Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
+            Asked::Requests { signed, .. } => {
+                let answer = batches::answer(chain, &signed).map(Reply::Batch);
+                Some(Action::Answer(self.id, answer.map_err(Failure::from)))
+            }
         };
         // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.
         context.act(action.unwrap_or(Action::Answer(self.id, Err(Failure::Unknown))));
@@ -438,3 +495,7 @@ fn answer_openings(chain: &Chain, id: RequestId, openings: &[Opening]) -> Option
     let height = if is_open { chain.closed().next() } else { chain.closed() };
     Some(Action::Answer(id, Ok(Reply::Openings { results, height })))
 }
+
+#[cfg(test)]
+#[path = "admission_tests.rs"]
+mod tests;

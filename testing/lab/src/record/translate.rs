@@ -79,6 +79,9 @@ pub(super) fn fact(record: Record) -> Fact {
         Record::Sent(it, by) => Fact::Sent(transfer(it), ticket(by)),
         Record::HandedOver(it, by) => Fact::HandedOver(hand_over(it), ticket(by)),
         Record::Adopted(it, by) => Fact::Adopted(hand_over(it), ticket(by)),
+        Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
+            unreachable!("no recorded client sends keyed requests")
+        }
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
             is_return: matches!(receipt, Receipt::Return(_)),
@@ -142,6 +145,7 @@ fn decline(decline: ledger::Decline) -> Decline {
         ledger::Decline::InsufficientFunds => Decline::InsufficientFunds,
         ledger::Decline::NoSuchPayee => Decline::NoSuchPayee,
         ledger::Decline::DestinationBusy => Decline::DestinationBusy,
+        other => unreachable!("no order for a plain account is declined as {other}"),
     }
 }
 

@@ -123,7 +123,11 @@ impl<'a> Forger<'a> {
             Input::Orders(signed) => signed.body.0.iter().try_for_each(|&it| self.obey(it))?,
             Input::Bundle(evidence) => self.receive(evidence.source, &evidence.claim.receipts),
             // It takes the vault's accounts as they are, so it is there that a forger lies.
-            Input::Move(_) | Input::Homes(_) => {
+            Input::Move(_)
+            | Input::Homes(_)
+            | Input::Requests(_)
+            | Input::Appointments(_)
+            | Input::Amended(_) => {
                 let piece = self.ledger.piece([input.clone()]);
                 self.records.extend(self.vault.execute(&self.ledger.genesis, piece)?.0);
             }

@@ -199,5 +199,8 @@ fn record_name(record: &Record) -> &'static str {
         Record::Received(..) => "credited",
         Record::HandedOver(..) => "handed over",
         Record::Adopted(..) => "adopted",
+        Record::Requested(_) => "requested",
+        Record::Changed(_) => "changed",
+        Record::Issued(..) => "issued",
     }
 }

@@ -38,7 +38,7 @@ impl Vault {
         self.books = Books { height: self.books.height, ..block.books().clone() };
         let arrived = self.arriving.extract_if(.., |id, _| self.books.holds(id.bucket()));
         self.accounts.extend(arrived);
-        self.accounts.extend(block.touched().iter().filter_map(|it| Some((it.id, it.after?))));
+        self.accounts.extend(block.touched().iter().filter_map(|it| Some((it.id, it.after()?))));
         for (hand_over, _) in hand_overs(block.records()) {
             self.accounts.retain(|id, _| id.bucket() != hand_over.bucket);
         }

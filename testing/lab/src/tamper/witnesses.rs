@@ -277,7 +277,10 @@ fn node_as_leaf(mut forger: Forger) -> Option<Forgery> {
     };
     let (left, right) = (hash_at(child.slot() & !1)?, hash_at(child.slot() | 1)?);
     let [balance, nonce] = [0, 1].map(|word| u64::from_le_bytes(right.0.as_chunks().0[word]));
-    let node = Account { owner: PublicKey(left.0), balance: Amount(balance), nonce: Nonce(nonce) };
+    let node = Account {
+        nonce: Nonce(nonce & Account::LAST_NONCE.0),
+        ..Account::new(PublicKey(left.0), Amount(balance))
+    };
 
     let mut witness = prior.witness([child]);
     let id = child.bucket().account(child.slot() / 2).ok()?;

@@ -179,7 +179,7 @@ impl<'a> Attacker<'a> {
     fn spoil(&mut self, order: &mut Order) {
         let choices = &mut self.choices;
         match order {
-            Order::Pay(Transfer { payer, nonce, payee, amount, reference }) => {
+            Order::Pay(Transfer { payer, nonce, payee, amount, reference, .. }) => {
                 match choices.below(8) {
                     0..3 => *nonce = Nonce(astray(choices, nonce.0)),
                     3..6 => *amount = Amount(astray(choices, amount.0)),
@@ -353,7 +353,7 @@ impl<'a> Attacker<'a> {
                 *shard = if self.choices.one_in(2) { self.shard(world) } else { *shard };
                 false
             }
-            Clause::Verifier(..) => false,
+            Clause::Verifier(..) | Clause::Currency(_) => false,
             Clause::Relocation(..) | Clause::Revocation(_) | Clause::Retirement(..) => true,
         };
         let made = world.nodes().into_iter().filter_map(|it| Some(world.status(it)?.edition)).max();
@@ -434,12 +434,18 @@ pub(super) fn name(request: &Request) -> &'static str {
             Input::Orders(_) => "orders",
             Input::Openings(_) => "openings",
             Input::Move(_) => "move",
-            Input::Bundle(_) | Input::Homes(_) => unreachable!("no client can submit evidence"),
+            Input::Requests(_) => "batch",
+            Input::Appointments(_) => "appointments",
+            Input::Bundle(_) | Input::Homes(_) | Input::Amended(_) => {
+                unreachable!("no client can submit evidence")
+            }
         },
         Request::AwaitDelivery(_) => "await_delivery",
         Request::Account(_) => "account",
         Request::Order(_) => "order",
         Request::Delivery(_) => "delivery",
+        Request::Keys(_) => "keys",
+        Request::Query(Query::Requests { .. }) => "requests",
         Request::Bulk(_) => "bulk",
         Request::Query(Query::Statement { .. }) => "statement",
         Request::Query(Query::Feed { .. }) => "feed",

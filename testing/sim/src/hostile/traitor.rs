@@ -315,8 +315,8 @@ impl<'a> Traitor<'a> {
     fn parcel(&mut self) -> Parcel {
         let resident = |it: &mut Self| {
             let owner = PublicKey([1; 32]);
-            let (balance, nonce) = (Amount(it.choices.around(0)), Default::default());
-            (it.choices.around_u32(0), Account { owner, balance, nonce })
+            let balance = Amount(it.choices.around(0));
+            (it.choices.around_u32(0), Account::new(owner, balance))
         };
         Parcel {
             hand_over: self.hand_over(),

@@ -145,7 +145,7 @@ fn execute_segment(
     }
     let touched = block.touched();
     let find = |id| touched.iter().find(|it| it.id == id);
-    let changed = |&(id, before)| (id, find(id).map_or(before, |it| it.after));
+    let changed = |&(id, before)| (id, find(id).map_or(before, |it| it.after()));
     let after = Vec::from_iter(witness.accounts.iter().map(changed));
     let (_, summary) = restate(witness, block.books().clone(), &after, |_| true)?;
     let is_used = |id| find(id).is_some();

@@ -84,6 +84,9 @@ impl Logs {
                 Item::Order(it.id())
             }
             Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
+            Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
+                unreachable!("no client sends keyed requests")
+            }
             Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
         };
         self.check_item(shard, item)
@@ -162,7 +165,9 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             .iter()
             .map(|&(it, epoch)| Item::Move(it, epoch.next()))
             .collect(),
-        Input::Homes(_) => Vec::new(),
+        Input::Homes(_) | Input::Requests(_) | Input::Appointments(_) | Input::Amended(_) => {
+            Vec::new()
+        }
         Input::Bundle(bundle) => {
             let source = bundle.source;
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };

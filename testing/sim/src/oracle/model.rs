@@ -238,6 +238,9 @@ impl Shard {
                 let onward = record.departure().map_or(self.id, |it| it.0.destination);
                 self.receive((receipt, ticket), onward, place.height)?
             }
+            Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
+                unreachable!("no client sends keyed requests")
+            }
             Record::HandedOver(it, ticket) => {
                 self.hand_over((it, ticket), place.height, departures)?
             }
@@ -381,5 +384,8 @@ fn path(record: &Record) -> Path {
         Record::Received(.., Delivery::Forwarded(_)) => Path::RecordsForwarded,
         Record::HandedOver(..) => Path::RecordsHandedOver,
         Record::Adopted(..) => Path::RecordsAdopted,
+        Record::Declined(..) | Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
+            unreachable!("no client sends keyed requests")
+        }
     }
 }

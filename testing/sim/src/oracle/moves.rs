@@ -41,7 +41,10 @@ impl Judge<'_> {
                     let was_there = self.model.home(bucket, epoch) == Some(home.shard);
                     was_there && epoch == home.epoch && home.shard != self.shard.id
                 }),
-                Input::Bundle(_) | Input::Homes(_) => false,
+                Input::Requests(batch) => is_real(batch.signed.body.lane.payer),
+                Input::Bundle(_) | Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => {
+                    false
+                }
             }),
             &Request::Query(Query::Statement { account, from, .. }) => {
                 holds(is_real(account) && from.epoch == home.epoch && home.shard != self.shard.id)

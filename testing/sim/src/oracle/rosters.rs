@@ -89,7 +89,12 @@ impl Rosters {
             match self.made.get(edition).map(|it| &it.clause) {
                 Some(Clause::Committee(_, members)) => registry.committees.push(members.0),
                 Some(Clause::Verifier(_, key, _)) => registry.verifiers.push(*key),
-                Some(Clause::Relocation(..) | Clause::Revocation(_) | Clause::Retirement(..))
+                Some(
+                    Clause::Relocation(..)
+                    | Clause::Revocation(_)
+                    | Clause::Retirement(..)
+                    | Clause::Currency(_),
+                )
                 | None => {}
             }
         }

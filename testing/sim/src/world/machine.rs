@@ -208,9 +208,12 @@ impl Machine {
             Lane::Check | Lane::Prove => millis(1) * self.processor_slowness.pow(2),
             Lane::Seal | Lane::Verify(_) => millis(10) * self.processor_slowness.pow(2),
             Lane::Checkpoint => self.disk_time * 5 + self.disk_delay,
-            Lane::Log | Lane::Archive | Lane::Serve | Lane::Query | Lane::ReaderQuery => {
-                self.disk_time + self.disk_delay
-            }
+            Lane::Log
+            | Lane::Archive
+            | Lane::Serve
+            | Lane::Query
+            | Lane::ReaderQuery
+            | Lane::Keys => self.disk_time + self.disk_delay,
         }
     }
 }

@@ -55,3 +55,17 @@ fn a_log_that_differs_before_a_checkpoint_does_not_hold_all() {
 fn padding_is_not_taken_for_what_a_checkpoint_replaces() {
     assert_eq!(choices([member(1, 0, "....."), member(4, 3, "")]), [(false, 0), (true, 0)]);
 }
+
+#[test]
+fn a_keyed_payment_at_risk_is_listed() {
+    use kedge_ledger::{Height, Piece, Seen, testing::*};
+
+    let (id, seen) = (key(0, "a"), Seen { shard: shard(0), rebuilds: 0, height: Height(0) });
+    let lane = transfer(0, 0, 0, 0).id();
+    let batch = Setup::new(1, [9]).build().batch(lane, seen, [request(id, [leg(0, 7, 5)])]);
+    let piece = Piece { time: Default::default(), busy: Vec::new(), inputs: vec![batch] };
+    let mut members = [member(1, 0, "."), member(1, 0, "a")];
+    members[1].log.entries[0].payload = kedge_shard::Entry::Piece(piece).encode().into();
+    let at_risk = Choice::of(&members[0], &members).orders_at_risk;
+    assert_eq!(at_risk, [format!("key {id} pays 5 from 0 to 7")]);
+}

@@ -71,6 +71,7 @@ fn a_stay_whose_start_is_lost_does_not_begin_at_genesis_because_the_index_is_bui
         open_records: Vec::new(),
         open_stamps: Vec::new(),
         open_salted: Default::default(),
+        open_batches: Default::default(),
         open_map: map,
         adopted: Vec::new(),
     };

@@ -73,6 +73,9 @@ impl Reading {
                     |it: SaltedBatch| it.order == order && salt.is_none_or(|salt| it.salt == salt);
                 Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
             }
+            Query::Requests { height, ref indexes } => {
+                Some(Reply::Requests(history.steadily(|| past.requests(height, indexes))?))
+            }
             Query::RecordEvidence(place) => {
                 let evidence = history.steadily(|| past.record_evidence(place))?;
                 Some(Reply::RecordEvidence(evidence.into()))

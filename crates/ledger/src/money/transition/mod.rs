@@ -6,17 +6,23 @@
 //! An acknowledged block cannot be rebuilt, so one input that made this panic, or one block that
 //! could not be proved, would stop its shard for good.
 //!
-//! Arithmetic is safe because of one invariant: the balances add up to `Books::balances`, which is
-//! within the supply. Every step keeps it, and a verifier checks it of a witness before executing.
+//! Arithmetic is safe because of one invariant: the balances of the first currency add up to
+//! `Books::balances`, which is within the supply. Every step keeps it, and a verifier checks it of a
+//! witness before executing. It checks the other currencies afterwards, by their [`Surplus`].
 
+mod currencies;
 mod moving;
+mod operator;
+mod requests;
+mod steps;
 
 use std::collections::BTreeMap;
 
+pub use self::currencies::Surplus;
 use crate::{
-    Account, AccountId, Amount, Books, BucketId, BucketMap, BucketSummary, Busy, Checked, Decline,
-    Delivery, Flaw, Flaws, Genesis, Input, Invalid, Nonce, Opening, Order, Overlay, Piece,
-    PublicKey, Receipt, Record, ShardId, Shipment, Size, Stamp, Ticket, Touched, Transfer,
+    Account, AccountId, Amount, BatchRun, Books, BucketId, BucketMap, BucketSummary, Busy, Checked,
+    Currency, Decline, Delivery, Flaw, Flaws, Genesis, Input, Invalid, Order, Overlay, Piece,
+    PublicKey, Receipt, Record, ShardId, Shipment, Size, Stamp, Terms, Ticket, Touched, Transfer,
 };
 
 /// Some accounts.
@@ -75,6 +81,12 @@ pub enum Void {
     /// of its block, so a verifier rejects a block that has one.
     #[error("the accounts of bucket {0} are not those that were handed over")]
     OtherAccounts(BucketId),
+    /// The account to be dismissed has no rights, or does not exist.
+    #[error("the account is no officer")]
+    NoOfficer,
+    /// The amendment changes the roster alone.
+    #[error("the amendment changes nothing in a shard")]
+    NotForShards,
 }
 
 impl From<Invalid> for Void {
@@ -102,6 +114,7 @@ pub struct OpenBlock {
     pub(crate) records: Vec<Record>,
     pub(crate) stamps: Vec<Stamp>,
     pub(crate) flaws: Flaws,
+    batches: Vec<BatchRun>,
     prior_map: BucketMap,
     size: Size,
 }
@@ -116,6 +129,7 @@ impl OpenBlock {
             records: Vec::new(),
             stamps: Vec::new(),
             flaws: Flaws(BTreeMap::new()),
+            batches: Vec::new(),
             prior_map: prior.map.clone(),
             size: Size::default(),
         }
@@ -142,27 +156,41 @@ impl OpenBlock {
         let Piece { time, busy, inputs } = piece;
         self.stamps.push(Stamp { first: self.records.len() as u32, time });
 
-        let mut step = Step { block: self, prior, busy: &busy, supply: genesis.supply };
+        let mut execution = Execution { block: self, prior, busy: &busy, supply: genesis.supply };
         let mut voids = Vec::new();
         for (index, input) in inputs.iter().enumerate() {
             match input.sound() {
                 Err(flaw) => {
-                    step.block.flaws.0.insert((step.block.pieces.len(), index), flaw);
+                    execution.block.flaws.0.insert((execution.block.pieces.len(), index), flaw);
                     voids.push(flaw.into());
                 }
                 Ok(Input::Orders(signed)) => {
                     let orders = signed.body.0.iter();
-                    voids.extend(orders.filter_map(|it| step.order(signed.signer, it).err()));
+                    voids.extend(orders.filter_map(|it| execution.order(signed.signer, it).err()));
                 }
                 Ok(Input::Openings(signed)) => {
-                    voids.extend(signed.body.0.iter().filter_map(|it| step.open(it).err()));
+                    voids.extend(
+                        signed
+                            .body
+                            .0
+                            .iter()
+                            .filter_map(|it| execution.open(it, Terms::default()).err()),
+                    );
                 }
-                Ok(Input::Bundle(shipment)) => voids.extend(step.receive(shipment).err()),
+                Ok(Input::Bundle(shipment)) => voids.extend(execution.receive(shipment).err()),
                 Ok(Input::Move(order)) => {
                     let (buckets, to) = (&order.signed.body.buckets, order.signed.body.destination);
-                    voids.extend(buckets.iter().filter_map(|&it| step.hand_over(it, to).err()));
+                    voids
+                        .extend(buckets.iter().filter_map(|&it| execution.hand_over(it, to).err()));
                 }
-                Ok(Input::Homes(evidence)) => voids.extend(step.hear(evidence).err()),
+                Ok(Input::Homes(evidence)) => voids.extend(execution.hear(evidence).err()),
+                Ok(Input::Requests(batch)) => voids.extend(execution.batch(batch, time).err()),
+                Ok(Input::Appointments(signed)) => {
+                    voids.extend(signed.body.0.iter().filter_map(|it| execution.appoint(it).err()));
+                }
+                Ok(Input::Amended(evidence)) => {
+                    voids.extend(execution.amend(&evidence.amendment.clause).err());
+                }
             }
         }
         let inputs = inputs.into_iter().map(Checked::into_input).collect();
@@ -196,6 +224,11 @@ impl OpenBlock {
         &self.pieces
     }
 
+    /// What came of each batch of requests that took its lane's nonce, in order.
+    pub fn batches(&self) -> &[BatchRun] {
+        &self.batches
+    }
+
     /// When it happened.
     pub fn stamps(&self) -> &[Stamp] {
         &self.stamps
@@ -209,62 +242,51 @@ impl OpenBlock {
 
 /// The execution of one piece. In each operation the checks come first, and nothing after them
 /// can fail.
-struct Step<'a, A> {
+struct Execution<'a, A> {
     block: &'a mut OpenBlock,
     prior: &'a A,
     busy: &'a [Busy],
     supply: Amount,
 }
 
-impl<A: PriorState> Step<'_, A> {
-    fn open(&mut self, opening: &Opening) -> Result<(), Void> {
-        if self.elsewhere(opening.account).is_some() {
-            return Err(Void::Elsewhere);
-        }
-        let slot = self.slot(opening.account);
-        if slot.is_some() {
-            return Err(Void::AlreadyOpen);
-        }
-        *slot = Some(Account::new(opening.owner, Amount::ZERO));
-        self.block.records.push(Record::Opened(*opening));
-        Ok(())
-    }
-
+impl<A: PriorState> Execution<'_, A> {
     /// A decline still uses up the nonce, so that "no" is as final as "yes".
     fn order(&mut self, signer: PublicKey, order: &Order) -> Result<(), Void> {
-        let payer = order.authorize(signer, |payer| self.resident(payer))?;
         let id = order.id();
-        if payer.nonce != id.nonce || id.nonce == Nonce(u64::MAX) {
-            return Err(Void::WrongNonce);
+        if order.pays_nothing() {
+            return Err(Void::ZeroAmount);
         }
+        let payer = self.resident(id.payer)?;
+        let can_pay = payer.read(|account| {
+            let account = order.authorize(signer, |_| Ok(account))?;
+            if account.nonce != id.nonce || id.nonce >= Account::LAST_NONCE {
+                return Err(Void::WrongNonce);
+            }
+            Ok(match order {
+                Order::Pay(transfer) => account.can_pay(transfer.currency, transfer.amount),
+                Order::Cancel(_) => Ok(()),
+            })
+        })?;
 
-        payer.nonce = id.nonce.next();
-        let funds = payer.balance;
+        *payer.funds().2 = id.nonce.next();
         let record = match *order {
             Order::Cancel(id) => Record::Cancelled(id),
-            Order::Pay(transfer) => self
-                .pay(transfer, funds)
+            Order::Pay(transfer) => can_pay
+                .and_then(|()| self.pay(transfer))
                 .unwrap_or_else(|decline| Record::Declined(transfer, decline)),
         };
         self.block.records.push(record);
         Ok(())
     }
 
-    fn pay(&mut self, transfer: Transfer, funds: Amount) -> Result<Record, Decline> {
-        if funds < transfer.amount {
-            return Err(Decline::InsufficientFunds);
-        }
-        let is_busy = |shard| {
-            let places = [Busy::Shard(shard), Busy::Bucket(transfer.payee.bucket())];
-            self.busy.iter().any(|busy| places.contains(busy))
-        };
+    fn pay(&mut self, transfer: Transfer) -> Result<Record, Decline> {
         match self.elsewhere(transfer.payee) {
-            Some(shard) if is_busy(shard) => Err(Decline::DestinationBusy),
+            Some(shard) if self.is_busy(shard, transfer.payee) => Err(Decline::DestinationBusy),
             Some(shard) => {
                 self.debit(transfer.payer, transfer.amount);
                 Ok(Record::Sent(transfer, self.send(shard, Receipt::Credit(transfer))))
             }
-            None if self.slot(transfer.payee).is_none() => Err(Decline::NoSuchPayee),
+            None if !self.takes(transfer.payee, transfer.currency) => Err(Decline::NoSuchPayee),
             None => {
                 self.debit(transfer.payer, transfer.amount);
                 self.credit(transfer.payee, transfer.amount);
@@ -292,14 +314,17 @@ impl<A: PriorState> Step<'_, A> {
             (hand_overs, []) => return self.adopt(source, hand_overs),
             _ => return Err(Void::Impossible),
         }
-        let mut payers = bundle.receipts.iter().map(|receipt| receipt.transfer().payer);
-        if payers.any(|payer| self.elsewhere(payer).is_none() && self.slot(payer).is_none()) {
+        let lacks_payer = |&Transfer { payer, currency, .. }: &Transfer| {
+            let is_other = |it: Option<&Account>| it.is_none_or(|it| it.terms.currency != currency);
+            self.resident(payer).is_ok_and(|payer| payer.read(is_other))
+        };
+        if bundle.receipts.iter().map(Receipt::transfer).any(lacks_payer) {
             return Err(Void::Impossible);
         }
 
         for &receipt in &bundle.receipts {
             let channel = self.block.books.channel_mut(source);
-            let sequence = channel.received.add(receipt.transfer().amount);
+            let sequence = channel.received.add(receipt.transfer().total());
             let delivery = self.deliver(receipt);
             let ticket = Ticket { source, destination, sequence };
             self.block.records.push(Record::Received(receipt, ticket, delivery));
@@ -307,13 +332,14 @@ impl<A: PriorState> Step<'_, A> {
         Ok(())
     }
 
-    /// Returns and forwards are never declined as busy: the money has to go somewhere.
+    /// The money has to go somewhere. So returns and forwards are never declined as busy, and a
+    /// return is credited even to a closed account.
     fn deliver(&mut self, receipt: Receipt) -> Delivery {
         let (beneficiary, transfer) = (receipt.beneficiary(), *receipt.transfer());
         if let Some(shard) = self.elsewhere(beneficiary) {
             return Delivery::Forwarded(self.send(shard, receipt));
         }
-        if self.slot(beneficiary).is_some() {
+        if matches!(receipt, Receipt::Return(_)) || self.takes(beneficiary, transfer.currency) {
             self.credit(beneficiary, transfer.amount);
             return Delivery::Credited;
         }
@@ -326,7 +352,7 @@ impl<A: PriorState> Step<'_, A> {
 
     fn send(&mut self, destination: ShardId, receipt: Receipt) -> Ticket {
         let sequence =
-            self.block.books.channel_mut(destination).sent.add(receipt.transfer().amount);
+            self.block.books.channel_mut(destination).sent.add(receipt.transfer().total());
         Ticket { source: self.block.books.shard, destination, sequence }
     }
 
@@ -334,14 +360,27 @@ impl<A: PriorState> Step<'_, A> {
         self.adjust(id, |balance| balance.checked_sub(amount).expect("the funds were checked"));
     }
 
+    /// Only a false witness or false evidence of another currency saturates, and [`Surplus`] shows it.
     fn credit(&mut self, id: AccountId, amount: Amount) {
-        self.adjust(id, |balance| balance.checked_add(amount).expect("it is within the supply"));
+        self.adjust(id, |balance| Amount(balance.0.saturating_add(amount.0)));
     }
 
     fn adjust(&mut self, id: AccountId, change: impl Fn(Amount) -> Amount) {
-        let account = self.slot(id).as_mut().expect("the account was seen to exist");
-        account.balance = change(account.balance);
-        self.block.books.balances = change(self.block.books.balances);
+        let (currency, balance, _) = self.slot(id).funds();
+        *balance = change(*balance);
+        if currency == Currency::FIRST {
+            self.block.books.balances = change(self.block.books.balances);
+        }
+    }
+
+    /// Whether the account `id` of this shard exists, and accepts a payment in `currency`.
+    fn takes(&mut self, id: AccountId, currency: Currency) -> bool {
+        self.slot(id).read(|account| account.is_some_and(|account| account.takes(currency)))
+    }
+
+    fn is_busy(&self, destination: ShardId, payee: AccountId) -> bool {
+        let places = [Busy::Shard(destination), Busy::Bucket(payee.bucket())];
+        self.busy.iter().any(|busy| places.contains(busy))
     }
 
     /// The shard where `id` lives, unless that is this one.
@@ -349,16 +388,16 @@ impl<A: PriorState> Step<'_, A> {
         Some(self.block.books.map.shard_of(id)).filter(|&shard| shard != self.block.books.shard)
     }
 
-    /// The account `id`, if it exists. It fails for one that lives on another shard.
-    fn resident(&mut self, id: AccountId) -> Result<Option<&mut Account>, Invalid> {
+    /// The place of the account `id`, unless that lives on another shard.
+    fn resident(&mut self, id: AccountId) -> Result<&mut Touched, Invalid> {
         match self.elsewhere(id) {
             Some(_) => Err(Invalid::Elsewhere),
-            None => Ok(self.slot(id).as_mut()),
+            None => Ok(self.slot(id)),
         }
     }
 
     /// The only way to an account, so that whatever is read ends up in the witness.
-    fn slot(&mut self, id: AccountId) -> &mut Option<Account> {
+    fn slot(&mut self, id: AccountId) -> &mut Touched {
         self.block.overlay.touch(self.prior, id)
     }
 }

@@ -5,10 +5,10 @@
 //! hand-over in one channel, or because the adoption is anchored. So each forwarding leads to a later
 //! home, and a receipt neither loops nor overtakes its bucket.
 
-use super::{PriorState, Step, Void};
+use super::{Execution, PriorState, Void};
 use crate::{BucketId, Epoch, Evidence, HandOver, Home, MapPage, Record, ShardId, Ticket};
 
-impl<A: PriorState> Step<'_, A> {
+impl<A: PriorState> Execution<'_, A> {
     /// A hand-over names the bucket's root, which is known only at a block's start.
     pub(super) fn hand_over(
         &mut self,

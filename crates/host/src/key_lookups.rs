@@ -1,0 +1,80 @@
+//! Lookups of idempotency keys, on their way to the disk and back.
+//!
+//! Every keyed payment waits for a lookup, so lookups have a lane to themselves. Status checks share
+//! it, but get only part of its queue, and so are refused before payments are.
+
+use std::sync::Arc;
+
+use kedge_service::{Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
+use kedge_shard::Chain;
+
+use crate::{
+    Lane,
+    effect::Outlet,
+    history::{History, Queries},
+    job::Outcome,
+};
+
+/// The most keys that wait for the lane. More are refused.
+const MAX_WAITING_KEYS: usize = 1 << 18;
+/// Status checks are refused once so many do.
+const MAX_KEYS_BEFORE_A_CHECK: usize = 1 << 16;
+/// What a lookup counts as at least, since even one key takes a job and may take a read.
+const LEAST_KEYS: usize = 16;
+
+pub(crate) struct KeyLookups {
+    history: Arc<History>,
+    window_blocks: u64,
+    waiting_keys: usize,
+}
+
+/// What the lane made of a lookup.
+pub(crate) struct LookedUp {
+    pub(crate) id: RequestId,
+    weight: usize,
+    report: Result<KeyReport, Refusal>,
+}
+
+impl KeyLookups {
+    pub(crate) fn new(history: Arc<History>, window_blocks: u64) -> Self {
+        Self { history, window_blocks, waiting_keys: 0 }
+    }
+
+    /// The last block that no lookup needs any more.
+    pub(crate) fn last_unneeded(&self, chain: &Chain) -> u64 {
+        let first = chain.first_block_with_keys(self.window_blocks);
+        first.map_or(u64::MAX, |first| first.0.saturating_sub(1))
+    }
+
+    pub(crate) fn start(
+        &mut self,
+        outlet: &mut Outlet,
+        chain: &Chain,
+        id: RequestId,
+        lookup: KeyLookup,
+    ) {
+        if chain.is_in_doubt() {
+            return outlet.refuse(id, Refusal::CatchingUp);
+        }
+        let limit = if lookup.fresh { MAX_KEYS_BEFORE_A_CHECK } else { MAX_WAITING_KEYS };
+        if self.waiting_keys >= limit {
+            return outlet.refuse(id, Queries::REFUSAL);
+        }
+        let weight = lookup.keys.len().max(LEAST_KEYS);
+        self.waiting_keys += weight;
+        let (search, history) =
+            (chain.search_keys(lookup, self.window_blocks), self.history.clone());
+        outlet.run(Lane::Keys, move |_| {
+            Outcome::LookedUp(LookedUp { id, weight, report: search.finish(&*history) })
+        });
+    }
+
+    pub(crate) fn finish(&mut self, outlet: &mut Outlet, done: LookedUp) {
+        self.waiting_keys -= done.weight;
+        outlet.answer(done.id, done.report.map(Reply::Keys));
+    }
+
+    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
+        gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
+    }
+}

@@ -1,0 +1,306 @@
+//! Keyed requests: several steps on the accounts of one bucket, of which all happen or none.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+use crate::{
+    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, MAX_BATCH, Nonce,
+    OrderId, Outcome, PublicKey, Reference, Requested, ScopedKey, ShardId, Signature, Signed,
+    Timestamp, Transfer, Unused, at_most, encoded_length, formats,
+};
+
+/// The most steps in a request.
+pub const MAX_STEPS: usize = 64;
+/// The most metadata that a request carries.
+pub const MAX_METADATA_BYTES: usize = 1024;
+/// The most that the list of requests under one signature takes up, encoded.
+pub const MAX_REQUESTS_BYTES: u64 = 448 << 10;
+
+/// What an owner signs: the requests of many callers. Each succeeds or fails by itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Requests {
+    /// The nonce that the batch takes, of any account that its signer owns. It stops a replay.
+    pub lane: OrderId,
+    /// How far the signer has searched for the keys, and found none of them.
+    pub seen: Seen,
+    /// At least one, with a [`weight`](Self::weight) of at most [`MAX_BATCH`] in all.
+    #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
+    pub requests: Vec<KeyedRequest>,
+}
+
+impl Requests {
+    /// How many of a block's operations the batch takes up. The lane is one.
+    pub fn weight(&self) -> usize {
+        1 + self.requests.iter().map(KeyedRequest::weight).sum::<usize>()
+    }
+
+    /// Every step of every request.
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.requests.iter().flat_map(|request| &request.steps)
+    }
+}
+
+/// The last block of a shard that a lookup searched in full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seen {
+    /// The shard that was searched. A bucket's old home also knows its new epoch.
+    pub shard: ShardId,
+    /// How often that shard's committee had been rebuilt. A rebuilt committee uses heights again.
+    pub rebuilds: u32,
+    /// The block.
+    pub height: Height,
+}
+
+/// One caller's request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyedRequest {
+    /// Its idempotency key.
+    pub id: ScopedKey,
+    /// Another key of the same scope. The request runs only if both are free, and uses both.
+    pub second_key: Option<Key>,
+    /// A hash of what the caller asked for.
+    pub digest: Digest,
+    /// The epoch of the scope's bucket when the key was looked up.
+    pub epoch: Epoch,
+    /// The request is declined in a piece whose time is later than this.
+    pub deadline: Option<Timestamp>,
+    /// Whatever the caller likes. It stays in the block's inputs for good.
+    #[borsh(deserialize_with = "at_most::<MAX_METADATA_BYTES, _>")]
+    pub metadata: Vec<u8>,
+    /// What it does. A request with no steps only uses its key, so that no other request can.
+    #[borsh(serialize_with = "write_steps", deserialize_with = "read_steps")]
+    pub steps: Steps,
+}
+
+/// The steps of a request. Most have one, which needs no allocation.
+pub type Steps = SmallVec<[Step; 1]>;
+
+impl KeyedRequest {
+    /// A request for a bucket that has never moved, with no deadline or metadata.
+    pub fn new(id: ScopedKey, digest: Digest, steps: impl IntoIterator<Item = Step>) -> Self {
+        Self {
+            id,
+            second_key: None,
+            digest,
+            epoch: Epoch(0),
+            deadline: None,
+            metadata: Vec::new(),
+            steps: steps.into_iter().collect(),
+        }
+    }
+
+    /// The keys that it would use.
+    pub fn keys(&self) -> impl Iterator<Item = ScopedKey> + use<> {
+        self.id.and(self.second_key)
+    }
+
+    /// The record that it leaves if it comes to `outcome`.
+    pub fn ended(&self, outcome: Outcome) -> Requested {
+        Requested { id: self.id, second_key: self.second_key, digest: self.digest, outcome }
+    }
+
+    /// How many of a block's operations it takes up. An operation looks at two accounts at most,
+    /// so the scope counts too, unless the first step pays from it.
+    pub fn weight(&self) -> usize {
+        let pays_from_scope =
+            matches!(self.steps.first(), Some(Step::Pay(leg)) if leg.payer == self.id.scope);
+        self.steps.len() + usize::from(!pays_from_scope)
+    }
+}
+
+fn write_steps(steps: &Steps, writer: &mut impl io::Write) -> io::Result<()> {
+    steps.as_slice().serialize(writer)
+}
+
+fn read_steps(reader: &mut impl io::Read) -> io::Result<Steps> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_STEPS {
+        return Err(io::Error::other("more steps than a request can have"));
+    }
+    let mut steps = Steps::new();
+    for _ in 0..count {
+        steps.push(Step::deserialize_reader(reader)?);
+    }
+    Ok(steps)
+}
+
+/// One part of a request. Every account that it names, but a payee, is in the scope's bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    /// Makes a payment, which takes its payer's next nonce.
+    Pay(Leg),
+    /// Pays all that the payer has, apart from its credit line. It succeeds if that is nothing.
+    Sweep {
+        /// Who pays.
+        payer: AccountId,
+        /// Who is paid.
+        payee: AccountId,
+        /// The money that both must hold.
+        currency: Currency,
+        /// Whatever the caller likes.
+        reference: Reference,
+    },
+    /// Moves the amount of `leg` into a new hold for its payee.
+    Hold {
+        /// The payment that is authorised.
+        leg: Leg,
+        /// After this time anybody may release the hold.
+        expires: Timestamp,
+    },
+    /// Gives all that the hold with this number and nonce has back to its payer. A capture is this
+    /// step and then a payment.
+    Release(OrderId),
+    /// Sets a credit line, by moving money between the account and its till.
+    Limit {
+        /// The borrower.
+        account: AccountId,
+        /// The account that lends the money, or takes it back.
+        till: AccountId,
+        /// How much the borrower may overdraw from now on.
+        limit: Amount,
+    },
+    /// Gives the account to another owner.
+    Rekey(AccountId, PublicKey),
+    /// Opens an account in a slot that the leader chooses.
+    Open {
+        /// Whose signature will spend from it.
+        owner: PublicKey,
+        /// The only money that it will hold.
+        currency: Currency,
+        /// What its custodian calls it.
+        name: Option<AccountName>,
+    },
+    /// Freezes the account, or with `false`, thaws it.
+    Freeze(AccountId, bool),
+    /// Closes the account, or with `false`, reopens it.
+    Close(AccountId, bool),
+}
+
+impl Step {
+    /// The accounts whose nonces it may take.
+    pub fn payers(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let payers = match *self {
+            Self::Pay(Leg { payer, .. })
+            | Self::Sweep { payer, .. }
+            | Self::Hold { leg: Leg { payer, .. }, .. }
+            | Self::Release(OrderId { payer, .. }) => [Some(payer), None],
+            Self::Limit { account, till, .. } => [Some(account), Some(till)],
+            Self::Rekey(..) | Self::Open { .. } | Self::Freeze(..) | Self::Close(..) => [None; 2],
+        };
+        payers.into_iter().flatten()
+    }
+
+    /// The account that it pays, if that may live on another shard.
+    pub fn payee(&self) -> Option<AccountId> {
+        match *self {
+            Self::Pay(Leg { payee, .. }) | Self::Sweep { payee, .. } => Some(payee),
+            Self::Hold { .. }
+            | Self::Release(_)
+            | Self::Limit { .. }
+            | Self::Rekey(..)
+            | Self::Open { .. }
+            | Self::Freeze(..)
+            | Self::Close(..) => None,
+        }
+    }
+
+    /// The key that it makes an account's owner.
+    pub(crate) fn new_owner(&self) -> Option<PublicKey> {
+        match *self {
+            Self::Rekey(_, owner) | Self::Open { owner, .. } => Some(owner),
+            Self::Pay(_)
+            | Self::Sweep { .. }
+            | Self::Hold { .. }
+            | Self::Release(_)
+            | Self::Limit { .. }
+            | Self::Freeze(..)
+            | Self::Close(..) => None,
+        }
+    }
+}
+
+/// A transfer that has no nonce yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leg {
+    /// Who pays.
+    pub payer: AccountId,
+    /// Who is paid.
+    pub payee: AccountId,
+    /// The money that both must hold.
+    pub currency: Currency,
+    /// How much. It must be above zero.
+    pub amount: Amount,
+    /// Whatever the caller likes.
+    pub reference: Reference,
+}
+
+impl Leg {
+    /// The transfer that it becomes by taking `nonce`.
+    pub fn with(self, nonce: Nonce) -> Transfer {
+        let Self { payer, payee, currency, amount, reference } = self;
+        Transfer { payer, nonce, payee, amount, reference, currency }
+    }
+}
+
+/// Signed requests, with what their committee adds. The signature covers neither addition.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The requests.
+    pub signed: Arc<Signed<Requests>>,
+    /// One for each request. Every member writes them for itself, just before it executes.
+    #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
+    pub screened: Vec<Screened>,
+    /// The slot that the leader deals for a request's new account or hold, by the request's position.
+    #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
+    pub slots: Vec<(u16, u32)>,
+}
+
+impl Batch {
+    /// Whether its lists are within their bounds, so that it decodes again and screening cannot
+    /// change its size.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let requests = &self.signed.body.requests;
+        let is_bounded = |request: &KeyedRequest| {
+            request.steps.len() <= MAX_STEPS && request.metadata.len() <= MAX_METADATA_BYTES
+        };
+        !requests.is_empty()
+            && self.screened.len() == requests.len()
+            && self.slots.len() <= requests.len()
+            && self.slots.is_sorted_by(|left, right| left.0 < right.0)
+            && requests.iter().all(is_bounded)
+            && encoded_length(requests) <= MAX_REQUESTS_BYTES
+    }
+}
+
+impl From<Signed<Requests>> for Batch {
+    fn from(signed: Signed<Requests>) -> Self {
+        let screened = vec![Screened::Passed; signed.body.requests.len()];
+        Self { signed: Arc::new(signed), screened, slots: Vec::new() }
+    }
+}
+
+/// Whether a committee lets a request run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Screened {
+    /// Its keys are in no block after the one that its signer has seen.
+    Passed,
+    /// It is skipped as [`Unused::Repeated`].
+    Repeated,
+    /// It is skipped as [`Unused::Stale`].
+    Stale,
+}
+
+/// What came of a batch that took its lane's nonce. With the records, it answers the batch's sender.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchRun {
+    /// The batch's signature. Any batch that takes a nonce leaves the same record.
+    pub signature: Signature,
+    /// The index of that record in its block. The records of the requests follow it.
+    pub lane_record: u32,
+    /// The requests that left no record, by ascending position.
+    pub unused: Vec<(u16, Unused)>,
+}
+
+formats!(Requests = "requests");

@@ -1,0 +1,211 @@
+//! What sets an account apart from a plain one: its currency, its controls and its role.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::{Debug, Display};
+
+use crate::{AccountId, Amount, MAX_BATCH, Opening, Timestamp, at_most, formats};
+
+/// A kind of money. An account has one for life.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Currency(pub u16);
+
+impl Currency {
+    /// The money of the genesis, which the treasury issues.
+    pub const FIRST: Self = Self(0);
+
+    /// The whole supply of each later currency. Its issuer starts with all of it.
+    pub const SUPPLY: Amount = Amount(i64::MAX as u64);
+
+    /// What `amount` adds to the total of a bucket, a channel or a shard. Totals count the first
+    /// currency alone, and a verifier checks the others block by block.
+    #[inline]
+    pub fn total(self, amount: Amount) -> Amount {
+        if self == Self::FIRST { amount } else { Amount::ZERO }
+    }
+}
+
+/// The operator's definition of a currency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Issue {
+    /// The currency's number.
+    pub currency: Currency,
+    /// Its code, such as `EUR`: capital letters and digits, padded with zero bytes.
+    pub code: [u8; 8],
+    /// How many digits of an amount come after the decimal point.
+    pub decimals: u8,
+    /// The account that is opened with the whole supply. The first currency's is the treasury.
+    pub issuer: Opening,
+}
+
+impl Issue {
+    /// An amount has at most 19 digits.
+    const MAX_DECIMALS: u8 = 18;
+
+    /// The code as text, unless it is malformed.
+    pub fn code(&self) -> Option<&str> {
+        let code = str::from_utf8(&self.code).ok()?.trim_end_matches('\0');
+        let is_legal = |letter: char| letter.is_ascii_uppercase() || letter.is_ascii_digit();
+        (!code.is_empty() && code.chars().all(is_legal)).then_some(code)
+    }
+
+    /// Whether a ledger that has the `earlier` currencies can add this one.
+    pub(crate) fn can_follow(&self, earlier: &[&Self]) -> bool {
+        let is_distinct = earlier.iter().all(|other| {
+            other.currency != self.currency
+                && other.code != self.code
+                && other.issuer.account != self.issuer.account
+        });
+        let is_treasury = self.issuer.account == AccountId::TREASURY;
+        let issued = earlier.iter().filter(|other| other.currency != Currency::FIRST).count();
+        let is_in_turn = if self.currency == Currency::FIRST {
+            is_treasury
+        } else {
+            !is_treasury && usize::from(self.currency.0) == issued + 1
+        };
+        is_distinct
+            && is_in_turn
+            && self.code().is_some()
+            && self.decimals <= Self::MAX_DECIMALS
+            && !self.issuer.owner.is_weak()
+    }
+}
+
+/// A hash of a custodian's own name for an account. No rule reads it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+#[debug("{}", hex::encode(_0))]
+pub struct AccountName(pub [u8; 16]);
+
+/// Everything about an account but its owner, balance and nonce. A plain account has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// The only money that the account holds.
+    pub currency: Currency,
+    /// A frozen account cannot pay, but still receives.
+    pub is_frozen: bool,
+    /// A closed account sends new credits back, but can pay out.
+    pub is_closed: bool,
+    /// What the account is for.
+    pub role: Role,
+    /// What its custodian calls it.
+    pub name: Option<AccountName>,
+}
+
+impl Terms {
+    /// Whether these are the default terms.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        matches!(
+            self,
+            Self {
+                currency: Currency::FIRST,
+                is_frozen: false,
+                is_closed: false,
+                role: Role::Plain,
+                name: None
+            }
+        )
+    }
+}
+
+/// What an account is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// It pays and is paid.
+    #[default]
+    Plain,
+    /// It is a lane whose batches have these rights.
+    Officer(Rights),
+    /// It keeps money in escrow, and obeys nobody. A hold with no balance has ended.
+    Hold {
+        /// The slot of the account, in the same bucket, that the money came from.
+        payer_slot: u32,
+        /// Whom the money is held for. No rule reads it.
+        payee: AccountId,
+        /// After this time anybody may release the hold.
+        expires: Timestamp,
+    },
+    /// It has a credit line.
+    Borrower {
+        /// The money that it has been given on credit.
+        lent: Amount,
+        /// How much of that it may spend.
+        limit: Amount,
+    },
+}
+
+impl Role {
+    /// Whether this is the role of a hold, ended or not.
+    #[inline]
+    pub fn is_hold(&self) -> bool {
+        matches!(self, Self::Hold { .. })
+    }
+
+    /// What the account's batches may do to the accounts of others.
+    pub fn rights(&self) -> Rights {
+        if let Self::Officer(rights) = *self { rights } else { Rights::default() }
+    }
+
+    /// The money that the account has been given on credit.
+    pub fn lent(&self) -> Amount {
+        if let Self::Borrower { lent, .. } = *self { lent } else { Amount::ZERO }
+    }
+
+    /// The part of the credit that is over the limit. The account cannot spend the last so much.
+    #[inline]
+    pub fn overdue(&self) -> Amount {
+        let Self::Borrower { lent, limit } = *self else { return Amount::ZERO };
+        lent.saturating_sub(limit)
+    }
+}
+
+/// What the batches of a lane may do to accounts that their signer does not own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rights {
+    /// Open accounts.
+    pub open: bool,
+    /// Freeze and close accounts, and undo either.
+    pub freeze: bool,
+    /// Replace the owner of any account. Whoever has this right can take any money.
+    pub recover: bool,
+}
+
+/// What the operator signs to give or end authority: 1 to [`MAX_BATCH`] appointments on one shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Appointments(
+    #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")] pub Vec<Appointment>,
+);
+
+/// One line of [`Appointments`]. It needs no nonce, because it cannot take effect twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Appointment {
+    /// Opens an account that is not plain.
+    Open {
+        /// Its number and owner.
+        opening: Opening,
+        /// The only money that it will hold.
+        currency: Currency,
+        /// What its custodian calls it.
+        name: Option<AccountName>,
+        /// With any right, the account is an [officer](Role::Officer).
+        rights: Rights,
+    },
+    /// Takes an officer's rights away for good.
+    Dismiss(AccountId),
+}
+
+formats!(Appointments = "appointments");

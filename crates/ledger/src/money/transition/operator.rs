@@ -1,0 +1,55 @@
+//! The part of the transition function that does what the operator signs: new accounts, officers
+//! and currencies. Each has an effect only once, so none needs a nonce.
+
+use super::{Execution, PriorState, Void};
+use crate::{
+    Account, AccountId, Amount, Appointment, Clause, Currency, Opening, Record, Rights, Role, Terms,
+};
+
+impl<A: PriorState> Execution<'_, A> {
+    pub(super) fn open(&mut self, opening: &Opening, terms: Terms) -> Result<(), Void> {
+        if self.resident(opening.account)?.after().is_some() {
+            return Err(Void::AlreadyOpen);
+        }
+        self.create(*opening, terms);
+        Ok(())
+    }
+
+    /// Puts an account in a slot that is known to be empty.
+    pub(super) fn create(&mut self, opening: Opening, terms: Terms) {
+        let account = Account { terms, ..Account::new(opening.owner, Amount::ZERO) };
+        self.slot(opening.account).set(Some(account));
+        self.block.records.push(Record::Opened(opening));
+    }
+
+    pub(super) fn appoint(&mut self, appointment: &Appointment) -> Result<(), Void> {
+        match *appointment {
+            Appointment::Open { opening, currency, name, rights } => {
+                let role =
+                    if rights == Rights::default() { Role::Plain } else { Role::Officer(rights) };
+                self.open(&opening, Terms { currency, role, name, ..Terms::default() })
+            }
+            Appointment::Dismiss(officer) => self.dismiss(officer),
+        }
+    }
+
+    fn dismiss(&mut self, id: AccountId) -> Result<(), Void> {
+        let slot = self.resident(id)?;
+        let officer = slot.after().filter(|it| matches!(it.terms.role, Role::Officer(_)));
+        let mut officer = officer.ok_or(Void::NoOfficer)?;
+        officer.terms.role = Role::Plain;
+        slot.set(Some(officer));
+        self.block.records.push(Record::Changed(id));
+        Ok(())
+    }
+
+    /// The roster gives a currency one issuer, whose account can be opened only once.
+    pub(super) fn amend(&mut self, clause: &Clause) -> Result<(), Void> {
+        let issue = clause.issue().filter(|issue| issue.currency != Currency::FIRST);
+        let issue = issue.ok_or(Void::NotForShards)?;
+        self.open(&issue.issuer, Terms { currency: issue.currency, ..Terms::default() })?;
+        self.credit(issue.issuer.account, Currency::SUPPLY);
+        self.block.records.push(Record::Issued(issue.issuer.account, issue.currency));
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! The part of the transition function that runs keyed requests. It knows nothing of used keys.
+
+use derive_more::From;
+
+use super::{Execution, PriorState, Void};
+use crate::{
+    Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, Outcome, PublicKey,
+    Receipt, Record, Rights, Screened, Timestamp, Unused,
+};
+
+/// Why a step could not be done. Only a decline uses the request's key.
+#[derive(From)]
+pub(super) enum Stop {
+    Unused(Unused),
+    Declined(Decline),
+}
+
+/// The request that is running: who asks, and how to take its steps back.
+pub(super) struct Running {
+    pub(super) signer: PublicKey,
+    pub(super) rights: Rights,
+    pub(super) time: Timestamp,
+    pub(super) scope: AccountId,
+    /// The slot that the leader has dealt, until a step takes it.
+    pub(super) slot: Option<u32>,
+    /// Each account that a step may have changed, as it was before that step.
+    pub(super) saved: Vec<(AccountId, Option<Account>)>,
+}
+
+impl<A: PriorState> Execution<'_, A> {
+    /// A batch takes its lane's nonce as a cancellation would, so it cannot run twice.
+    pub(super) fn batch(&mut self, batch: &Batch, time: Timestamp) -> Result<(), Void> {
+        let (signer, body) = (batch.signed.signer, &batch.signed.body);
+        let lane_record = self.block.records.len() as u32;
+        self.order(signer, &Order::Cancel(body.lane))?;
+
+        let lane = self.slot(body.lane.payer).after().expect("it has just given an order");
+        let rights = lane.terms.role.rights();
+        let mut running =
+            Running { signer, rights, time, scope: body.lane.payer, slot: None, saved: Vec::new() };
+        let mut slots = batch.slots.iter().peekable();
+        let mut unused = Vec::new();
+        for ((position, request), screened) in (0..).zip(&body.requests).zip(&batch.screened) {
+            running.scope = request.id.scope;
+            running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
+            running.saved.clear();
+            let result = match screened {
+                Screened::Passed => self.request(&mut running, request),
+                Screened::Repeated => Err(Unused::Repeated),
+                Screened::Stale => Err(Unused::Stale),
+            };
+            unused.extend(result.err().map(|why| (position, why)));
+        }
+        let signature = batch.signed.signature;
+        self.block.batches.push(BatchRun { signature, lane_record, unused });
+        Ok(())
+    }
+
+    fn request(&mut self, running: &mut Running, request: &KeyedRequest) -> Result<(), Unused> {
+        let KeyedRequest { id, epoch, deadline, .. } = *request;
+        let here = Home { shard: self.block.books.shard, epoch };
+        if self.block.books.map.home(id.scope.bucket()) != here {
+            return Err(Unused::Moved);
+        }
+        let is_owner = self.slot(id.scope).read(|scope| Some(scope?.obeys(running.signer)));
+        if !is_owner.ok_or(Unused::NoSuchAccount(id.scope))? && running.rights == Rights::default()
+        {
+            return Err(Unused::NotAllowed(id.scope));
+        }
+
+        let outcome = if deadline.is_some_and(|deadline| running.time > deadline) {
+            Outcome::Declined { step: 0, why: Decline::Expired }
+        } else {
+            self.all_or_nothing(running, request)?
+        };
+        self.block.records.push(Record::Requested(request.ended(outcome)));
+        Ok(())
+    }
+
+    fn all_or_nothing(
+        &mut self,
+        running: &mut Running,
+        request: &KeyedRequest,
+    ) -> Result<Outcome, Unused> {
+        let (first, balances) = (self.block.records.len(), self.block.books.balances);
+        for (position, step) in (0..).zip(&request.steps) {
+            let Err(stop) = self.step(running, step) else { continue };
+            for &(id, before) in running.saved.iter().rev() {
+                self.slot(id).set(before);
+            }
+            self.block.records.truncate(first);
+            self.block.books.balances = balances;
+            return match stop {
+                Stop::Unused(why) => Err(why),
+                Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),
+            };
+        }
+        self.give_tickets(first);
+        Ok(Outcome::Done { records: (self.block.records.len() - first) as u8 })
+    }
+
+    /// Channels are written only once no step can fail, since a gap in one would stop it for good.
+    fn give_tickets(&mut self, first: usize) {
+        for index in first..self.block.records.len() {
+            if let Record::Sent(transfer, blank) = self.block.records[index] {
+                let ticket = self.send(blank.destination, Receipt::Credit(transfer));
+                self.block.records[index] = Record::Sent(transfer, ticket);
+            }
+        }
+    }
+}

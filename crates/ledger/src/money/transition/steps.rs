@@ -1,0 +1,206 @@
+//! What each step of a request does.
+//!
+//! A step looks at two accounts at most, and leaves two records at most. It reaches an account only
+//! in ways that save it first, so that a later step's failure can put it back.
+
+use super::{
+    Execution, PriorState,
+    requests::{Running, Stop},
+};
+use crate::{
+    Account, AccountId, Amount, Decline, Leg, Opening, OrderId, Record, Reference, Role, Sequence,
+    Step, Terms, Ticket, Timestamp, Transfer, Unused,
+};
+
+impl<A: PriorState> Execution<'_, A> {
+    pub(super) fn step(&mut self, running: &mut Running, step: &Step) -> Result<(), Stop> {
+        let rights = running.rights;
+        match *step {
+            Step::Pay(leg) => self.pay_leg(running, leg),
+            Step::Sweep { payer, payee, currency, reference } => {
+                let account = self.owned(running, payer)?;
+                account.can_pay(currency, Amount::ZERO)?;
+                let amount = account.balance.saturating_sub(account.terms.role.lent());
+                if amount == Amount::ZERO {
+                    return Ok(());
+                }
+                self.pay_leg(running, Leg { payer, payee, currency, amount, reference })
+            }
+            Step::Hold { leg, expires } => self.hold(running, leg, expires),
+            Step::Release(hold) => self.release(running, hold),
+            Step::Limit { account, till, limit } => self.set_limit(running, account, till, limit),
+            Step::Rekey(id, owner) => {
+                // A freeze must hold against whoever has stolen the owner's key.
+                let account = self.local(running, id)?;
+                let may =
+                    rights.recover || (account.obeys(running.signer) && !account.terms.is_frozen);
+                self.change(running, id, may, |account| account.owner = owner)
+            }
+            Step::Open { owner, currency, name } => {
+                require(rights.open, Unused::NotAllowed(running.scope))?;
+                let account = self.dealt(running, Option::is_none)?;
+                let terms = Terms { currency, name, ..Terms::default() };
+                self.create(Opening { account, owner }, terms);
+                Ok(())
+            }
+            Step::Freeze(id, is_frozen) => {
+                self.change(running, id, rights.freeze, |it| it.terms.is_frozen = is_frozen)
+            }
+            Step::Close(id, is_closed) => {
+                self.change(running, id, rights.freeze, |it| it.terms.is_closed = is_closed)
+            }
+        }
+    }
+
+    fn pay_leg(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
+        self.check_payer(running, &leg)?;
+        let Some(destination) = self.elsewhere(leg.payee) else {
+            let payee = self.saved(running, leg.payee);
+            require(payee.is_some_and(|it| it.takes(leg.currency)), Decline::NoSuchPayee)?;
+            self.pay_here(leg);
+            return Ok(());
+        };
+        require(!self.is_busy(destination, leg.payee), Unused::Busy)?;
+        let transfer = self.withdraw(leg);
+        let blank = Ticket { source: self.block.books.shard, destination, sequence: Sequence(0) };
+        self.block.records.push(Record::Sent(transfer, blank));
+        Ok(())
+    }
+
+    fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
+        require(leg.amount != Amount::ZERO, Unused::ZeroAmount)?;
+        Ok(self.owned(running, leg.payer)?.can_pay(leg.currency, leg.amount)?)
+    }
+
+    /// The slot of a hold that has ended is used again. Its nonce tells the holds apart.
+    fn hold(&mut self, running: &mut Running, leg: Leg, expires: Timestamp) -> Result<(), Stop> {
+        self.check_payer(running, &leg)?;
+        let has_ended = |it: Account| it.terms.role.is_hold() && it.balance == Amount::ZERO;
+        let account = self.dealt(running, |slot| slot.is_none_or(has_ended))?;
+
+        let role = Role::Hold { payer_slot: leg.payer.slot(), payee: leg.payee, expires };
+        let terms = Terms { currency: leg.currency, role, ..Terms::default() };
+        match self.slot(account).after() {
+            Some(ended) => self.slot(account).set(Some(Account { terms, ..ended })),
+            None => self.create(Opening { account, owner: running.signer }, terms),
+        }
+        self.pay_here(Leg { payee: account, ..leg });
+        Ok(())
+    }
+
+    /// Anybody may release a hold that has expired, since its payer may have a new owner by then.
+    fn release(&mut self, running: &mut Running, id: OrderId) -> Result<(), Stop> {
+        let hold = match self.local(running, id.payer) {
+            Err(Unused::NoSuchAccount(_)) => return Err(Decline::NoSuchHold.into()),
+            hold => hold?,
+        };
+        let Terms { currency, role: Role::Hold { payer_slot, expires, .. }, .. } = hold.terms
+        else {
+            return Err(Decline::NoSuchHold.into());
+        };
+        require(hold.nonce == id.nonce && hold.balance != Amount::ZERO, Decline::NoSuchHold)?;
+        let payee = id.payer.bucket().account(payer_slot).map_err(|_| Decline::NoSuchHold)?;
+        let has_expired = running.time > expires;
+        let account =
+            if has_expired { self.local(running, payee)? } else { self.owned(running, payee)? };
+        require(account.terms.currency == currency, Decline::NoSuchHold)?;
+
+        let (amount, reference) = (hold.balance, Reference::default());
+        self.pay_here(Leg { payer: id.payer, payee, currency, amount, reference });
+        Ok(())
+    }
+
+    /// A credit line is real money. Lowering it takes back as much as the account has.
+    fn set_limit(
+        &mut self,
+        running: &mut Running,
+        borrower: AccountId,
+        till: AccountId,
+        limit: Amount,
+    ) -> Result<(), Stop> {
+        let Account { balance, terms, .. } = self.owned(running, borrower)?;
+        let lender = self.owned(running, till)?;
+        let (currency, reference) = (terms.currency, Reference::default());
+        require(borrower != till && lender.takes(currency), Decline::NoSuchPayee)?;
+
+        let before = terms.role.lent();
+        let lent = limit.max(before.saturating_sub(balance));
+        if lent > before {
+            let amount = lent.saturating_sub(before);
+            lender.can_pay(currency, amount)?;
+            self.pay_here(Leg { payer: till, payee: borrower, currency, amount, reference });
+        } else if lent < before {
+            let amount = before.saturating_sub(lent);
+            self.pay_here(Leg { payer: borrower, payee: till, currency, amount, reference });
+        }
+        let role = if lent == Amount::ZERO { Role::Plain } else { Role::Borrower { lent, limit } };
+        self.change(running, borrower, true, |account| account.terms.role = role)
+    }
+
+    /// No step changes an officer or a hold.
+    fn change(
+        &mut self,
+        running: &mut Running,
+        id: AccountId,
+        is_allowed: bool,
+        edit: impl FnOnce(&mut Account),
+    ) -> Result<(), Stop> {
+        let mut account = self.local(running, id)?;
+        let is_customer = matches!(account.terms.role, Role::Plain | Role::Borrower { .. });
+        require(is_allowed && is_customer, Unused::NotAllowed(id))?;
+        edit(&mut account);
+        self.slot(id).set(Some(account));
+        self.block.records.push(Record::Changed(id));
+        Ok(())
+    }
+
+    /// Makes a payment, which has been checked, between two accounts of this shard.
+    fn pay_here(&mut self, leg: Leg) {
+        let transfer = self.withdraw(leg);
+        self.credit(leg.payee, leg.amount);
+        self.block.records.push(Record::Paid(transfer));
+    }
+
+    fn withdraw(&mut self, leg: Leg) -> Transfer {
+        self.debit(leg.payer, leg.amount);
+        let (_, _, nonce) = self.slot(leg.payer).funds();
+        leg.with(std::mem::replace(nonce, nonce.next()))
+    }
+
+    /// An account of the request's bucket that its signer owns.
+    fn owned(&mut self, running: &mut Running, id: AccountId) -> Result<Account, Unused> {
+        let account = self.local(running, id)?;
+        require(account.obeys(running.signer), Unused::NotAllowed(id))?;
+        Ok(account)
+    }
+
+    /// An account of the request's bucket that has a nonce left.
+    fn local(&mut self, running: &mut Running, id: AccountId) -> Result<Account, Unused> {
+        require(id.bucket() == running.scope.bucket(), Unused::OtherBucket(id))?;
+        let account = self.saved(running, id).ok_or(Unused::NoSuchAccount(id))?;
+        require(account.nonce < Account::LAST_NONCE, Unused::NotAllowed(id))?;
+        Ok(account)
+    }
+
+    /// The account in the slot that the leader dealt, if that `is_free`. A request has one at most.
+    fn dealt(
+        &mut self,
+        running: &mut Running,
+        is_free: impl FnOnce(&Option<Account>) -> bool,
+    ) -> Result<AccountId, Unused> {
+        let slot = running.slot.take().ok_or(Unused::NoSlot)?;
+        let id = running.scope.bucket().account(slot).map_err(|_| Unused::NoSlot)?;
+        require(is_free(&self.saved(running, id)), Unused::NoSlot)?;
+        Ok(id)
+    }
+
+    fn saved(&mut self, running: &mut Running, id: AccountId) -> Option<Account> {
+        let account = self.slot(id).after();
+        running.saved.push((id, account));
+        account
+    }
+}
+
+fn require<E>(holds: bool, otherwise: E) -> Result<(), E> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

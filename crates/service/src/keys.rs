@@ -1,0 +1,156 @@
+//! Looking idempotency keys up, and what came of keyed requests.
+//!
+//! A signer pays exactly once by one loop. It looks its keys up at two members of each of their
+//! buckets' homes. It signs those that both found unused, with the lower of the two heights that
+//! they have [seen](KeyReport::seen). It submits them, and the committee skips any whose key is in a
+//! later block. After a skip, or any answer that does not show the key as used, it starts again.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    Batch, Debit, Epoch, Height, Home, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS, MainHeight,
+    Nonce, Outcome, Place, Record, ScopedKey, Screened, Seen, Stamp, Timestamp, Unused, at_most,
+    formats,
+};
+
+use crate::Finality;
+
+/// The most keys in one lookup.
+pub const MAX_KEYS: usize = 4096;
+/// The most places in one [`Query::Requests`](crate::Query::Requests).
+pub const MAX_PLACES: usize = 256;
+
+/// Asks a member whether some keys have been used on its shard within the window.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyLookup {
+    /// Each key, with no epoch if this shard is taken for its bucket's present home. At an earlier
+    /// home, it has the epoch in which the bucket lived there.
+    #[borsh(deserialize_with = "at_most::<MAX_KEYS, _>")]
+    pub keys: Vec<(ScopedKey, Option<Epoch>)>,
+    /// Whether the answer must show every acknowledged use. A signer does not need that.
+    pub fresh: bool,
+}
+
+/// A member's answer to a [`KeyLookup`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyReport {
+    /// The last block that was searched in full. The open block was searched as far as it went.
+    pub seen: Seen,
+    /// How far the member knows its shard to be final.
+    pub finality: Finality,
+    /// One for each key, in order.
+    #[borsh(deserialize_with = "at_most::<MAX_KEYS, _>")]
+    pub keys: Vec<KeyStatus>,
+}
+
+/// What one member knows of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum KeyStatus {
+    /// The key was used on this shard.
+    Used(KeyUse),
+    /// The key was not used on this shard within the window.
+    Unused {
+        /// The epoch in which the bucket lives here, or did.
+        epoch: Epoch,
+        /// The home before that one, if the bucket came within the window. It must be asked too.
+        earlier: Option<Home>,
+    },
+    /// The bucket does not live here, as far as this member knows.
+    Elsewhere(Home),
+    /// This member has not applied the hand-over that ended the epoch which was asked about.
+    NotYet,
+}
+
+/// What came of a submitted batch of requests.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchAnswer {
+    /// The nonce that the lane's next batch must have.
+    pub next_nonce: Nonce,
+    /// It is absent if the batch's nonce is too high, or was taken by something else, or was taken
+    /// too long ago to tell by what. A taken nonce says nothing about the keys.
+    pub ran: Option<Ran>,
+}
+
+/// The acknowledged result of a batch that took its lane's nonce.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ran {
+    /// When it ran, by the leader's clock.
+    pub time: Timestamp,
+    /// One for each request, in order.
+    #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
+    pub fates: Vec<Fate>,
+}
+
+/// What came of one request in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fate {
+    /// The request was done or declined.
+    Used {
+        /// What a lookup of its key finds from now on.
+        row: KeyUse,
+        /// Its payments after the first.
+        #[borsh(deserialize_with = "at_most::<MAX_STEPS, _>")]
+        later: Vec<Debit>,
+    },
+    /// The request had no effect.
+    Unused(Unused),
+}
+
+/// A request that used its key, as its block has it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Executed {
+    /// The request as it was signed.
+    pub request: KeyedRequest,
+    /// What came of the request.
+    pub outcome: Outcome,
+    /// Where the record of the key's use is.
+    pub place: Place,
+    /// The request's own records, which come just before that place.
+    #[borsh(deserialize_with = "at_most::<{ 2 * MAX_STEPS }, _>")]
+    pub records: Vec<Record>,
+    /// When it ran, by the leader's clock.
+    pub time: Timestamp,
+    /// The main block that anchored it, once it is final.
+    pub anchored: Option<MainHeight>,
+}
+
+impl Executed {
+    /// The request that left each record at `indexes`, given what the block at `height` holds.
+    pub fn all<'a>(
+        (height, indexes): (Height, &[u32]),
+        (records, stamps): (&[Record], &[Stamp]),
+        batches: impl Iterator<Item = &'a Batch>,
+        anchored: Option<MainHeight>,
+    ) -> Vec<Option<Self>> {
+        let end_of_request = |&first: &u32| {
+            let later =
+                (first..=u32::MAX).zip(records.get(first as usize..)?).take(2 * MAX_STEPS + 1);
+            let (index, end) = later.filter_map(|(at, it)| Some((at, it.requested()?))).next()?;
+            let own = end.outcome.records(&records[..index as usize]);
+            (index.abs_diff(first) as usize <= own.len()).then_some((index, end, own))
+        };
+        let ends = Vec::from_iter(indexes.iter().map(end_of_request));
+
+        // Of the requests with one key that passed screening, only the last can have used it.
+        let mut requests = BTreeMap::from_iter(ends.iter().flatten().map(|it| (it.1.id, None)));
+        let screened = batches.flat_map(|it| it.signed.body.requests.iter().zip(&it.screened));
+        for (request, _) in screened.filter(|(_, verdict)| **verdict == Screened::Passed) {
+            requests.entry(request.id).and_modify(|last| *last = Some(request));
+        }
+        let executed = ends.into_iter().map(|end| {
+            let (index, requested, own) = end?;
+            Some(Self {
+                request: requests[&requested.id]?.clone(),
+                outcome: requested.outcome,
+                place: Place { height, index },
+                records: own.to_vec(),
+                time: Stamp::time_of(stamps, index),
+                anchored,
+            })
+        });
+        executed.collect()
+    }
+}
+
+formats!(KeyLookup = "key-lookup", KeyReport = "key-report", BatchAnswer = "batch-answer");

@@ -1,0 +1,126 @@
+//! The idempotency keys of a shard's last few blocks, and the screening of requests against them.
+//!
+//! A signer vouches that its keys are in no block up to the one that it has seen. Screening covers
+//! the blocks since. It decides what executes, so it goes only by what is the same in every member:
+//! by closed blocks, and never by how far hashing or archiving has got.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use indexmap::{IndexMap, IndexSet};
+use kedge_ledger::{
+    Checked, Hash, Height, MAX_RECORDS, Piece, ScopedKey, Screened, Seen, ShardId, Tag, at_most,
+};
+
+/// A lookup can be so many closed blocks behind. It is one of the rules.
+pub(crate) const RECENT_BLOCKS: u64 = 8;
+
+/// The keys that one block used, in order, each with the index of its record. Signers choose the
+/// keys, so the hash function has a secret seed. Nothing but speed depends on that seed.
+pub(crate) type BlockKeys = IndexMap<ScopedKey, u32, ahash::RandomState>;
+
+/// What screening needs to know about the closed blocks. A clone shares their keys.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RecentKeys {
+    /// How often the committee has been rebuilt from an earlier block than its last.
+    rebuilds: u32,
+    /// The first block that used a key. A lookup needs no earlier one.
+    first_keyed: Option<Height>,
+    /// Those of the last [`RECENT_BLOCKS`] that used any key, oldest first.
+    #[borsh(deserialize_with = "read_blocks")]
+    blocks: VecDeque<KeyedBlock>,
+}
+
+#[derive(Clone, Debug)]
+struct KeyedBlock {
+    height: Height,
+    keys: Arc<BlockKeys>,
+    hash: Hash,
+}
+
+impl RecentKeys {
+    /// What a lookup has seen, if it searched `shard` through the block at `height`.
+    pub(crate) fn seen(&self, shard: ShardId, height: Height) -> Seen {
+        Seen { shard, rebuilds: self.rebuilds, height }
+    }
+
+    pub(crate) fn first_keyed(&self) -> Option<Height> {
+        self.first_keyed
+    }
+
+    /// Decides which requests of `piece` may run in the block after `closed`, which has used the
+    /// `open` keys so far.
+    pub(crate) fn screen(&self, closed: Seen, open: &BlockKeys, piece: &mut Piece<Checked>) {
+        let mut in_piece = IndexSet::<ScopedKey, _>::with_hasher(open.hasher().clone());
+        piece.screen(|batch, verdicts| {
+            let seen = batch.seen;
+            let is_covered = seen == Seen { height: seen.height, ..closed }
+                && seen.height <= closed.height
+                && closed.height.since(seen.height) <= RECENT_BLOCKS;
+            if !is_covered {
+                return verdicts.fill(Screened::Stale);
+            }
+            let later = self.blocks.iter().filter(|block| block.height > seen.height);
+            let unseen = Vec::from_iter(later.map(|block| &*block.keys).chain([open]));
+            in_piece.reserve(verdicts.len());
+            for (request, verdict) in batch.requests.iter().zip(verdicts) {
+                let is_free = request.keys().all(|key| {
+                    !unseen.iter().any(|keys| keys.contains_key(&key)) && in_piece.insert(key)
+                });
+                *verdict = if is_free { Screened::Passed } else { Screened::Repeated };
+            }
+        });
+    }
+
+    /// Takes in the keys of the block that has just been closed.
+    pub(crate) fn close(&mut self, height: Height, keys: &Arc<BlockKeys>) {
+        self.blocks.retain(|block| height.since(block.height) < RECENT_BLOCKS);
+        if !keys.is_empty() {
+            self.first_keyed.get_or_insert(height);
+            self.blocks.push_back(KeyedBlock::new(height, keys.clone()));
+        }
+    }
+
+    /// What a seal must commit to. There is nothing until a shard uses its first key, so the seals
+    /// of a ledger that began without keys keep their hashes.
+    pub(crate) fn hash(&self) -> Option<Hash> {
+        let Self { rebuilds, first_keyed, blocks } = self;
+        let hashes = Vec::from_iter(blocks.iter().map(|block| block.hash));
+        (*rebuilds > 0 || first_keyed.is_some() || !blocks.is_empty()).then(|| {
+            hash(const { Tag::new("kedge/recent-keys") }, &(rebuilds, first_keyed, hashes))
+        })
+    }
+}
+
+impl KeyedBlock {
+    fn new(height: Height, keys: Arc<BlockKeys>) -> Self {
+        let unhashed = Self { height, keys, hash: Hash::EMPTY };
+        Self { hash: hash(const { Tag::new("kedge/block-keys") }, &unhashed), ..unhashed }
+    }
+}
+
+fn hash(tag: Tag, value: &impl BorshSerialize) -> Hash {
+    tag.hash(&borsh::to_vec(value).expect("writing to memory cannot fail"))
+}
+
+/// The indexes are left out. A checkpoint's blocks are in the archive, and lookups search them there.
+impl BorshSerialize for KeyedBlock {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.height, self.keys.len() as u32).serialize(writer)?;
+        self.keys.keys().try_for_each(|key| key.serialize(writer))
+    }
+}
+
+fn read_blocks(reader: &mut impl io::Read) -> io::Result<VecDeque<KeyedBlock>> {
+    #[derive(BorshDeserialize)]
+    struct Written(Height, #[borsh(deserialize_with = "at_most::<MAX_RECORDS, _>")] Vec<ScopedKey>);
+
+    let restore = |Written(height, list)| {
+        let keys = BlockKeys::from_iter(list.iter().map(|&key| (key, 0)));
+        if keys.len() < list.len() {
+            return Err(io::Error::other("a block has used a key twice"));
+        }
+        Ok(KeyedBlock::new(height, Arc::new(keys)))
+    };
+    at_most::<{ RECENT_BLOCKS as usize }, Written>(reader)?.into_iter().map(restore).collect()
+}
