@@ -35,12 +35,6 @@ impl<R: Read> Lines<R> {
         found.map_err(|flaw| BadRow { line: self.number, flaw })
     }
 
-    /// Whether a whole line with something on it can be read without waiting.
-    pub(crate) fn has_line_at_hand(&self) -> bool {
-        let mut rest = self.input.buffer().iter().skip_while(|it| !it.is_ascii_alphanumeric());
-        rest.any(is_line_break)
-    }
-
     fn find_end(&mut self, text: &mut Vec<u8>) -> Result<bool, Flaw> {
         let start = text.len();
         loop {

@@ -42,9 +42,4 @@ impl<R: Read> List<R> {
             }
         }
     }
-
-    /// Whether another row has arrived already, so that [`read`](Self::read) will not wait.
-    pub fn has_row_at_hand(&self) -> bool {
-        self.lines.has_line_at_hand()
-    }
 }

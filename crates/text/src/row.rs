@@ -34,6 +34,8 @@ pub struct Cell<'a> {
     pub is_quoted: bool,
     /// Whether it was written with ASCII spaces round it, inside any quotes or outside them.
     pub is_padded: bool,
+    /// Whether a space follows the separator before it.
+    pub is_indented: bool,
 }
 
 impl Row {
@@ -55,7 +57,7 @@ impl Row {
     fn cell_at(&self, span: &Span) -> Cell<'_> {
         let bytes = &self.bytes[span.range.clone()];
         let is_padded = span.is_indented || bytes.trim_ascii().len() < bytes.len();
-        Cell { bytes, is_quoted: span.is_quoted, is_padded }
+        Cell { bytes, is_quoted: span.is_quoted, is_padded, is_indented: span.is_indented }
     }
 }
 
@@ -71,6 +73,15 @@ impl<'a> Cell<'a> {
     /// The text, with a replacement character for each byte that is not UTF-8.
     pub fn lossy_text(self) -> String {
         String::from_utf8_lossy(self.bytes).trim().to_owned()
+    }
+
+    /// The text by strict CSV, less ASCII spaces round it. A quote after a space is then no quote.
+    pub fn strict_text(self) -> String {
+        let text = String::from_utf8_lossy(self.bytes);
+        if self.is_indented && self.is_quoted {
+            return format!("\"{}\"", text.replace('"', "\"\""));
+        }
+        text.trim_ascii().to_owned()
     }
 
     pub(crate) fn is_blank(self) -> bool {

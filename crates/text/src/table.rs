@@ -61,7 +61,10 @@ impl<R: Read, const N: usize> Table<R, N> {
                 continue;
             }
             let (found, wanted) = (row.cells().len(), self.header.cells().len());
-            if found < self.header_width || width > wanted {
+            // A stray separator also adds a blank cell at the end, if the last column can be blank.
+            let may_be_shifted = found > wanted
+                && (width > self.header_width || !self.columns.contains(&(self.header_width - 1)));
+            if found < self.header_width || may_be_shifted {
                 return Err(BadRow { line: row.line, flaw: Flaw::Width { found, wanted } });
             }
             return Ok(true);
@@ -124,6 +127,7 @@ fn find_header<R: Read>(lines: &mut Lines<R>, names: &[&str]) -> Result<Row, Bad
     while is_title && lines.number <= MAX_TITLE_LINES && lines.append_to(&mut text)? {
         text.push(b'\n');
         row.line = lines.number;
+        row.has_line_break = lines.line_break.is_some();
         for splitter in &mut splitters {
             let is_closed = splitter.split(&text, &mut row);
             let named = names.iter().filter(|name| row.cells().any(|it| it.is_named(name))).count();

@@ -69,6 +69,7 @@ fn a_table_that_could_be_misread_is_refused_with_its_cause() {
         (b"from,to,note,To\n", 1, Flaw::RepeatedColumn("to")),
         (b"from,to,note\n1,2\n", 2, Flaw::Width { found: 2, wanted: 3 }),
         (b"from,to,note\n1,2,3,4\n", 2, Flaw::Width { found: 4, wanted: 3 }),
+        (b"from,to,note,x\n1,2,3,4,\n", 2, Flaw::Width { found: 5, wanted: 4 }),
         (b"from,to,note,\"\n1,2,a,\n", 1, Flaw::OpenQuote),
         (b"from,to,note,x\n1,2,a,\"Jo\n3,4,b,Al\n", 2, Flaw::OpenQuote),
         (b"from,to,note,x\n1,2,a,\"Jo\n3,4,b,Al\"\n", 2, Flaw::OpenQuote),
@@ -107,8 +108,8 @@ fn a_list_gives_a_row_without_waiting_for_the_next() {
     let (reader, mut writer) = io::pipe().unwrap();
     let (mut list, mut row) = (List::new(reader), Row::default());
     io::Write::write_all(&mut writer, b"1 2\r\n3 4\r\n\n5 ").unwrap();
-    assert_eq!((list.read(&mut row), list.has_row_at_hand()), (Ok(true), true));
-    assert_eq!((list.read(&mut row), list.has_row_at_hand()), (Ok(true), false));
+    assert_eq!((list.read(&mut row), row.line), (Ok(true), 1));
+    assert_eq!((list.read(&mut row), row.line), (Ok(true), 2));
 }
 
 #[test]

@@ -4,7 +4,6 @@ mod record;
 mod summary;
 
 use std::{
-    fs,
     io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
@@ -159,7 +158,7 @@ pub(crate) fn merge(args: MergeArgs) -> Result<()> {
 }
 
 fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
-    let parsed = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    let parsed = kedge_text::read_to_string(file).and_then(|text| Ok(serde_json::from_str(&text)?));
     parsed.with_context(|| format!("cannot read {}", file.display()))
 }
 

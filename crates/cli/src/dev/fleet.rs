@@ -50,7 +50,7 @@ impl Fleet {
         let (path, mut listing) = (self.folder.join(super::NODES_JSON), Vec::new());
         if !self.nodes.is_empty() {
             // A script that has restarted a node may have noted its pid there.
-            listing = serde_json::from_slice(&fs::read(&path)?)?;
+            listing = serde_json::from_str(&kedge_text::read_to_string(&path)?)?;
         }
         for (node, _) in ledger.topology.nodes() {
             if self.nodes.contains(&node) {

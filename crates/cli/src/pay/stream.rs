@@ -1,19 +1,17 @@
 //! `kedge pay --stdin`: each line is a new payment, and each that is not paid is named.
 
-use std::{io, iter, str::FromStr, thread};
+use std::{io, iter, thread};
 
-use anyhow::{Context, Error, Result, anyhow, bail};
+use anyhow::{Error, Result, anyhow, bail};
+use kedge_text::{BadRow, List, Row};
 use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::{
-    CUT_SHORT, MAX_UNDER_WAY, Request, ensure_no_thousands_mark, parse_account, parse_amount,
+    MAX_UNDER_WAY, Request,
     session::{STALLED, Session},
 };
-use crate::{
-    output::{self, Explained, Unpaid},
-    record::parse_reference,
-};
+use crate::output::{self, Explained, Unpaid};
 
 const SOME_LINES: &str = "each line that is not named above has been paid as far as --wait asks, so \
     do not send those again. Send a line that is unknown or in flight again only with its --nonce \
@@ -48,7 +46,7 @@ pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
 /// the outcomes.
 async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
-    thread::spawn(move || iter::from_fn(read_line).try_for_each(|it| sender.blocking_send(it)));
+    thread::spawn(move || read_lines().try_for_each(|it| sender.blocking_send(it)));
     let mut number = 1;
     let cause = loop {
         if session.has_stalled() {
@@ -60,8 +58,9 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
         tokio::select! {
             () = session.hear() => {}
             line = lines.recv(), if session.has_room() => {
-                let Some(line) = line else { return Ok(()) };
-                if let Err(cause) = send_line(session, line, number).await {
+                let Some((line, request)) = line else { return Ok(()) };
+                number = line;
+                if let Err(cause) = async { session.pay(&request?, Some(line)).await }.await {
                     break cause;
                 }
                 number += 1;
@@ -71,46 +70,11 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
     Err(Unsent { from_line: number, cause })
 }
 
-/// The next line of stdin, with its line break if it has one.
-fn read_line() -> Option<io::Result<String>> {
-    let mut line = String::new();
-    io::stdin().read_line(&mut line).map(|bytes| (bytes > 0).then_some(line)).transpose()
-}
-
-async fn send_line(session: &mut Session<'_>, line: io::Result<String>, number: u64) -> Result<()> {
-    let line = line.context("it cannot be read")?;
-    if line.trim().is_empty() {
-        return Ok(());
-    }
-    // A writer that dies can leave `1 2 70` of `1 2 7000`.
-    let line = line.strip_suffix('\n').context(CUT_SHORT)?;
-    session.pay(&line.parse()?, Some(number)).await
-}
-
-impl FromStr for Request {
-    type Err = Error;
-
-    fn from_str(line: &str) -> Result<Self> {
-        // A line has one kind of separator, and only spaces may be repeated.
-        let separator = ['\t', ','].into_iter().find(|&it| line.contains(it));
-        let words: Vec<_> = match separator {
-            Some(separator) => line.split(separator).map(str::trim).collect(),
-            None => line.split_whitespace().collect(),
-        };
-        let (payer, payee, amount, reference) = match words[..] {
-            [payer, payee, amount] => (payer, payee, amount, ""),
-            [payer, payee, amount, reference] => (payer, payee, amount, reference),
-            _ => bail!(
-                "a line is PAYER PAYEE AMOUNT and perhaps a REFERENCE, with only spaces, only tabs \
-                 or only commas between them"
-            ),
-        };
-        let (payer, payee) = (parse_account(payer)?, parse_account(payee)?);
-        let parsed = parse_amount(amount)?;
-        if separator != Some('\t') {
-            ensure_no_thousands_mark(amount, reference)?;
-        }
-        let (amount, reference) = (parsed, parse_reference(reference)?);
-        Ok(Self { payer, payee, amount, reference })
-    }
+/// Each line of stdin that is not blank, with its number.
+fn read_lines() -> impl Iterator<Item = (u64, Result<Request>)> {
+    let (mut list, mut row) = (List::new(io::stdin()), Row::default());
+    iter::from_fn(move || match list.read(&mut row) {
+        Ok(is_read) => is_read.then(|| (row.line, Request::from_line(&row))),
+        Err(BadRow { line, flaw }) => Some((line, Err(flaw.into()))),
+    })
 }

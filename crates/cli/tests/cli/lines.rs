@@ -190,6 +190,10 @@ fn a_flag_that_does_not_apply_is_not_passed_over() {
         "pay --file payouts.csv --ledger 00000000",
         "pay --stdin --after-pruning 1/0",
         "pay 1 3 250 --after-pruning 1/0",
+        "pay 1 3 250 --dry-run",
+        "pay --stdin --dry-run",
+        "pay --stdin --total 250",
+        "pay --stdin --currency EUR",
     ] {
         let stdin = fs::File::open(dev.path().join("lines")).unwrap();
         let ending = run(dev.command_line(line).current_dir(dev.path()).stdin(stdin));

@@ -116,7 +116,7 @@ fn every_bad_line_is_named_before_any_money_moves() {
             );
         }
     }
-    refuse(&mut pay(&dev, "bad.csv", "1,3,5,good\n"), "line 1 must name the columns");
+    refuse(&mut pay(&dev, "bad.csv", "1,3,5,good\n"), "line 1: the header must name the columns");
     let mut stranger = pay(&dev, "bad.csv", &sheet(1..=1));
     refuse(stranger.args(["--key", "operator/operator.key"]), "line 2: the key is not that of");
     assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 1);
@@ -243,5 +243,62 @@ fn payments_into_the_account_are_not_taken_for_its_own() {
         succeed(&mut dev.command_line(&format!("pay 3 1 5 --reference {reference}")));
     }
     succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=3)));
+    assert_paid_once(&dev, 3);
+}
+
+#[test]
+fn a_file_that_a_spreadsheet_has_saved_again_pays_nobody_again() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |references: &[&str]| {
+        let lines = (1..).zip(references).map(|(n, it)| format!("1,{},{n},\"{it}\"\n", 10 + n));
+        pay(&dev, "payouts.csv", &format!("{HEADER}\n{}", lines.collect::<String>()))
+    };
+    succeed(&mut file(&["000417", "2027-01-31", "2027013100000417", "a b", "März"]));
+    let saved = ["417", "1/31/2027", "2.02701E+15", "a\u{a0}b", "Ma\u{308}rz"];
+    for nonce in 0..5 {
+        refuse(&mut file(&saved), &format!("line {}: 1/{nonce} has paid", nonce + 2));
+    }
+    let joined = format!("{HEADER}\n1,16,6,007001\n{HEADER}\n1,16,6,7001\n");
+    refuse(&mut pay(&dev, "joined.csv", &joined), "line 4: line 2 pays the same as `007001`");
+    assert_paid_once(&dev, 5);
+
+    let next = succeed(&mut file(&["000418", "2/28/2027", "2027013100000418", "a c", "April"]));
+    assert_eq!(next.matches(",false,credited\n").count(), 5);
+}
+
+/// Strict CSV keeps a quote after a space, and a no-break space, as part of the reference.
+#[test]
+fn a_line_that_is_paid_is_found_though_it_would_not_be_sent_today() {
+    let dev = Dev::start(&["--shards", "1"]);
+    for (payee, reference) in [("2", "\"rent\""), ("2", "june\u{a0}"), ("2", "50"), ("1", "own")] {
+        succeed(dev.command_line(&format!("pay 1 {payee} 5 --reference")).arg(reference));
+    }
+    let lines = "EUR,1, 2, 5, \"rent\"\nEUR,1,2,5,june\u{a0}\nEUR,1,2,5,50\nJPY,1,1,5,own\n";
+    let results = succeed(&mut pay(&dev, "payouts.csv", &format!("currency,{HEADER}\n{lines}")));
+    assert_eq!(results.matches(",true,credited\n").count(), 4, "{results}");
+}
+
+#[test]
+fn a_dry_run_and_a_wrong_control_total_send_nothing() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |count| pay(&dev, "payouts.csv", &sheet(1..=count));
+    succeed(file(1).arg("--total=1"));
+    refuse(file(3).arg("--total=5"), "3 lines add up to 6, and --total is 5");
+
+    let shown = succeed(file(3).arg("--dry-run"));
+    assert!(shown.contains("2,1,11,1,run-1,0,true,sent earlier\n3,1,12,2,run-2,,false,would be"));
+    let told: Value =
+        serde_json::from_str(&succeed(file(3).args(["--dry-run", "--json"]))).unwrap();
+    assert_eq!(
+        [&told["to_send_total"], &told["total"], &told["lines"][2]["amount"]],
+        ["5", "6", "3"]
+    );
+    let text = format!("{HEADER}\n1,5000,5,a\n");
+    refuse(pay(&dev, "bad.csv", &text).arg("--dry-run"), "account 5000 does not exist");
+    let text = format!("{HEADER}\n1,2,5,=A1\n");
+    assert!(succeed(pay(&dev, "formula.csv", &text).arg("--dry-run")).contains(",'=A1,"));
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 1);
+
+    succeed(file(3).arg("--total=6"));
     assert_paid_once(&dev, 3);
 }

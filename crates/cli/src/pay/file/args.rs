@@ -1,0 +1,53 @@
+//! The arguments that go with `--file`.
+
+use std::{fs::File, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use kedge_ledger::OrderId;
+
+use crate::pay::read::{Sheet, parse_account};
+
+#[derive(clap::Args)]
+// clap waives a `requires` whose target conflicts with what was given, so those are named.
+#[group(id = "of_file", requires = "file", conflicts_with_all = ["payer", "stdin"])]
+pub(in crate::pay) struct Args {
+    /// Check the file against the ledger and show what it would pay, but send nothing
+    #[arg(long)]
+    pub(super) dry_run: bool,
+    /// Send nothing unless the file's amounts add up to this, counting lines that are already paid
+    #[arg(long, value_name = "MINOR_UNITS")]
+    total: Option<u128>,
+    /// The ledger's currency. A file with a currency column needs this, and may hold no other
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// Confirm that the file holds nothing that PAYER paid with a nonce below NONCE. The command
+    /// asks for this when it cannot see those orders, and asks again once it cannot see later ones
+    // It lets a file be paid though some of its payer's orders are out of sight; no gain was
+    // measured. Off by default, because a line that one of those paid would be paid again. Give it
+    // when the command asks, after checking your own books, and never from a script. See
+    // journal/bugs/re2-confirmation-never-lapsed.md.
+    #[arg(long, visible_alias = "after-restore", value_name = "PAYER/NONCE")]
+    #[arg(value_delimiter = ',', value_parser = parse_order_id)]
+    pub(super) after_pruning: Vec<OrderId>,
+}
+
+impl Args {
+    /// Reads the file, and holds it to its control total.
+    pub(in crate::pay) fn read(&self, path: &Path) -> Result<Sheet> {
+        let read = || anyhow::Ok(Sheet::read(File::open(path)?, self.currency.as_deref())?);
+        let sheet = read().with_context(|| format!("cannot read {}", path.display()))?;
+        if let (Some(wanted), Some(found)) = (self.total, sheet.total()) {
+            let lines = sheet.payouts.len();
+            ensure!(
+                found == wanted,
+                "nothing was sent: the file's {lines} lines add up to {found}, and --total is {wanted}"
+            );
+        }
+        Ok(sheet)
+    }
+}
+
+fn parse_order_id(text: &str) -> Result<OrderId> {
+    let (payer, nonce) = text.split_once('/').context("give a payer and a nonce, as in 42/7")?;
+    Ok(OrderId { payer: parse_account(payer)?, nonce: nonce.parse()? })
+}

@@ -1,0 +1,51 @@
+//! Amounts, and the separators that can cut one in two.
+
+use anyhow::{Context, Result, bail};
+use kedge_ledger::Amount;
+use kedge_text::Row;
+
+pub(in crate::pay) fn parse_amount(text: &str) -> Result<Amount> {
+    let amount = text.parse().ok().filter(|&amount| amount > Amount::ZERO);
+    amount.with_context(|| format!("`{text}` is no amount: give whole minor units, above zero"))
+}
+
+/// Fails if the separator after the amount in `column` could be a thousands mark or a decimal comma.
+pub(super) fn ensure_whole(row: &Row, column: usize) -> Result<()> {
+    let (Some(amount), Some(next)) = (row.cell(column), row.cell(column + 1)) else {
+        return Ok(());
+    };
+    if amount.is_quoted || next.is_quoted || !b", ".contains(&row.separator) {
+        return Ok(());
+    }
+    let is_joined = row.separator == b',' && !next.is_indented;
+    let (amount, next) = (amount.lossy_text(), next.lossy_text());
+    // Most random ids begin with a digit, and no currency's name is this long.
+    let is_id = next.bytes().take_while(u8::is_ascii_hexdigit).count() >= 8;
+    let rest = next.trim_start_matches(|it: char| it.is_ascii_digit());
+    let digits = &next[..next.len() - rest.len()];
+    let mark = if digits.len() == 3 && !is_id && !amount.starts_with('0') {
+        "a thousands mark"
+    } else if is_joined && (is_exponent(rest) || (!is_id && may_be_decimals(digits, rest))) {
+        "a decimal comma"
+    } else {
+        return Ok(());
+    };
+    bail!(
+        "`{amount}` and `{next}` could be one amount with {mark}. If so, give it in whole minor \
+         units with no mark. If the amount is {amount}, write it in quotes, as \"{amount}\""
+    )
+}
+
+fn may_be_decimals(digits: &str, rest: &str) -> bool {
+    let is_date = matches!(rest.as_bytes(), [b'-' | b'/' | b'.' | b':', b'0'..=b'9', ..]);
+    match digits.len() {
+        1 | 2 => !is_date,
+        // Databases print money with four decimals.
+        4 => digits.ends_with("00") && rest.is_empty(),
+        _ => false,
+    }
+}
+
+fn is_exponent(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'E' | b'e', b'+', b'0'..=b'9', ..])
+}

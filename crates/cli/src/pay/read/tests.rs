@@ -1,0 +1,109 @@
+use kedge_text::List;
+
+use super::*;
+
+const HEADER: &str = "payer,payee,amount,reference";
+
+fn line(text: &str) -> Result<Request, String> {
+    let mut row = Row::default();
+    List::new(format!("{text}\n").as_bytes()).read(&mut row).map_err(|it| it.to_string())?;
+    Request::from_line(&row).map_err(|it| it.to_string())
+}
+
+/// What a file would send to a ledger that has paid none of it.
+fn file(text: impl AsRef<[u8]>, currency: Option<&str>) -> Result<Vec<Request>, String> {
+    let sheet = Sheet::read(text.as_ref(), currency).map_err(|it| it.to_string())?;
+    sheet.flaws.ensure_none().map_err(|it| it.to_string())?;
+    sheet.payouts.into_iter().map(|it| it.objection.map_or(Ok(it.request), Err)).collect()
+}
+
+fn request(amount: &str, reference: &str) -> Request {
+    Request::parse(["1", "2", amount, reference]).unwrap()
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, cause: &str) {
+    assert!(result.as_ref().is_err_and(|it| it.contains(cause)), "not `{cause}`: {result:?}");
+}
+
+#[test]
+fn stdin_and_a_file_read_a_line_alike() {
+    for (text, amount, reference) in [
+        ("1,2,1000,\"rent\"", "1000", "rent"),
+        ("\"1\",\"2\",\"1250\",\"50\"", "1250", "50"),
+        ("1,2,\"1250\",50", "1250", "50"),
+        ("1, 2, 5, \"a, b\"", "5", "a, b"),
+        ("1, 2, 5, 7", "5", "7"),
+        ("1,2,5,rent\u{a0},", "5", "rent"),
+        ("1,2,0001,101", "1", "101"),
+        ("1,2,5,1001", "5", "1001"),
+        ("1,2,5,000417", "5", "000417"),
+        ("1,2,5,31.01.2027", "5", "31.01.2027"),
+        ("1,2,5,2027-01/e17", "5", "2027-01/e17"),
+        ("1,2,5,12abcdef-4455-4677-8899-AABBCCDDEEFF", "5", "12abcdef445546778899aabbccddeeff"),
+    ] {
+        let wanted = request(amount, reference);
+        assert_eq!(line(text), Ok(wanted), "{text}");
+        assert_eq!(file(format!("{HEADER}\n{text}\n"), None), Ok(vec![wanted]), "{text}");
+    }
+}
+
+#[test]
+fn part_of_an_amount_is_never_read_as_the_amount() {
+    let thousands = ["1,000", "1000,000", "+100,000", "1,000.50", "1,000€", "1, 000"];
+    let decimals = ["1,50", "12,5", "1250,00", "1250,50 ", "9,99 EUR", "12,5000", "1,23457E+11"];
+    for (amounts, cause) in [(&thousands[..], "thousands mark"), (&decimals, "decimal comma")] {
+        for amount in amounts {
+            assert_refused(line(&format!("1,2,{amount}")), cause);
+            for text in [
+                format!("{HEADER}\n1,2,{amount}\n"),
+                format!("{HEADER},note\n1,2,{amount},jan\n"),
+                format!("payer,payee,reference,amount,note\n1,2,jan,{amount}\n"),
+            ] {
+                assert_refused(file(text, None), cause);
+            }
+        }
+    }
+    assert_refused(line("1 2 1 000"), "thousands mark");
+    for text in ["1;2;1250,50;a", "1\t2\t1.000", "1 2 1250,50 a", "1,2,\"1,000\"", "1;2;1 000"] {
+        assert!(line(text).is_err(), "{text}");
+    }
+    // The cents of an earlier column have pushed the amount aside, and a blank cell off the end.
+    let shifted = "payer,payee,gross,amount,reference,note\n1,2,1500,50,120000,jan,\n";
+    assert_refused(file(shifted, None), "7 columns, and not 6");
+}
+
+#[test]
+fn a_file_reads_the_same_however_it_was_saved() {
+    let clean = format!("{HEADER}\n1,2,1000,März\n");
+    let texts = [
+        clean.replace(',', ";"),
+        clean.replace(',', "\t"),
+        clean.replace('\n', "\r\n  \r\n,,,\r\n"),
+        format!("\u{feff}sep=,\nPayroll\n{clean}"),
+    ];
+    let utf16 = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for form in texts.map(String::into_bytes).into_iter().chain([utf16]) {
+        assert_eq!(file(&form, None), Ok(vec![request("1000", "März")]), "{}", form.escape_ascii());
+    }
+    for cut in [HEADER, clean.trim_end()] {
+        assert_refused(file(cut, None), "cut short");
+    }
+}
+
+#[test]
+fn a_currency_column_must_hold_the_currency_that_the_user_names() {
+    for name in ["currency", "Ccy", "CurrencyCode", "pay_curr", "Währung"] {
+        let text = |second| format!("{HEADER},{name}\n1,2,5,a,EUR\n1,2,5,b,{second}\n");
+        assert_refused(file(text("EUR"), None), "--currency");
+        assert_refused(file(text("JPY"), Some("EUR")), "its currency is `JPY`");
+        assert_eq!(file(text("eur"), Some("EUR")), Ok(vec![request("5", "a"), request("5", "b")]));
+    }
+    let other = format!("{HEADER},current job\n1,2,5,a,cook\n");
+    assert_eq!(file(other, None), Ok(vec![request("5", "a")]));
+}
+
+#[test]
+fn a_payout_to_its_own_payer_is_refused() {
+    assert_refused(file(format!("{HEADER}\n1,1,5,a\n"), None), "would pay itself");
+}
