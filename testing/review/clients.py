@@ -108,7 +108,7 @@ class Clients:
         list(self.pool.map(self.open, ACCOUNTS))
         # The treasury's key stays with the operator's command.
         command = [self.kedge, "pay", "--cluster", self.api.cluster_file, "--nonce", "0"]
-        command += map(str, [TREASURY, BANK, sum(FUNDS.values())])
+        command += map(str, [TREASURY, BANK, sum(FUNDS.values()), "--salt", "5f" * 16])
         until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the treasury")
         orders = [transfer(BANK, nonce, *it) for nonce, it in enumerate(FUNDS.items())]
         self.see_through(orders)

@@ -102,7 +102,7 @@ class Load:
                 None, "/accounts", sign(api.ledger_id, api.operator_key(), "openings", openings)
             )
         words = [self.kedge, "pay", TREASURY, BANK, sum(FUNDS.values()), "--nonce", 0]
-        words = [*map(str, words), "--cluster", api.cluster_file]
+        words = [*map(str, words), "--salt", "5f" * 16, "--cluster", api.cluster_file]
         until(lambda: not subprocess.run(words, capture_output=True).returncode, "the treasury")
         orders = [transfer(BANK, nonce, *it) for nonce, it in enumerate(FUNDS.items())]
         api.settle(key_of(BANK), orders, (*UNDECIDED, "in_flight"), "credited")

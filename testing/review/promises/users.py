@@ -116,8 +116,8 @@ class Users:
             steps.append(f"{'--nonce' if is_resend else 'cancel'} exit {done.returncode}")
             if gap := re.search(r"order (\d+)/(\d+) has not arrived", done.stdout + done.stderr):
                 self.kedge(log, payer, "cancel", *gap.groups())
-            if done.returncode == 9 and has_gone_bare and again != bare:
-                again = bare  # "the same without --salt tells how it ended"
+            if done.returncode == 9 and has_gone_bare:
+                code = 5  # "`kedge payment` tells how it ended"
             elif is_resend and done.returncode != 1:
                 code = done.returncode
             elif done.returncode in (0, 7):

@@ -12,9 +12,9 @@ use crate::{output::Unpaid, record::RecordView};
 
 const OTHER_TERMS: &str = "the payment that has the nonce was sent with this salt, so it is your own, \
     with another payee, amount or reference; do not pay anew. Its own terms tell how it ended";
-const EARLIER_VERSION: &str = "cannot tell: an earlier version of this command printed that salt, and \
-    it went on to another nonce when it lost one. Pay anew only if that run has ended, this is the last \
-    nonce that it printed, and you never sent the payment without --salt";
+pub(super) const UNSALTED_REPLAY: &str = "cannot tell: an identical payment already had the nonce, and \
+    without --salt it may be yours or another caller's. `kedge payment PAYER NONCE` tells how it ended. \
+    Give the salt that the first run printed; with a nonce of your own, give your own from the first run on";
 const NO_SALT: &str = "refused: the order has had no effect, and never will. But if its first run printed \
     a salt, give --salt too before you pay anew, which tells whether the other order is your own";
 const NAMED_NONCE: &str = "unknown: the payment may yet be made; run the same command again, or \
@@ -151,10 +151,6 @@ impl Followed {
             Doubt::OtherTerms => {
                 ("cannot tell", "has this salt", Unpaid::Lookalike, Some(OTHER_TERMS))
             }
-            Doubt::EarlierVersion => {
-                let why = "lacks this salt, but the first run may have gone on";
-                ("cannot tell", why, Unpaid::Lookalike, Some(EARLIER_VERSION))
-            }
             Doubt::NotKept => ("not kept", "may have this salt", Unpaid::NotKept, None),
             Doubt::Unanswered => ("unknown", "may have this salt", Unpaid::Unknown, None),
         };
@@ -182,13 +178,9 @@ impl Followed {
         ("acknowledged", format!("{outcome}; in block {}{replay}", recorded.place.height), unpaid)
     }
 
-    /// What to add to an acknowledgement that could be that of another caller's identical payment.
-    pub(super) fn caution(&self) -> Option<&'static str> {
-        let is_bare = self.salt.is_none() && matches!(self.order, Order::Pay(_));
-        (self.replayed && is_bare).then_some(
-            "note: without --salt, any identical payment with this nonce counts as yours. If its \
-             first run printed a salt, give that too, which tells",
-        )
+    /// Whether what was acknowledged could be another caller's identical payment.
+    pub(super) fn is_unsalted_replay(&self) -> bool {
+        self.replayed && self.salt.is_none() && matches!(self.order, Order::Pay(_))
     }
 
     fn lost_to(&self, winner: &Recorded) -> Told {

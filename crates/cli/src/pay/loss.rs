@@ -7,14 +7,10 @@ use kedge_client::{Client, Error};
 use kedge_ledger::{OrderId, Record};
 use kedge_service::{Recorded, Refusal};
 
-use super::salt;
-
 /// Why a salted payment may have been made, though another order has its nonce.
 #[derive(Clone, Copy)]
 pub(super) enum Doubt {
     OtherTerms,
-    /// The version that made its salt went on to later nonces.
-    EarlierVersion,
     NotKept,
     Unanswered,
 }
@@ -25,13 +21,13 @@ pub(super) async fn doubt(
     salt: [u8; 16],
     winner: Recorded,
 ) -> Option<Doubt> {
-    // No version goes on from a cancellation.
+    // A cancellation has no salt.
     if matches!(winner.record, Record::Cancelled(_)) {
         return None;
     }
     match client.was_salted_with(id, salt).await {
         Ok(true) => Some(Doubt::OtherTerms),
-        Ok(false) => salt::is_outdated(salt, client.genesis()).then_some(Doubt::EarlierVersion),
+        Ok(false) => None,
         Err(Error::Refused(Refusal::NotKept)) => Some(Doubt::NotKept),
         Err(_) => Some(Doubt::Unanswered),
     }

@@ -10,9 +10,6 @@ use crate::output::{self, Explained, Unpaid};
 /// The start of a ledger's id.
 pub(super) type Mark = [u8; 4];
 
-/// Follows the mark in a salt whose payment has only one nonce. An earlier version had random bytes there.
-const ONE_NONCE: [u8; 4] = [0, 0, 0, 1];
-
 const OF_OLD_LEDGER: &str = "nothing was sent: this ledger was restored, and that salt is not its \
     own. The payment may be in the backup, or have been signed again since, so go by the runbook's \
     list of lost payments, and by your own books";
@@ -23,13 +20,8 @@ const OF_OTHER_LEDGER: &str = "nothing was sent: --ledger names another ledger t
     restored as this, go by the runbook's list of lost payments, and by your own books";
 
 pub(super) fn new(genesis: &Genesis) -> [u8; 16] {
-    let parts = [mark(genesis), ONE_NONCE, rand::random(), rand::random()];
+    let parts = [mark(genesis), rand::random(), rand::random(), rand::random()];
     parts.as_flattened().try_into().expect("four parts have 16 bytes")
-}
-
-/// Whether a version that gave a payment several nonces made `salt`. It did not make the user's own.
-pub(super) fn is_outdated(salt: [u8; 16], genesis: &Genesis) -> bool {
-    salt.strip_prefix(&mark(genesis)).is_some_and(|rest| !rest.starts_with(&ONE_NONCE))
 }
 
 pub(super) fn parse(text: &str) -> Result<[u8; 16]> {

@@ -89,7 +89,7 @@ fn a_new_account_is_opened_paid_and_spent_from_with_its_own_key() {
 fn a_nonce_is_used_once_and_each_kind_of_no_has_its_exit_code() {
     let dev = Dev::start(&[]);
     let code = |line| attempt(command(&dev, line).args(["--timeout", "100"])).0;
-    assert_eq!([code("pay 1 2 5 --nonce 0"), code("pay 1 2 5 --nonce 0")], [0, 0]);
+    assert_eq!([code("pay 1 2 5 --nonce 0"), code("pay 1 2 5 --nonce 0")], [0, 9]);
     assert_eq!([code("pay 1 2 6 --nonce 0"), code("cancel 1 0")], [4, 8]);
     assert_eq!(ask(&dev, "payment 1 1")["outcome"], "unused");
     assert_eq!([code("cancel 1 1"), code("pay 1 2 5 --nonce 1")], [0, 4]);
@@ -142,10 +142,11 @@ fn identical_commands_at_once_each_make_a_payment_of_their_own() {
 #[test]
 fn a_payment_that_is_sent_again_says_that_it_had_already_been_made() {
     let dev = Dev::start(&[]);
-    assert!(!read(&dev, "pay 1 2 5").contains("already"));
-    assert!(read(&dev, "pay 1 2 5 --nonce 0").contains("it had already been made"));
-    let replayed = |line| ask(&dev, line)["replayed"].clone();
-    assert_eq!(["pay 1 2 5 --nonce 1"; 2].map(replayed), [false, true]);
+    let salted = |nonce| format!("pay 1 2 5 --nonce {nonce} --salt {}", "5f".repeat(16));
+    assert!(!read(&dev, &salted(0)).contains("already"));
+    assert!(read(&dev, &salted(0)).contains("it had already been made"));
+    let replayed = |line: &str| ask(&dev, line)["replayed"].clone();
+    assert_eq!([&salted(1)[..]; 2].map(replayed), [false, true]);
     assert_eq!(["cancel 1 2"; 2].map(replayed), [false, true]);
     assert_eq!(ask(&dev, "balance 2")["accounts"][0]["balance"], (BALANCE + 10).to_string());
 }

@@ -146,9 +146,15 @@ fn what_an_added_shard_keeps_is_not_called_pruned() {
     wrong.extend((!has_payment).then(|| format!("Client::statement: {page:?}")));
 
     dev.ask("move 1 --to 0");
-    for line in ["payment 1 1", "evidence payment 1 1 --out paid", "pay 1 2 7000 --nonce 1"] {
+    // A resend with no salt that finds the payment exits 9.
+    for (line, code) in
+        [("payment 1 1", 0), ("evidence payment 1 1 --out paid", 0), ("pay 1 2 7000 --nonce 1", 9)]
+    {
         let ending = say(&dev, line);
-        wrong.extend((ending.code != 0).then(|| format!("{line}: {ending}")));
+        wrong.extend(
+            (ending.code != code || ending.said.contains("timed out"))
+                .then(|| format!("{line}: {ending}")),
+        );
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
@@ -186,25 +192,6 @@ fn a_confirmation_for_some_payers_does_not_fit_a_file_that_has_been_edited() {
     fs::write(dev.path().join("june.csv"), JUNE).unwrap();
     let again = say(&dev, &pay);
     assert_eq!(balance(&dev, 1), BALANCE - 7001, "{again}");
-}
-
-#[test]
-fn a_resend_does_not_call_a_payment_unpaid_if_later_orders_are_pruned() {
-    let dev = pruning();
-    succeed(kedge(["dev-grow", "--shards", "2", "--dir"]).arg(dev.path()));
-    dev.ask("move 1 --to 1");
-    dev.ask("pay 1 4 1");
-    // As if an earlier version had lost nonce 0, and gone on in a home that prunes sooner.
-    let mark = hex::encode(&dev.cluster().genesis.id().0.0[..4]);
-    let resend = |nonce| format!("pay 1 2 250 --nonce {nonce} --salt {mark}{}", "5f".repeat(12));
-    dev.ask("move 1 --to 0");
-    dev.ask(&resend(1));
-    forget_shard_0_so_far(&dev);
-    dev.ask("pay 1 4 1");
-    dev.ask("pay 1 4 1");
-
-    let (hidden, whole) = (say(&dev, &resend(0)), say(&dev, &resend(2).replace(&mark, "5f5f5f5f")));
-    assert_eq!((hidden.code, whole.code), (9, 4), "{hidden}{whole}");
 }
 
 /// PR42. The block is pruned between the question for a record and that for its evidence or its salt.

@@ -175,7 +175,8 @@ fn a_bare_nonce_from_before_a_restore_does_not_pay_what_has_been_signed_again() 
         assert_eq!(ending.status.code(), Some(7), "{}", said(&ending));
     }
     let chosen_since = format!("pay 1 2 5 --nonce 1 --ledger {}", mark(&new));
-    assert_eq!([0, 1].map(|_| new.ask(&chosen_since)["replayed"].clone()), [false, true]);
+    assert_eq!([0, 1].map(|_| run(&new, &chosen_since).status.code()), [Some(0), Some(9)]);
+    assert_eq!(balance(&new, 2), BALANCE + 255);
 }
 
 #[test]

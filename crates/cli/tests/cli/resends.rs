@@ -296,12 +296,12 @@ fn a_resend_that_cannot_tell_whose_payment_has_the_nonce_says_how_to_settle_it()
     let salt = format!("--salt {}", "5f".repeat(16));
     assert_eq!(pay("--nonce 0").code, 0);
     let salted = pay(&format!("--nonce 0 {salt}"));
-    assert!(salted.code == 9 && salted.said.contains("without --salt"), "{salted}");
+    assert!(salted.code == 9 && salted.said.contains("`kedge payment` tells"), "{salted}");
 
     // The other way round, the salt still tells, and a rival is still a rival.
     assert_eq!(pay(&format!("--nonce 1 {salt}")).code, 0);
     let bare = pay("--nonce 1");
-    assert!(bare.code == 0 && bare.said.contains("printed a salt"), "{bare}");
+    assert!(bare.code == 9 && bare.said.contains("Give the salt"), "{bare}");
     assert_eq!(pay(&format!("--nonce 1 {salt}")).code, 0);
     assert_eq!(pay(&format!("--nonce 1 --salt {}", "60".repeat(16))).code, 4);
     assert_eq!(balance(&dev, 3), BALANCE + 500);

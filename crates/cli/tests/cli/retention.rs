@@ -128,7 +128,7 @@ fn an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader
     let settings =
         ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
     let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
-    let pay = "pay 1 2 7 --nonce 0 --wait credited";
+    let pay = "pay 1 2 7 --nonce 0 --salt 5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f --wait credited";
     dev.ask(pay);
     let mut node = dev.node("shard-0-4");
     node.kill();

@@ -250,29 +250,10 @@ fn a_resend_of_a_payment_that_is_in_the_ledger_leaves_no_file() {
 
 /// CL53.
 #[test]
-#[should_panic(expected = "two callers were told that they had paid")]
 fn a_resend_with_no_salt_does_not_take_the_payment_of_a_twin_for_its_own() {
     let mut it = Paused::refused(400);
     assert_eq!(it.run("pay 1 3 250", "elsewhere").code, 0);
     assert_eq!((it.finish(), balance(&it.dev, 3)), (4, BALANCE + 250));
     let again = it.run(BARE, "here");
-    assert_ne!(again.code, 0, "two callers were told that they had paid: {again}");
-}
-
-#[test]
-fn a_resend_with_an_earlier_versions_salt_warns_of_later_nonces_whatever_has_its_own() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let mark = hex::encode(&dev.cluster().genesis.id().0.0[..4]);
-    let resend = |nonce| format!("pay 1 3 250 --nonce {nonce} --salt {mark}{}", "5f".repeat(12));
-    // That version lost two nonces, the second to an identical payment with no salt, and then paid.
-    dev.ask("pay 1 2 5");
-    dev.ask("pay 1 3 250 --nonce 1");
-    dev.ask(&resend(2));
-    for lost in [0, 1] {
-        let again = run(&mut dev.command_line(&resend(lost)));
-        assert!(
-            again.code == 9 && again.said.contains("the last nonce that it printed"),
-            "{again}"
-        );
-    }
+    assert_eq!(again.code, 9, "two callers were told that they had paid: {again}");
 }
