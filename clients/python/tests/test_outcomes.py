@@ -1,6 +1,7 @@
 """Refused is told from unknown, against nodes whose every answer is scripted."""
 
 import json
+from decimal import Decimal
 from threading import Event
 
 import certifi
@@ -16,14 +17,15 @@ READS = {
     "/v1/ledger": {"ledger_id": "00" * 32, "shards": 1, "supply": "9", "bucket_shards": [0]},
     "/v1/accounts/1": {"owner": KEY.public.hex(), "balance": "9", "nonce": 0},
 }
+OPEN = ("unknown", "refused", "in_flight")
 
 
 def problem(status, outcome, reason, **more):
     return httpx.Response(status, json={"outcome": outcome, "reason": reason, "detail": "", **more})
 
 
-def states(*states):
-    payments = [{"state": state, "is_final": False} for state in states]
+def states(*states, is_final=True):
+    payments = [{"state": state, "is_final": is_final and state not in OPEN} for state in states]
     return httpx.Response(200, json={"payments": payments})
 
 
@@ -143,3 +145,39 @@ def test_a_wallet_takes_the_next_nonce_after_a_conflict_but_not_after_a_cancella
     assert sent[0][1] == sent[1][1]
     with pytest.raises(kedge.Conflict):
         wallet.pay(2, 3)
+
+
+def test_by_default_a_credit_is_not_reported_until_it_is_final():
+    early = states("credited", is_final=False)
+    client, _ = scripted(early, early, states("credited"))
+    assert kedge.Wallet(client, 1, KEY).pay(2, 5).is_final
+
+    client, _ = scripted(early, REVOKED)
+    with pytest.raises(kedge.Pending):
+        kedge.Wallet(client, 1, KEY).pay(2, 5)
+
+    client, _ = scripted(early)
+    assert not kedge.Wallet(client, 1, KEY).pay(2, 5, wait_for="credited").is_final
+
+
+@pytest.mark.parametrize("value", [Decimal("12.00"), Decimal(12), "1.000", "12", 12.0, True])
+@pytest.mark.parametrize("field", ["payer", "nonce", "payee", "amount"])
+def test_only_an_int_is_taken_for_a_number(field, value):
+    with pytest.raises(kedge.InvalidArgument, match=f"{field}: .* is no int"):
+        kedge.Transfer(**{"payer": 1, "nonce": 0, "payee": 2, "amount": 5, field: value})
+
+
+@pytest.mark.parametrize("amount", ['"12.00"', "12.0", "true"])
+def test_a_saved_transfer_has_a_whole_amount_too(amount):
+    text = '{"payer": 1, "nonce": 0, "payee": 2, "amount": %s}'
+    assert kedge.Transfer.model_validate_json(text % '"12"').amount == 12
+    with pytest.raises(ValueError, match="is no int"):
+        kedge.Transfer.model_validate_json(text % amount)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_files_are_read_as_windows_saves_them(tmp_path, encoding):
+    (tmp_path / "key").write_text("07" * 32 + "\r\n", encoding)
+    assert kedge.Key.load(tmp_path / "key").public == kedge.Key(bytes([7] * 32)).public
+    (tmp_path / "cluster").write_text('authority = "key"\r\ntoken = "é"\r\n[nodes]\r\n', encoding)
+    assert kedge.Cluster.load(tmp_path / "cluster").token == "é"

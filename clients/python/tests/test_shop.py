@@ -3,9 +3,11 @@
 import copy
 import itertools
 import signal
+import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from conftest import Bank
@@ -110,11 +112,7 @@ def test_an_order_that_could_not_be_shipped_under_its_name_is_not_charged(shop, 
 
 
 def test_an_order_whose_nonce_was_cancelled_is_never_charged(shop, bank):
-    # The wrong key has the run refused, after it has written its nonce down.
-    (shop.folder / "key").rename(shop.folder / "right")
-    kedge.Key.generate().save(shop.folder / "key")
-    assert shop.sell("tea", 5) == 1
-    (shop.folder / "right").replace(shop.folder / "key")
+    write_down(shop, "tea", 5)
     assert bank.client.cancel(bank.key, shop.customer, 0).state == "cancelled"
 
     assert [shop.sell("tea", 5), shop.sell("tea", 5)] == [1, 1]
@@ -186,11 +184,12 @@ def other_copy(shop):
 
 
 def write_down(shop, order, price):
-    """The wrong key has the run refused, after it has written its nonce down."""
-    (shop.folder / "key").rename(shop.folder / "right")
-    kedge.Key.generate().save(shop.folder / "key")
-    assert shop.sell(order, price) == 1
-    (shop.folder / "right").replace(shop.folder / "key")
+    """A run is killed just after it has written its nonce down."""
+    for line in itertools.count(1):
+        assert shop.sell(order, price, killed_at=line) == -signal.SIGKILL
+        with closing(sqlite3.connect(shop.folder / "shop.db")) as books:
+            if any(f"'{order}'" in it for it in books.iterdump()):
+                return
 
 
 def test_an_order_that_was_called_cancelled_is_not_charged_by_a_copy(shop, bank):
@@ -229,7 +228,6 @@ def test_a_price_of_nothing_does_not_use_up_the_orders_name(shop, bank):
     assert bank.balances(shop.till) == [5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what is left of CL123")
 def test_a_customer_whose_key_it_lacks_does_not_use_up_the_orders_name(shop, bank):
     customer, shop.customer = shop.customer, 0
     if shop.sell("tea", 5) != 1:

@@ -154,10 +154,11 @@ class Client:
         return Submission([transfer], salted._call)
 
     def submit(
-        self, submission: Submission, wait_for: Stage = "credited", *, timeout: float | None = None
+        self, submission: Submission, wait_for: Stage | None = None, *, timeout: float | None = None
     ) -> list[Payment]:
         """Sends orders until all reach the stage. It returns only if none has failed.
 
+        Unless `wait_for` names one stage, it waits until they are both credited and final.
         It raises `Refused`, `Unknown` or `Pending` if it cannot get that far, and `NotPaid`,
         `PartlyPaid`, `TooLate`, `Lookalike` or `NotKept` for any other outcome. A batch is not
         atomic.
@@ -165,10 +166,16 @@ class Client:
         Repeating it is always safe. If the same orders may have been sent in some other way, as
         before a restart, then `Refused` says nothing of that.
         """
-        model.check_stage(wait_for)
+        deadline = self._deadline(timeout)
+        for stage in model.stages(wait_for):
+            known = self._follow(submission, stage, deadline)
+        submission._raise_for_failure(known)
+        return known
+
+    def _follow(self, submission: Submission, wait_for: Stage, deadline: float) -> list[Payment]:
         signed = submission._call
         call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
-        answers = self._nodes.answers(call, model.Payments, self._deadline(timeout))
+        answers = self._nodes.answers(call, model.Payments, deadline)
         try:
             # One view decides all, since another thread may add to the submission at any time.
             while not _is_wait_over(known := submission.payments, wait_for):
@@ -177,7 +184,6 @@ class Client:
             is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
             failure = Pending if is_acknowledged else _failure(call)
             raise failure(error.reason, error.detail, submission) from None
-        submission._raise_for_failure(known)
         return known
 
     def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:

@@ -19,6 +19,7 @@ from .closing import Closed
 from .connections import Connections, Forked
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
+from .text import read_text
 from .trust import context
 
 # These are in seconds. A node is asked to answer within HOLD, and is left after PATIENCE.
@@ -51,7 +52,7 @@ class Cluster:
     @classmethod
     def load(cls, path: str | Path) -> Self:
         try:
-            file = tomllib.loads(Path(path).read_text())
+            file = tomllib.loads(read_text(path))
             authority = (Path(path).parent / file["authority"]).resolve(strict=True)
             retired = {node: int(least) for node, least in dict(file.get("retired", {})).items()}
             return cls(file["nodes"], authority, file["token"], retired)

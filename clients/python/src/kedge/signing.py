@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .errors import InvalidArgument
 from .model import Cancellation, Opening, Order, Transfer
+from .text import read_text
 
 MAX_BATCH = 4096
 
@@ -37,7 +38,7 @@ class Key:
     @classmethod
     def load(cls, path: str | Path) -> Self:
         try:
-            return cls(bytes.fromhex(Path(path).read_text()))
+            return cls(bytes.fromhex(read_text(path)))
         except OSError as error:
             raise InvalidArgument(f"cannot read a key: {error}") from None
         except (ValueError, InvalidArgument):
