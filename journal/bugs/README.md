@@ -7,9 +7,9 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 |---|---|--:|
 | not reached | No fix was built. The file may say what one would take. | 13 |
 | tried and failed | A fix was built and taken out. | 7 |
-| impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 6 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 34 |
-| fixed | The file says what the fix cost, and which tests defend it. | 349 |
+| impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 33 |
+| fixed | The file says what the fix cost, and which tests defend it. | 351 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -33,7 +33,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [PR43](pr43-large-batches-got-fewer-orders.md) | In overload, a token that sends large batches gets fewer orders | tried and failed |
 | [PR54](pr54-a-survey-chose-a-drained-member.md) | A leader that had lost links passed the lead to a drained member | tried and failed |
 | [PR55](pr55-a-transfer-for-disk-chose-a-drained-member.md) | A transfer for disk chose a drained member when it had no favourite | tried and failed |
-| [CL53](cl53-a-resend-with-no-salt-takes-a-twin.md) | A resend with no salt takes another caller's identical payment for its own | impossible |
 | [CO7](co7-the-price-of-excuses.md) | Four running members with sound disks can stay stopped | impossible |
 | [CO15](co15-a-snapshot-of-memory.md) | A machine that goes back to a snapshot of its memory can lose a payment | impossible |
 | [CO20](co20-a-named-seat-beside-two-old-disks.md) | A named seat beside two old disks can lose a payment | impossible |
@@ -58,7 +57,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ST82](st82-given-up-before-the-fourth-was-heard.md) | A member gave up a lost first file that one colleague still had | narrowed; the rest was not reached |
 | [ST93](st93-files-out-of-reach-were-erased.md) | A data folder that was out of reach for a moment made a member delete the last copy of its history | narrowed; the rest was not reached |
 | [VA25](va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
-| [CL123](cl123-a-price-of-nothing.md) | A price of 0 used up an order's name in the example shop | narrowed; the rest was tried and failed |
 | [ED2](ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
 | [LI34](li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
 | [SE19](se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest was tried and failed |
@@ -123,6 +121,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CL49](cl49-a-copied-folder-of-links.md) | A copy of the command's folder of links passed for the original | fixed |
 | [CL50](cl50-an-emptied-folder-of-links.md) | Emptying the temporary folder freed a stopped run, and stopped a free one | fixed |
 | [CL52](cl52-a-saved-batch-beside-its-wallet.md) | A saved batch was called a conflict while its wallet went on to pay | fixed |
+| [CL53](cl53-a-resend-with-no-salt-takes-a-twin.md) | A resend with no salt takes another caller's identical payment for its own | fixed |
 | [CL54](cl54-an-old-salt-and-a-lookalike.md) | A resend with an earlier version's salt was told to pay anew after a lookalike | fixed |
 | [CL55](cl55-a-queue-that-all-left-at-once.md) | Commands that waited for their turns all went on at once, and nearly all failed | fixed |
 | [CL56](cl56-another-users-lock.md) | Another user of the machine could hold up every payment of a payer | fixed |
@@ -159,6 +158,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [CL120](cl120-evidence-denied-a-new-account.md) | Evidence of a balance denied an account that had just been opened | fixed |
 | [CL121](cl121-python-stayed-at-a-node-that-was-cut-off.md) | Python never left a node that could not reach the payee's shard | fixed |
 | [CL122](cl122-in-flight-long-after-it-arrived.md) | The API said that `in_flight` money is between shards, though it may have arrived | fixed |
+| [CL123](cl123-a-price-of-nothing.md) | A price of 0 used up an order's name in the example shop | fixed |
 | [CO1](co1-vouching.md) | Vouching, as the runbook advised it, lost a payment to one flipped bit | fixed |
 | [CO2](co2-an-old-log-excuses-the-last-copy.md) | Two old disks and a true `kedge switched-off` lost a payment | fixed |
 | [CO3](co3-a-named-leader-wakes.md) | A named leader that was only frozen committed on a forgotten acknowledgement | fixed |

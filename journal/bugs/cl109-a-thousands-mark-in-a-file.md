@@ -23,7 +23,7 @@ For the same reason, a file's line that has been paid as it is written is not re
 An amount below 1,000 needs its zeros before a field such as `101`, `123-456` or `123 Main St`. A script that feeds such lines now stops, with nothing wrong sent.
 The field may be a random id that is short or not hexadecimal, such as `123abcd` or `428kq0z7m1xw`. In a file whose payee follows its amount, it may be an account of three digits.
 
-A decimal comma is not caught: `1,2,1,50` is 1 with the reference `50`. Amounts are in minor units, and to refuse that would refuse every short number as a reference.
+This fix left decimal commas, as in `1,2,1,50`, and longer amounts, as in `1000,000`. [Decision 083](../decisions/083-one-reader-and-whole-amounts.md) refuses those too, and its message advises quotes.
 
 ## Tests
 

@@ -19,7 +19,7 @@ So a named seat counts as one of the two damaged seats, and only one may be name
 
 ## Cost
 
-None, since nothing was changed.
+None in the ledger. The Python client waits for finality by default, so it does not report a payment that can be lost in silence.
 
 ## Tests
 

@@ -21,7 +21,7 @@ acknowledgement the same as finality, which a client can already ask for.
 
 ## Cost
 
-The runbook forbids putting back the nodes' disks. A client that must survive even that waits for finality.
+The runbook forbids putting back the nodes' disks. A client that must survive even that waits for finality, as the Python client does by default (`test_by_default_a_credit_is_not_reported_until_it_is_final`).
 
 ## Review
 
