@@ -35,3 +35,5 @@ Refusing only mixed files would have kept more scripts working, and would still 
 
 Each new refusal applies only to a line that is unpaid. The new reader also drops a no-break space round a reference, and quotes that follow a space, both of which 9ce1192c kept.
 So a line carries its reference by strict CSV too, and a payment with those bytes and the same terms counts as its own.
+
+The first form of this put the quotes back round the parsed text. Of 400 random files that 9ce1192c had paid, 29 were then not found whole, and `, "5"x"` was paid again. With the cell's own bytes, all 400 are found as paid.

@@ -22,6 +22,7 @@ pub struct Row {
 #[derive(Clone, Debug)]
 struct Span {
     range: Range<usize>,
+    strict: Range<usize>,
     is_quoted: bool,
     is_indented: bool,
 }
@@ -30,6 +31,7 @@ struct Span {
 #[derive(Clone, Copy, Debug)]
 pub struct Cell<'a> {
     bytes: &'a [u8],
+    strict: &'a [u8],
     /// Whether it was written in quotes.
     pub is_quoted: bool,
     /// Whether it was written with ASCII spaces round it, inside any quotes or outside them.
@@ -57,7 +59,8 @@ impl Row {
     fn cell_at(&self, span: &Span) -> Cell<'_> {
         let bytes = &self.bytes[span.range.clone()];
         let is_padded = span.is_indented || bytes.trim_ascii().len() < bytes.len();
-        Cell { bytes, is_quoted: span.is_quoted, is_padded, is_indented: span.is_indented }
+        let strict = &self.bytes[span.strict.clone()];
+        Cell { bytes, strict, is_quoted: span.is_quoted, is_padded, is_indented: span.is_indented }
     }
 }
 
@@ -77,11 +80,7 @@ impl<'a> Cell<'a> {
 
     /// The text by strict CSV, less ASCII spaces round it. A quote after a space is then no quote.
     pub fn strict_text(self) -> String {
-        let text = String::from_utf8_lossy(self.bytes);
-        if self.is_indented && self.is_quoted {
-            return format!("\"{}\"", text.replace('"', "\"\""));
-        }
-        text.trim_ascii().to_owned()
+        String::from_utf8_lossy(self.strict.trim_ascii()).into_owned()
     }
 
     pub(crate) fn is_blank(self) -> bool {
@@ -128,7 +127,13 @@ impl Splitter {
             let (result, read, written) = self.reader.read_field(text, &mut row.bytes[start..]);
             let ReadFieldResult::Field { record_end } = result else { return false };
             let range = start..start + written;
-            row.spans.push(Span { range, is_quoted: text[0] == b'"', is_indented: indent > 0 });
+            let (is_quoted, is_indented) = (text[0] == b'"', indent > 0);
+            let mut strict = range.clone();
+            if is_quoted && is_indented {
+                strict = row.bytes.len()..row.bytes.len() + read - 1;
+                row.bytes.extend_from_slice(&text[..read - 1]);
+            }
+            row.spans.push(Span { range, strict, is_quoted, is_indented });
             if record_end {
                 return true;
             }

@@ -270,10 +270,10 @@ fn a_file_that_a_spreadsheet_has_saved_again_pays_nobody_again() {
 #[test]
 fn a_line_that_is_paid_is_found_though_it_would_not_be_sent_today() {
     let dev = Dev::start(&["--shards", "1"]);
-    for (payee, reference) in [("2", "\"rent\""), ("2", "june\u{a0}"), ("2", "50"), ("1", "own")] {
-        succeed(dev.command_line(&format!("pay 1 {payee} 5 --reference")).arg(reference));
+    for (payee, reference) in [("2", "\"5\"x\""), ("2", "june\u{a0}"), ("2", "50"), ("1", "own")] {
+        succeed(dev.command_line(&format!("pay 1 {payee} 5")).args(["--reference", reference]));
     }
-    let lines = "EUR,1, 2, 5, \"rent\"\nEUR,1,2,5,june\u{a0}\nEUR,1,2,5,50\nJPY,1,1,5,own\n";
+    let lines = "EUR,1, 2, 5, \"5\"x\"\nEUR,1,2,5,june\u{a0}\nEUR,1,2,5,50\nJPY,1,1,5,own\n";
     let results = succeed(&mut pay(&dev, "payouts.csv", &format!("currency,{HEADER}\n{lines}")));
     assert_eq!(results.matches(",true,credited\n").count(), 4, "{results}");
 }

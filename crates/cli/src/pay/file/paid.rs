@@ -22,8 +22,9 @@ pub(super) struct Paid<'a> {
 impl<'a> Paid<'a> {
     /// The `payouts` must have one payer.
     pub(super) fn new(payouts: &[&'a Payout]) -> Self {
+        let references = payouts.iter().flat_map(|it| [it.request.reference, it.strict_reference]);
         Self {
-            exact: payouts.iter().map(|it| (it.request.reference.0, Vec::new())).collect(),
+            exact: references.map(|it| (it.0, Vec::new())).collect(),
             alike: HashMap::new(),
             spellings: Spellings::new(payouts.iter().map(|&it| (&it.name[..], it))),
         }
@@ -43,25 +44,23 @@ impl<'a> Paid<'a> {
     /// differently, or if a transfer or another line may or may not be the same payment.
     pub(super) fn find(&self, payout: &Payout) -> Result<Option<(Transfer, Recorded)>> {
         let request = payout.request;
-        if let Some(&(paid, recorded)) = self.exact[&request.reference.0].first() {
-            let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
-            let is_same = paid == request.with_nonce(paid.nonce);
-            ensure!(is_same, "{id} has paid this reference, as {amount} to {payee}");
-            return Ok(Some((paid, recorded)));
+        for reference in [payout.strict_reference, request.reference] {
+            if let Some(&(paid, recorded)) = self.exact[&reference.0].first() {
+                let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
+                let is_same = paid == Request { reference, ..request }.with_nonce(paid.nonce);
+                ensure!(is_same, "{id} has paid this reference, as {amount} to {payee}");
+                return Ok(Some((paid, recorded)));
+            }
         }
-        let alike = self.alike.get(&payout.line).map_or(&[][..], Vec::as_slice);
-        let strict = Request { reference: payout.strict_reference, ..request };
-        if let Some(&paid) = alike.iter().find(|(it, _)| *it == strict.with_nonce(it.nonce)) {
-            return Ok(Some(paid));
-        }
-        let doubt = if let Some((paid, _)) = alike.first() {
+        let doubt = if let Some((paid, _)) = self.alike.get(&payout.line).and_then(|it| it.first())
+        {
             let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
             if is_respaced(payout, paid) {
                 format!(
                     "{id} has paid this reference but for spaces round it, as {amount} to {payee}"
                 )
             } else {
-                let text = as_text(&paid.reference).map(|it| it.escape_debug().to_string());
+                let text = as_text(&paid.reference).map(|it| it.replace(char::is_control, " "));
                 let text = text.unwrap_or_else(|| paid.reference.to_string());
                 format!("{id} has paid {amount} to {payee} as `{text}`, {RESAVED}")
             }
@@ -108,7 +107,7 @@ fn may_have_paid(transfer: &Transfer, payout: &Payout, likeness: Likeness) -> bo
     let has_amount = transfer.amount == payout.request.amount;
     match likeness {
         _ if is_respaced(payout, transfer) => payout.is_padded || has_payee || has_amount,
-        Likeness::Same => has_payee || transfer.reference == payout.strict_reference,
+        Likeness::Same => has_payee,
         Likeness::Remnant => has_payee && has_amount,
     }
 }

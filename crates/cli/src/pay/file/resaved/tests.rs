@@ -18,7 +18,7 @@ fn a_reference_is_known_in_another_spelling() {
         ("3-4", &["4-Mar", "03. Apr"]),
         ("SEPT2", &["2-Sep"]),
         ("9:30", &["09:30:00", "09:30:00 AM"]),
-        ("Büro", &["Buro"]),
+        ("café", &["cafe"]),
         ("true", &["TRUE"]),
         ("rent one", &["rent\u{a0}one", "rent  one", " rent one ", "\"rent one\"", "Rent one"]),
         ("März-7", &["Ma\u{308}rz-7", "März–7", "Mä\u{200b}rz-7"]),
