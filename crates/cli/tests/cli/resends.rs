@@ -185,7 +185,9 @@ fn a_file_does_not_succeed_with_a_line_whose_money_is_on_its_way_back() {
         {
             *limit = 1;
         }
-        Request::Query(Query::Statement { account: payer, .. }) => *payer = account(3),
+        Request::Query(Query::Statement { account: payer, from, .. }) => {
+            (*payer, *from) = (account(3), Default::default());
+        }
         _ => {}
     });
     for stage in ["acknowledged", "final"] {
