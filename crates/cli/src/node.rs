@@ -67,6 +67,7 @@ fn start(args: &Args) -> Result<()> {
         if args.config.is_dir() { args.config.join("node.toml") } else { args.config.clone() };
     let mut config = Config::load(&file, &args.set)?;
     config.data = args.data.clone().unwrap_or(config.data);
+    config.version = crate::VERSION.clone();
     if args.check {
         return check(config);
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use kedge_ledger::{Height, MainHeight, NodeId, Roster, ShardId};
-use kedge_service::{Gauge, Outlook, Readiness, Status};
+use kedge_service::{Build, Gauge, Outlook, Readiness, Status};
 use serde::Serialize;
 
 use crate::{
@@ -146,6 +146,7 @@ impl Overview {
             up if up == all => format!("all {all} nodes are up"),
             up => format!("{up} of {all} nodes are up; down: {}", down.join(", ")),
         });
+        lines.extend(self.builds());
         lines.extend(self.advice());
         lines.extend(self.zones());
         let drained = statuses(self.nodes()).filter(|it| it.drained);
@@ -190,6 +191,27 @@ impl Overview {
             lines.push(format!("only if they will not start, and are off, run `{command}`"));
         }
         lines
+    }
+
+    /// A line for each build and level, which names its nodes unless most have it.
+    fn builds(&self) -> Vec<String> {
+        let mut builds = BTreeMap::<String, Vec<String>>::new();
+        for status in statuses(self.nodes()) {
+            let build = match &status.build {
+                Some(Build { version, level, highest_level, .. }) if level < highest_level => {
+                    format!("build {version} at level {level}, ready for level {highest_level}")
+                }
+                Some(Build { version, level, .. }) => format!("build {version} at level {level}"),
+                None => "the first release".into(),
+            };
+            builds.entry(build).or_default().push(status.node.to_string());
+        }
+        let up = statuses(self.nodes()).count();
+        let line = |(build, nodes): (String, Vec<String>)| match nodes.len() {
+            count if count > 1 && 2 * count > up => format!("{build}: {count} nodes"),
+            _ => format!("{build}: {}", nodes.join(", ")),
+        };
+        builds.into_iter().map(line).collect()
     }
 
     /// A table of the zones that nodes have named, if any has: what runs there, and who leads.

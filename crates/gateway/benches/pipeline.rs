@@ -104,6 +104,7 @@ impl Rhythm {
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),
+            build: None,
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),

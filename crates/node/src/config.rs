@@ -75,6 +75,8 @@ pub struct Config {
     pub node: NodeId,
     /// Its data folder.
     pub data: PathBuf,
+    /// The version of the program, for its status.
+    pub version: String,
     pub(crate) generation: Generation,
     pub(crate) zone: Option<String>,
     pub(crate) folder: PathBuf,
@@ -111,6 +113,7 @@ impl Config {
         Ok(Self {
             node,
             data: folder.join(data),
+            version: env!("CARGO_PKG_VERSION").into(),
             generation: read_generation(&folder)?,
             zone,
             folder,

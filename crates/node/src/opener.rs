@@ -16,7 +16,9 @@ use kedge_host::{Host, Identity, Now, Origin, Storage};
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_store::{Disk, FORMAT_VERSION, FjallIndex, FolderDisk, OverlayDisk, migrate};
 
-use crate::{Config, NodeError, cgroup::Limits, file, pki::Tls, process, read_origin};
+use crate::{
+    Config, NodeError, cgroup::Limits, file, level::NodeLevel, pki::Tls, process, read_origin,
+};
 
 /// The index's own folder, within the data folder.
 pub(crate) const INDEX_FOLDER: &str = "index";
@@ -73,8 +75,8 @@ pub(crate) struct Opener {
 }
 
 impl Opener {
-    /// Locks the data folder, and migrates it if an earlier release wrote it.
-    pub(crate) fn new(config: Arc<Config>) -> Result<Self, NodeError> {
+    /// Locks the data folder, and migrates it if an earlier release wrote it. Gives its level too.
+    pub(crate) fn new(config: Arc<Config>) -> Result<(Self, Arc<NodeLevel>), NodeError> {
         let owner = owner(&config);
         let folder = Arc::new(FolderDisk::open(&config.data, &owner)?);
         let found = folder.found_version();
@@ -82,9 +84,10 @@ impl Opener {
             try_start(&config, folder.clone()).map_err(|it| NodeError::NotMigrated(it.into()))?;
             tracing::info!("migrating the data folder from format {found} to {FORMAT_VERSION}");
         }
-        migrate(&*folder, &owner)?;
+        let level = migrate(&*folder, &owner)?;
+        let level = NodeLevel::new(level, Some((folder.clone(), owner)));
         let index = folder.pinned_path().join(INDEX_FOLDER);
-        Ok(Self::on(config, folder, index))
+        Ok((Self::on(config, folder, index), level))
     }
 
     fn on(config: Arc<Config>, disk: Arc<dyn Disk>, index: PathBuf) -> Self {

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kedge_host::Event;
-use kedge_ledger::{Generation, Genesis, NodeId};
+use kedge_ledger::{Generation, Genesis, Level, NodeId};
 use kedge_wire::Message;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
 use crate::{
     Credentials, Directory, LinkSettings, PkiError,
     inbox::{Arrivals, Inbox, Input, inbox},
+    level::NodeLevel,
     links::{Endpoint, Links},
     pki::Tls,
     process,
@@ -42,7 +43,9 @@ impl Switchboard {
         let (genesis, tls) = (self.genesis.clone(), Tls::new(node, credentials)?);
         let (addresses, inbox) = (self.peers.subscribe(), self.inbox.clone());
         let settings = LinkSettings::default();
-        let endpoint = Endpoint::new(node, Generation(0), genesis, tls, addresses, settings, inbox);
+        let level = NodeLevel::new(Level::BASE, None);
+        let endpoint =
+            Endpoint::new((node, Generation(0)), level, genesis, tls, addresses, settings, inbox);
         self.links.insert(node, Links::start(endpoint, listener, Handle::current()));
         Ok(())
     }

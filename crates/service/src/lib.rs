@@ -31,5 +31,5 @@ pub use keys::{
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
-pub use status::{Gauge, Gauges, Readiness, Status};
+pub use status::{Build, Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};

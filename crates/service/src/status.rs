@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use derive_more::Display;
-use kedge_ledger::{Edition, Generation, Height, MainHeight, NodeId, Seat, Timestamp};
+use kedge_ledger::{Edition, Generation, Height, Level, MainHeight, NodeId, Seat, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Counters, Waits};
@@ -86,6 +86,22 @@ pub struct Status {
     pub waits: Waits,
     /// When the certificate that it shows expires.
     pub certificate_expiry: Option<Timestamp>,
+    /// The program that it runs. A node of the first release does not say.
+    #[serde(default)]
+    pub build: Option<Build>,
+}
+
+/// The program that a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    /// As `kedge --version` gives it.
+    pub version: String,
+    /// The highest level that the program has.
+    pub highest_level: Level,
+    /// The level that the node is at. A build without that level cannot take its place.
+    pub level: Level,
+    /// When the process started, by its own clock.
+    pub started_at: Timestamp,
 }
 
 impl Status {

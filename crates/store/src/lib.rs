@@ -43,6 +43,6 @@ pub use error::{Result, StoreError};
 pub use index::MemoryIndex;
 pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
 pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
-pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, migrate};
+pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, migrate, raise};
 pub use note::{KeptNotes, mend_notes, read_note, write_note};
 pub use settings::Settings;

@@ -4,24 +4,46 @@
 //! |---|---|
 //! | 6 | It is the first release's. |
 //! | 7 | Files and log entries that version 6 cannot read may appear. |
+//! | 8 and up | The node has been [raised](raise) by a level for each. |
 //!
 //! The identity is raised first. From then on the earlier build refuses the folder, so it never sees
 //! one that is half migrated. Nothing records that a migration has ended: every step runs at every
 //! start, and does nothing if the files that it replaces are gone. So a start that is cut short at
 //! any write is finished by the next.
 
-use crate::{Disk, Result, disk::Identity};
+use kedge_ledger::Level;
 
-/// The version of the data folders that this build writes.
+use crate::{Disk, Result, disk::Identity, error::About};
+
+/// The version of a migrated or new data folder, until its node is [raised](raise).
 pub const FORMAT_VERSION: u32 = 7;
 /// The oldest version that it can migrate.
 pub const OLDEST_FORMAT_VERSION: u32 = 6;
 
-/// Migrates the folder of `owner`, before any store is opened on it. There is no way back.
+/// The newest version that this build can open.
+pub(crate) fn newest_format_version() -> u32 {
+    version_of(Level::highest())
+}
+
+/// Migrates the folder of `owner`, before any store is opened on it, and gives the level that it
+/// has. There is no way back.
 ///
 /// Payments wait for this, so no step may take longer for a longer history.
-pub fn migrate(disk: &dyn Disk, owner: &str) -> Result<()> {
-    Identity { version: FORMAT_VERSION, owner: owner.to_owned() }.write(disk)
+pub fn migrate(disk: &dyn Disk, owner: &str) -> Result<Level> {
+    let found = Identity::read(disk, owner).about("the data folder")?;
+    let steps = found.map_or(0, |it| it.version.saturating_sub(FORMAT_VERSION));
+    let level = Level::after(steps.try_into().unwrap_or(u8::MAX));
+    raise(disk, owner, level)?;
+    Ok(level)
+}
+
+/// Durably marks the folder of `owner`, so that every build without `level` refuses it.
+pub fn raise(disk: &dyn Disk, owner: &str, level: Level) -> Result<()> {
+    Identity { version: version_of(level), owner: owner.to_owned() }.write(disk)
+}
+
+fn version_of(level: Level) -> u32 {
+    FORMAT_VERSION + u32::from(level.steps())
 }
 
 #[cfg(test)]
@@ -54,6 +76,18 @@ mod tests {
             assert!(version(disk) == 7 || (version(disk) == 6 && !has_ended));
             migrate(disk, OWNER).unwrap();
             assert_eq!(version(&disk.fork()), 7);
+        });
+    }
+
+    #[test]
+    fn a_start_never_lowers_a_level_that_was_raised() {
+        let (disk, next) = (old_disk(), Level::after(1));
+        assert_eq!(migrate(&disk, OWNER).unwrap(), Level::BASE);
+        let story = |disk: &MemoryDisk| raise(disk, OWNER, next).is_ok();
+        lose_power_at_every_operation(&disk, story, |disk, is_raised| {
+            let level = migrate(disk, OWNER).unwrap();
+            assert!(level == next || (level == Level::BASE && !is_raised));
+            assert_eq!(version(&disk.fork()), if level == next { 8 } else { 7 });
         });
     }
 

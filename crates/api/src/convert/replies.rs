@@ -3,12 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Generation, Height,
-    Home, Inclusion, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, at_most,
+    Home, Inclusion, Level, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, at_most,
     formats,
 };
 use kedge_service::{
-    Answer, BatchAnswer, Counters, Cursor, Executed, Gauge, Gauges, Histogram, KeyReport, Line,
-    MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply, Status, Waits,
+    Answer, BatchAnswer, Build, Counters, Cursor, Executed, Gauge, Gauges, Histogram, KeyReport,
+    Line, MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply, Status,
+    Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -267,6 +268,7 @@ impl From<Status> for proto::NodeStatus {
             acknowledged_waits: Some(status.waits.acknowledged.into()),
             final_waits: Some(status.waits.finality.into()),
             certificate_expiry_us: status.certificate_expiry.map(|time| time.0),
+            build: status.build.map(Into::into),
         }
     }
 }
@@ -318,6 +320,30 @@ impl TryFrom<proto::NodeStatus> for Status {
                 finality: status.final_waits.map(Into::into).unwrap_or_default(),
             },
             certificate_expiry: status.certificate_expiry_us.map(Timestamp),
+            build: status.build.map(Build::try_from).transpose()?,
+        })
+    }
+}
+
+impl From<Build> for node_status::Build {
+    fn from(Build { version, highest_level, level, started_at }: Build) -> Self {
+        let (highest_level, level) = (highest_level.0.into(), level.0.into());
+        Self { version, highest_level, level, started_at_us: started_at.0 }
+    }
+}
+
+impl TryFrom<node_status::Build> for Build {
+    type Error = Malformed;
+
+    fn try_from(build: node_status::Build) -> Result<Self, Malformed> {
+        let level = |raw: u32| {
+            u8::try_from(raw).map(Level).map_err(|_| Malformed(format!("{raw} is no level")))
+        };
+        Ok(Self {
+            version: build.version,
+            highest_level: level(build.highest_level)?,
+            level: level(build.level)?,
+            started_at: Timestamp(build.started_at_us),
         })
     }
 }

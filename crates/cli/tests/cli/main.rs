@@ -17,6 +17,7 @@ mod index;
 mod interruptions;
 mod intruders;
 mod leaders;
+mod levels;
 mod liars;
 mod lines;
 mod moves;

@@ -16,7 +16,7 @@ use kedge_api::{
 };
 use kedge_ledger::NodeId;
 use kedge_service::{
-    Counter, Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS,
+    Build, Counter, Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS,
 };
 use prometheus_client::{
     collector::Collector,
@@ -134,6 +134,7 @@ impl Collector for Reading {
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
+        status.build.iter().try_for_each(|it| build(&mut out, it))?;
         limits(&mut out, status)?;
         counters(&mut out, &status.counters)?;
         let help = "From when an order reached this node, as leader, until it came to a stage.";
@@ -152,6 +153,25 @@ impl Collector for Reading {
         }
         Ok(())
     }
+}
+
+fn build(out: &mut DescriptorEncoder, build: &Build) -> fmt::Result {
+    let help = "Always 1. Its label is the version that the node runs.";
+    out.encode_descriptor("kedge_build_info", help, None, MetricType::Gauge)?
+        .encode_family(&[("version", &build.version)])?
+        .encode_gauge(&1_u64)?;
+    for (name, help, value) in [
+        ("kedge_level", "The level that it is at.", build.level.0.into()),
+        (
+            "kedge_highest_level",
+            "The highest level that its build has.",
+            build.highest_level.0.into(),
+        ),
+        ("process_start_time_seconds", "When it started.", build.started_at.0 / 1_000_000),
+    ] {
+        out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+    }
+    Ok(())
 }
 
 fn limits(out: &mut DescriptorEncoder, status: &Status) -> fmt::Result {

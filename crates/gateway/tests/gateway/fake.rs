@@ -188,6 +188,7 @@ impl World {
             counters: Counters::default(),
             gauges: Default::default(),
             waits: Default::default(),
+            build: None,
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),

@@ -157,17 +157,18 @@ impl Queue {
     async fn write_to(
         &mut self,
         mut stream: impl AsyncWrite + Unpin,
-        sent_bytes: &AtomicU64,
-        idle: Duration,
+        endpoint: &Endpoint,
     ) -> Result<(), LinkError> {
-        while timeout(idle, self.wait()).await == Ok(true) {
+        while timeout(endpoint.settings.idle(), self.wait()).await == Ok(true) {
             let (mut frames, mut tail) = (Vec::new(), Rope::default());
             while frames.len() < STEP_BYTES
                 && tail.is_empty()
                 && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
             {
+                // The node was raised before its host made the message, so this is read after.
+                let level = endpoint.level.get();
                 let encode = move || {
-                    let tail = write_frame(&mut frames, message, length_bytes);
+                    let tail = write_frame(&mut frames, message, length_bytes, level);
                     (frames, tail)
                 };
                 (frames, tail) = aside_if_large(length_bytes as usize, encode).await?;
@@ -180,7 +181,7 @@ impl Queue {
                 }
             }
             stream.flush().await?;
-            sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
+            endpoint.sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -251,7 +252,7 @@ impl Link {
         let endpoint = &**endpoint;
         let write = async {
             loop {
-                queue.write_to(&mut writer, &endpoint.sent_bytes, endpoint.settings.idle()).await?;
+                queue.write_to(&mut writer, endpoint).await?;
                 if queue.receiver.is_closed() || !(*watches_colleague || endpoint.stands_by()) {
                     return Ok(());
                 }

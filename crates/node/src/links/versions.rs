@@ -1,13 +1,14 @@
 //! Peers whose builds cannot talk to this one, so that the status can say which nodes to upgrade.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
-use kedge_ledger::NodeId;
+use kedge_ledger::{Level, NodeId};
 use kedge_wire::Traffic;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    time::Instant,
+    task,
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -15,31 +16,41 @@ use super::{
     connection::{Hello, VERSION},
     error::LinkError,
 };
+use crate::level::RaiseError;
 
-/// A peer that has said no hello for this long may have been stopped, and is no longer named.
+/// A peer that has not been heard for this long may have been stopped, and is no longer named.
 const ALARM_LIFE: Duration = Duration::from_secs(60);
+/// How long a link that cannot be read stays open. Its peer dials again as soon as it is closed.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// The most peers that one alarm names.
 const MAX_NAMED: usize = 8;
 
-/// For each peer whose last hello had another version, that version and when it came.
+/// How a peer's build stands to this one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Age {
+    Older,
+    Newer,
+}
+
+/// The peers that this node could not understand, each with the last time that it happened.
 #[derive(Default)]
-pub(super) struct OtherBuilds(Mutex<BTreeMap<NodeId, (u16, Instant)>>);
+pub(super) struct OtherBuilds(Mutex<BTreeMap<NodeId, (Age, Instant)>>);
 
 impl OtherBuilds {
     pub(super) fn alarms(&self) -> impl Iterator<Item = String> {
         let older = self
-            .name(|theirs| theirs < VERSION)
+            .name(Age::Older)
             .map(|peers| format!("upgrade {peers}: this node cannot talk to so old a build"));
-        let newer = self.name(|theirs| theirs > VERSION).map(|peers| {
+        let newer = self.name(Age::Newer).map(|peers| {
             format!("upgrade this node: it cannot talk to the newer build of {peers}")
         });
         older.into_iter().chain(newer)
     }
 
-    fn name(&self, is_meant: impl Fn(u16) -> bool) -> Option<String> {
+    fn name(&self, age: Age) -> Option<String> {
         let mut peers = self.0.lock();
         peers.retain(|_, (_, heard)| heard.elapsed() < ALARM_LIFE);
-        let mut meant = peers.iter().filter(|(_, (version, _))| is_meant(*version));
+        let mut meant = peers.iter().filter(|(_, (theirs, _))| *theirs == age);
         let named = Vec::from_iter(meant.by_ref().take(MAX_NAMED).map(|it| it.0.to_string()));
         match meant.count() {
             _ if named.is_empty() => None,
@@ -60,10 +71,28 @@ impl Endpoint {
         let heard = Hello::of(self, peer, traffic).exchange(stream).await;
         let mut peers = self.other_builds.0.lock();
         if let Err(LinkError::Version { theirs, .. }) = heard {
-            peers.insert(peer, (theirs, Instant::now()));
-        } else if heard.is_ok() {
+            let age = if theirs < VERSION { Age::Older } else { Age::Newer };
+            peers.insert(peer, (age, Instant::now()));
+        } else if heard.is_ok() && matches!(peers.get(&peer), Some((Age::Older, _))) {
             peers.remove(&peer);
         }
         heard
+    }
+
+    /// Raises this node to the `level` of a message from `peer`, before the host may have that.
+    pub(super) async fn follow_level(&self, peer: NodeId, level: Level) -> Result<(), LinkError> {
+        if level <= self.level.get() {
+            return Ok(());
+        }
+        let own = self.level.clone();
+        let raised =
+            task::spawn_blocking(move || own.raise(level)).await.map_err(io::Error::from)?;
+        if let Err(error) = &raised {
+            if matches!(error, RaiseError::TooHigh(_)) {
+                self.other_builds.0.lock().insert(peer, (Age::Newer, Instant::now()));
+            }
+            sleep(REFUSAL_PAUSE).await;
+        }
+        Ok(raised?)
     }
 }

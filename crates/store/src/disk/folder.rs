@@ -16,6 +16,7 @@ use rustix::io::Errno;
 
 use super::{Disk, DiskFile, FileId, Identity, identity};
 use crate::error::About;
+use crate::migration::newest_format_version;
 use crate::{
     FORMAT_VERSION, KeptNotes, OLDEST_FORMAT_VERSION, Result, StoreError, archive, checkpoints, log,
 };
@@ -123,7 +124,7 @@ impl FolderDisk {
             Some(Identity { version: found, .. }) if found < OLDEST_FORMAT_VERSION => {
                 Err(StoreError::TooOld { folder, found })
             }
-            Some(Identity { version: found, .. }) if found > FORMAT_VERSION => {
+            Some(Identity { version: found, .. }) if found > newest_format_version() => {
                 Err(StoreError::TooNew { folder, found })
             }
             Some(Identity { owner: found, .. }) if found != expected => {

@@ -6,7 +6,9 @@
 use std::io;
 
 use super::Disk;
-use crate::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, Result, error::About, frame, note};
+use crate::{
+    OLDEST_FORMAT_VERSION, Result, error::About, frame, migration::newest_format_version, note,
+};
 
 pub(crate) const FILE: &str = "identity";
 const MAX_BYTES: u64 = 4096;
@@ -25,7 +27,7 @@ impl Identity {
         let bytes = read_bytes(disk)?;
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let legible = Self::parse(first).or_else(|| Self::parse(second));
-        let versions = OLDEST_FORMAT_VERSION..=FORMAT_VERSION;
+        let versions = OLDEST_FORMAT_VERSION..=newest_format_version();
         let mut guesses = versions.map(|version| Self { version, owner: expected.to_owned() });
         Ok(legible.or_else(|| guesses.find(|guess| guess.is_spelled_by(first, second))))
     }

@@ -354,7 +354,10 @@ impl<'a> Attacker<'a> {
                 false
             }
             Clause::Verifier(..) | Clause::Currency(_) => false,
-            Clause::Relocation(..) | Clause::Revocation(_) | Clause::Retirement(..) => true,
+            Clause::Relocation(..)
+            | Clause::Revocation(_)
+            | Clause::Retirement(..)
+            | Clause::Level(_) => true,
         };
         let made = world.nodes().into_iter().filter_map(|it| Some(world.status(it)?.edition)).max();
         let edition = Edition(self.choices.around(made.unwrap_or_default().next().0));

@@ -93,7 +93,8 @@ impl Rosters {
                     Clause::Relocation(..)
                     | Clause::Revocation(_)
                     | Clause::Retirement(..)
-                    | Clause::Currency(_),
+                    | Clause::Currency(_)
+                    | Clause::Level(_),
                 )
                 | None => {}
             }

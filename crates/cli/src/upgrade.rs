@@ -1,0 +1,87 @@
+//! `kedge upgrade`: switches a ledger to this build's level, once every node has that.
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_ledger::{Amendment, Clause, Level, NodeId, Signed};
+use serde_json::json;
+
+use crate::{
+    output,
+    target::{Target, operator_key},
+    tokens::inform_nodes,
+    wait::{Statuses, admitted_statuses},
+};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run it with the new build, after `kedge roll` has put that on every node. \
+Until then a node can go back to its earlier build, and afterwards it cannot. It is safe to run again."
+)]
+pub(crate) struct Args {
+    /// Go on without a node that is down. It must get the new build before it returns
+    #[arg(long, value_name = "NODE")]
+    without: Vec<NodeId>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.target.run(async |connection| {
+        let (cluster, client) = (&connection.cluster, &connection.client);
+        let mut evidence = client.roster().await?;
+        let (before, level) = (evidence.roster.level(), Level::highest());
+        let statuses = admitted_statuses(client, &args.without).await?;
+        ensure_all_have(level, &statuses, &args.without)?;
+
+        if before < level {
+            let edition = evidence.roster.edition().next();
+            let amendment = Amendment { edition, clause: Clause::Level(level) };
+            let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
+            let made = client.amend(&signed).await;
+            evidence = made.context(
+                "the switch may have begun, so put no earlier build back; run this again",
+            )?;
+        }
+        let edition = evidence.roster.edition();
+        let unaware =
+            inform_nodes(client, &evidence, edition, &args.without, connection.timeout).await;
+        let value = json!({ "level": level, "level_before": before, "unconfirmed": unaware });
+        output::print(args.target.json, &value, || match before < level {
+            true => format!("the ledger has gone from level {before} to level {level}"),
+            false => format!("the ledger is at level {level} already, the highest of this build"),
+        })?;
+        let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
+        ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
+        Ok(())
+    })
+}
+
+/// Fails unless every node has `level`, and some node has no later one.
+fn ensure_all_have(level: Level, statuses: &Statuses, without: &[NodeId]) -> Result<()> {
+    let mut highest = Vec::new();
+    for (node, status) in statuses {
+        match status.as_ref().map(|it| &it.build) {
+            Ok(Some(build)) if build.highest_level >= level => highest.push(build.highest_level),
+            Ok(Some(build)) => bail!(
+                "{node} runs {}, which has no level {level}; put the new build on it first, with \
+                 `kedge roll`",
+                build.version
+            ),
+            Ok(None) => bail!(
+                "{node} runs the first release, which cannot switch levels; stop every node, and \
+                 start the new build on the same folders"
+            ),
+            Err(_) if without.contains(node) => {}
+            Err(error) => bail!(
+                "{node} does not answer ({error}), so its build is unknown; start it, or go on \
+                 with --without {node}"
+            ),
+        }
+    }
+    let shared = highest.into_iter().min().context("no node answered")?;
+    ensure!(
+        shared == level,
+        "the nodes have level {shared}, and this command's build only level {level}; run it with \
+         their build"
+    );
+    Ok(())
+}

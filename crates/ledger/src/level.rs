@@ -1,0 +1,55 @@
+//! Which values the nodes of a ledger may make, so that two builds can run side by side.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+/// A set of inputs, log entries, messages and files. Each level includes all below it.
+///
+/// A build makes a value of a later level only once the [roster](crate::Roster::level) has that
+/// level. Until then an earlier build can read all that it writes and sends.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Level(pub u8);
+
+impl Level {
+    /// The level of a ledger that no amendment has raised. The first release is level 1, and a
+    /// migration takes its ledgers to this.
+    pub const BASE: Self = Self(2);
+    const HIGHEST: Self = Self(2);
+
+    /// The highest level that this build has.
+    pub fn highest() -> Self {
+        // Lets one test binary play both the old build and the new. It is off unless the variable
+        // is set, and no release build has it, because a ledger that is raised so cannot go back.
+        // See journal/decisions/082-levels.md.
+        #[cfg(debug_assertions)]
+        if std::env::var_os("KEDGE_TEST_NEXT_LEVEL").is_some() {
+            return Self(Self::HIGHEST.0.saturating_add(1));
+        }
+        Self::HIGHEST
+    }
+
+    /// How far it is above [`BASE`](Self::BASE). The versions of a data folder and of the messages
+    /// between nodes go up by as much.
+    pub fn steps(self) -> u8 {
+        self.0.saturating_sub(Self::BASE.0)
+    }
+
+    /// The level that is so many `steps` above [`BASE`](Self::BASE).
+    pub fn after(steps: u8) -> Self {
+        Self(Self::BASE.0.saturating_add(steps))
+    }
+}
