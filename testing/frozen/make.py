@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from .grpc_calls import freeze_calls
 from .ledger import Ledger
 from .record import Record
 from .stories import STORIES
@@ -29,6 +30,8 @@ def main() -> None:
             ledger = Ledger(arguments.kedge.resolve(), Path(scratch, story.__name__))
             freeze(story, ledger, arguments.python)
             pack(ledger.folder, arguments.out)
+        with Ledger(arguments.kedge.resolve(), Path(scratch, "whole")).running() as ledger:
+            freeze_calls(ledger, arguments.out / "grpc.json.xz")
 
 
 def freeze(story: Callable[[Ledger, Record], None], ledger: Ledger, python: Path) -> None:
