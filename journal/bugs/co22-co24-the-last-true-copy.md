@@ -28,8 +28,7 @@ in the second, which has no damage at all, A must give the entry up. A further w
 A lineage also has limits, and a checkpoint is taken where it shows nothing. It holds the last 128 changes of term. It has a gap if the file is damaged, or after a member has been
 rebuilt for a false entry. It rests on each term having one leader, even past the limit ([CO42](co42-one-term-used-twice.md)).
 
-Keeping a tail aside in place of erasing it was considered, and not built. By the argument above a member cannot tell this tail from the stray one that any change of leader leaves,
-so a bounded store would lose it to the next. Nor can any command put a tail to use without the disk that it belongs to.
+The argument holds for the log, but not for the bytes. A member [saves each tail that it gives up](../decisions/097-overwritten-entries.md), and `kedge last-resort compare` lists the orders in the last 32.
 
 ## Cost
 
@@ -45,6 +44,7 @@ so a bounded store would lose it to the next. Nor can any command put a tail to 
 - `a_restarted_member_keeps_what_had_committed_by_its_last_write`, `a_start_finds_what_the_last_write_gave_as_committed`
 - `a_member_refuses_a_checkpoint_that_replaces_what_it_knows_to_have_committed`, `a_leader_that_has_restarted_or_begun_from_a_checkpoint_shows_what_that_replaces`
 - `a_member_of_any_committee_keeps_its_committed_entries_from_a_later_checkpoint`, in the simulator
+- `an_overwritten_tail_is_listed_once_and_outlasts_its_segment`, `after_a_loss_of_power_the_tail_is_in_the_log_or_saved`
 - Expected to fail: `a_restarted_member_keeps_its_newest_committed_entry_from_a_leader_that_lacks_it`
 
 ## Review

@@ -18,6 +18,9 @@
 mod format;
 #[cfg(test)]
 mod model_tests;
+mod overwritten;
+#[cfg(test)]
+mod overwritten_tests;
 mod recovery;
 mod spares;
 mod stopped;
@@ -29,6 +32,7 @@ use std::sync::Arc;
 use kedge_committee::{Ballot, Durable, LogIndex, Position, Write, WriteId};
 
 use self::format::{Header, Tip};
+use self::overwritten::Tail;
 use self::recovery::Replay;
 pub use self::recovery::{Damage, Recovery};
 pub use self::spares::Spares;
@@ -54,6 +58,7 @@ pub struct Log {
     file: Arc<dyn DiskFile>,
     offset: u64,
     tip: Tip,
+    tail: Tail,
     poisoned: bool,
 }
 
@@ -97,8 +102,18 @@ impl Log {
         let file = rewrite(&*disk, &segments[segments.len() - 1].name, &bytes, settings)?;
 
         let segment_bytes = settings.log_segment_bytes;
-        let mut log =
-            Self { disk, spares, segment_bytes, segments, file, offset, tip, poisoned: false };
+        let tail = Tail::new(entries.as_deref().unwrap_or_default(), committed);
+        let mut log = Self {
+            disk,
+            spares,
+            segment_bytes,
+            segments,
+            file,
+            offset,
+            tip,
+            tail,
+            poisoned: false,
+        };
         let recovery = Recovery { damage, reset: entries.is_none() };
         if recovery.reset {
             let (id, entries) = (WriteId::default(), Vec::new());
@@ -123,6 +138,7 @@ impl Log {
             return Ok(());
         }
 
+        self.save_overwritten(writes);
         self.poisoned = true;
         let size_bytes = size_bytes + frame::OVERHEAD_BYTES as u64;
         let mut bytes = Vec::with_capacity(format::MAX_HEADER_BYTES + size_bytes as usize);
@@ -188,6 +204,7 @@ impl Log {
     /// Discards the segments that no checkpoint at `index` or later needs. The ballot is kept.
     pub fn discard_through(&mut self, index: LogIndex) -> Result<()> {
         self.check()?;
+        self.tail.forget_through(index);
         let reaches_back = |segment: &Segment| segment.header.start.last.index <= index;
         let first_needed = self.segments.iter().rposition(reaches_back).unwrap_or(0);
 
@@ -210,6 +227,14 @@ impl Log {
 
     fn newest(&self) -> &Segment {
         self.segments.last().expect("the newest segment is never discarded")
+    }
+
+    fn save_overwritten(&mut self, writes: &[Write]) {
+        let entries = Vec::from_iter(writes.iter().flat_map(|write| self.tail.apply(write)));
+        if !entries.is_empty() {
+            // No member needs the copy, so a disk that cannot take it must not stop the log.
+            let _ = overwritten::save(&*self.disk, &entries);
+        }
     }
 
     fn start_segment(&mut self) -> Result<Header> {

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use kedge_committee::{Entry, LogIndex, Position};
 
+use super::overwritten;
 use super::recovery::{Damage, Replay};
 use super::{Log, spares};
 use crate::error::About;
@@ -18,7 +19,7 @@ pub struct StoppedLog {
     pub checkpoint: Position,
     /// The entries that a start would keep, after any that it still has from before the checkpoint.
     pub entries: Vec<Entry>,
-    /// Entries that later ones have replaced, as far as its segments still show them.
+    /// Entries that later ones have replaced, as far as its segments or saved copies show them.
     pub overwritten: Vec<Entry>,
     /// Whether the log does not lead on from that checkpoint, so that a start would drop all of it.
     pub is_adrift: bool,
@@ -48,7 +49,10 @@ impl StoppedLog {
         let replay = Replay::run_noting(&disk, &names, checkpoint, Some(Vec::new()))?;
         let is_adrift = replay.entries.is_none();
         entries.extend(replay.entries.unwrap_or_default());
-        let overwritten = overwritten_among(replay.written.unwrap_or_default());
+        let mut overwritten = overwritten_among(replay.written.unwrap_or_default());
+        overwritten.extend(overwritten::read(&disk).about("the overwritten entries")?);
+        overwritten.sort_by_key(|entry| (entry.position, entry.payload.clone()));
+        overwritten.dedup();
         Ok(Self { owner, checkpoint, entries, overwritten, is_adrift, damage: replay.damage })
     }
 }

@@ -1,0 +1,76 @@
+use kedge_committee::Entry;
+
+use super::tests::{entries, settings, write};
+use super::*;
+use crate::testing::{at, lose_power_at_every_operation};
+use crate::{FolderDisk, MemoryDisk};
+
+fn open(disk: Arc<dyn Disk>) -> Log {
+    Log::open(disk, &settings(), Position::default()).unwrap().0
+}
+
+/// Entries 1 to 5 of term 1, of which the first three are known to have committed.
+fn write_a_tail(disk: Arc<dyn Disk>) {
+    open(disk).append(&[Write { committed: at(1, 3), ..write(entries(1, 1..=5)) }]).unwrap();
+}
+
+fn saved_after(next: Write) -> Vec<Entry> {
+    let disk = MemoryDisk::new();
+    write_a_tail(disk.shared());
+    open(disk.shared()).append(&[next]).unwrap();
+    overwritten::read(&disk).unwrap()
+}
+
+#[test]
+fn an_overwritten_tail_is_listed_once_and_outlasts_its_segment() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = || Arc::new(FolderDisk::open(&folder, "test").unwrap());
+    let listed = || StoppedLog::read(folder.path()).unwrap().overwritten;
+    write_a_tail(disk());
+    open(disk()).append(&[Write { committed: at(2, 6), ..write(entries(2, 4..=6)) }]).unwrap();
+    assert_eq!(listed(), entries(1, 4..=5));
+
+    let mut log = open(disk());
+    (7..=30).for_each(|index| log.append(&[write(entries(2, index..=index))]).unwrap());
+    log.discard_through(LogIndex(30)).unwrap();
+    drop(log);
+    assert_eq!(listed(), entries(1, 4..=5));
+}
+
+#[test]
+fn a_checkpoint_overwrites_the_tail_unless_it_is_known_to_hold_it() {
+    let install = |base| Write { reset: Some(base), committed: base, ..write(Vec::new()) };
+    assert_eq!(saved_after(install(at(2, 9))), entries(1, 4..=5));
+    assert_eq!(saved_after(install(at(1, 9))), []);
+}
+
+#[test]
+fn a_write_that_only_extends_the_log_saves_nothing() {
+    assert_eq!(saved_after(write(entries(2, 6..=7))), []);
+}
+
+#[test]
+fn only_the_newest_tails_are_kept() {
+    let disk = MemoryDisk::new();
+    let mut log = open(disk.shared());
+    (1..=100).for_each(|term| log.append(&[write(entries(term, 1..=1))]).unwrap());
+    let terms = 100 - overwritten::MAX_FILES as u64..100;
+    let newest = Vec::from_iter(terms.flat_map(|term| entries(term, 1..=1)));
+    assert_eq!(overwritten::read(&disk).unwrap(), newest);
+}
+
+#[test]
+fn after_a_loss_of_power_the_tail_is_in_the_log_or_saved() {
+    let disk = MemoryDisk::with_sector_bytes(16);
+    write_a_tail(disk.shared());
+    let overwrite = |disk: &MemoryDisk| {
+        let mut log = Log::open(disk.shared(), &settings(), Position::default())?.0;
+        log.append(&[write(entries(2, 4..=4))])
+    };
+    lose_power_at_every_operation(&disk, overwrite, |disk, _| {
+        let kept = Log::open(disk.shared(), &settings(), Position::default()).unwrap().1.entries;
+        if kept != entries(1, 1..=5) {
+            assert_eq!(overwritten::read(disk).unwrap(), entries(1, 4..=5));
+        }
+    });
+}
