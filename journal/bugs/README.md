@@ -61,7 +61,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI34](li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
 | [SE19](se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest was tried and failed |
 | [VA3, CO23](va3-co23-a-false-seating.md) | One false seating ended a committee | VA3 is fixed. CO23 is narrowed; the rest was tried and failed |
-| [CL16, ED6](cl16-bootstrap-from-a-backup.md) | A copy of the operator's folder started a used committee again | narrowed; the rest is impossible |
+| [CL16, ED6](cl16-bootstrap-from-a-backup.md) | A copy of the operator's folder started a used committee again | narrowed; the rest is impossible while `init` fixes the id |
 | [CO22, CO24](co22-co24-the-last-true-copy.md) | Past the limit, a true copy can be overwritten when it returns | CO24 is fixed. CO22 is narrowed; the rest is impossible |
 | [CO43](co43-a-false-commit-outlasts-the-liar.md) | A false commit or lineage outlasts the liar | narrowed; the rest is impossible |
 | [CO53](co53-a-main-block-that-no-shard-has-logged.md) | A client can read a main block that no shard has logged | narrowed; the rest is impossible |

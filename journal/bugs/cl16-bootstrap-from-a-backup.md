@@ -23,7 +23,9 @@ each member now keeps a mark outside its data folder, `state/has-run` in its nod
 that is acknowledged, and names the ledger, so that one from before a restore does not count. A member with the mark ignores the word. The command hears all five
 members first, and refuses if any has the mark, whatever its flags. A member that cannot write there says that it cannot tell. The unit in `deploy/` makes that one folder writable.
 
-**What is left is open, and no fix is possible.** Let all five members of a committee have empty data folders and no mark, and let no other committee hold an anchor of theirs.
+A backup that was put back into the original folder made the list valid again, so the list now names its own file's inode and time of birth too.
+
+**What is left is open, and no fix is possible while `init` fixes the ledger's id.** [Drawing the id later](../decisions/096-a-second-bootstrap.md) was judged too costly. Let all five members of a committee have empty data folders and no mark, and let no other committee hold an anchor of theirs.
 Every byte that any node can read is then as it was before the first start. The command must start them in that run, so it does in this one.
 
 ## Cost
@@ -44,6 +46,7 @@ The unit in `deploy/` has not been run with the mark.
 ## Tests
 
 - `a_backup_of_the_operators_folder_does_not_start_a_used_ledger_again`
+- `a_backup_that_is_put_back_in_place_does_not_start_a_used_ledger_again`
 - `a_copy_from_before_an_admission_does_not_start_that_shard_again`
 - `a_bootstrap_that_failed_after_its_word_was_taken_does_not_give_it_again`
 - `the_original_folder_does_not_start_a_ledger_that_a_copy_has_started`

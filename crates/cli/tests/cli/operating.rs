@@ -127,6 +127,28 @@ fn a_backup_of_the_operators_folder_does_not_start_a_used_ledger_again() {
     assert!(again.said.contains("may have run before"), "{again}");
 }
 
+#[test]
+fn a_backup_that_is_put_back_in_place_does_not_start_a_used_ledger_again() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let ledger = initialised(&mut dev);
+    let ledger = ledger.path();
+    let backup = fs::read(ledger.join("operator/unstarted")).unwrap();
+    let start = || ["main", "shard-0"].map(|name| start_committee(ledger, name));
+    let nodes = start();
+    succeed(&mut kedge_in(ledger, "bootstrap --dir ."));
+    drop(nodes);
+
+    fs::write(ledger.join("operator/unstarted"), backup).unwrap();
+    fs::remove_file(ledger.join("operator/bootstrapped")).unwrap();
+    fs::remove_dir_all(ledger.join("data")).unwrap();
+    for node in fs::read_dir(ledger.join("nodes")).unwrap() {
+        fs::remove_dir_all(node.unwrap().path().join("state")).unwrap();
+    }
+    let _nodes = start();
+    let again = run(&mut kedge_in(ledger, "bootstrap --dir ."));
+    assert!(again.code != 0 && again.said.contains("may have run before"), "{again}");
+}
+
 /// That folder and every data folder are then just as they were before the first start.
 #[test]
 fn the_original_folder_does_not_start_a_ledger_that_a_copy_has_started() {
