@@ -34,7 +34,7 @@ mod settings;
 mod testing;
 
 pub use archive::{Archive, Heights, MAX_PART_BYTES, Part, Scrubbed, Spot};
-pub use checkpoints::{Checkpoints, Chunk};
+pub use checkpoints::{CheckpointDraft, Checkpoints, Chunk};
 #[cfg(any(test, feature = "simulation"))]
 pub use disk::MemoryDisk;
 pub use disk::{Disk, DiskFile, FileId, FolderDisk, OverlayDisk};

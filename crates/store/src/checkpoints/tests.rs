@@ -2,13 +2,13 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::testing::{at, contents, each_flip, lose_power_at_every_operation, noise, plant};
-use crate::{FileId, FolderDisk, MemoryDisk};
+use crate::{DiskFile, FileId, FolderDisk, MemoryDisk, frame};
 
-fn settings() -> Settings {
+pub(super) fn settings() -> Settings {
     Settings { checkpoint_chunk_bytes: 16, sync_step_bytes: 40, ..Settings::tiny() }
 }
 
-fn open(disk: &MemoryDisk) -> Checkpoints {
+pub(super) fn open(disk: &MemoryDisk) -> Checkpoints {
     Checkpoints::open(disk.shared(), &settings()).unwrap()
 }
 
@@ -16,12 +16,12 @@ fn write(store: &Checkpoints, position: Position, bytes: &[u8]) -> Result<()> {
     store.write(position, |out| out.write_all(bytes))
 }
 
-fn read(store: &Checkpoints, position: Position) -> Result<Vec<u8>> {
+pub(super) fn read(store: &Checkpoints, position: Position) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     store.read(position, |stream| stream.read_to_end(&mut bytes)).map(|_| bytes)
 }
 
-fn fetch(store: &Checkpoints, position: Position) -> Result<Vec<u8>> {
+pub(super) fn fetch(store: &Checkpoints, position: Position) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     for index in 0.. {
         let chunk = store.read_chunk(position, index)?.expect("the last chunk says so");
@@ -109,11 +109,11 @@ fn a_flipped_bit_anywhere_is_found_and_reaches_no_reader() {
 #[test]
 fn a_file_that_is_cut_short_or_misnamed_is_damaged() {
     let (disk, _) = one_checkpoint();
-    let file = contents(&disk, &name_of(at(1, 1)));
+    let file = contents(&disk, &Name::Checkpoint(at(1, 1)).text());
     let cuts = (0..file.len()).map(|length| (at(1, 1), &file[..length]));
     for (position, bytes) in cuts.chain([(at(2, 1), &file[..])]) {
         let disk = MemoryDisk::new();
-        plant(&disk, &name_of(position), bytes);
+        plant(&disk, &Name::Checkpoint(position).text(), bytes);
         assert!(matches!(read(&open(&disk), position), Err(StoreError::Damaged { .. })));
         assert!(matches!(fetch(&open(&disk), position), Err(StoreError::Damaged { .. })));
     }
@@ -156,9 +156,9 @@ proptest! {
         index in prop_oneof![0..4u64, any::<u64>()],
     ) {
         let mut bytes = Vec::new();
-        frame::write(&mut bytes, seed(at(1, 1), 0), |out| out.extend(chunk_bytes.to_le_bytes()));
+        frame::write(&mut bytes, Name::Checkpoint(at(1, 1)).seed(0), |out| out.extend(chunk_bytes.to_le_bytes()));
         let disk = MemoryDisk::new();
-        plant(&disk, &name_of(at(1, 1)), &[bytes, garbage].concat());
+        plant(&disk, &Name::Checkpoint(at(1, 1)).text(), &[bytes, garbage].concat());
         let store = open(&disk);
         assert!(matches!(read(&store, at(1, 1)), Err(StoreError::Damaged { .. })));
         assert!(matches!(store.read_chunk(at(1, 1), index), Err(StoreError::Damaged { .. })));
