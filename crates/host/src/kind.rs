@@ -1,13 +1,12 @@
 //! The two kinds of thing that a replica can keep: a shard's, and the main shard's.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use kedge_anchor::ArchivedRound;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{Anchor, Genesis, MainBlock, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Checkpoints, Result, StoreError};
 
 /// Whose disk this is.
 #[derive(Clone)]
@@ -42,37 +41,6 @@ pub(crate) fn slot_of(height: MainHeight) -> u64 {
 }
 
 impl Kind {
-    /// Reads the checkpoint that is said to be at `position`.
-    pub(crate) fn load(&self, position: Position, reader: &mut dyn io::Read) -> io::Result<Loaded> {
-        let loaded = match self.shard {
-            Some(shard) => kedge_shard::Checkpoint::read(&self.genesis, shard, reader)
-                .map(|chain| Loaded::Shard(Box::new(chain)))
-                .map_err(io::Error::other)?,
-            None => kedge_anchor::Checkpoint::read(&self.genesis, reader)
-                .map(|chain| Loaded::Main(Box::new(chain)))
-                .map_err(io::Error::other)?,
-        };
-        if loaded.position() != position {
-            return Err(io::Error::other("it is for another place in the log"));
-        }
-        Ok(loaded)
-    }
-
-    /// Damaged checkpoints are removed. One that is intact and yet unusable is not damage but some
-    /// mistake, such as an older build, and the member does not start.
-    pub(crate) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
-        for position in checkpoints.list() {
-            match checkpoints.read(position, |reader| self.load(position, reader)) {
-                Err(error @ StoreError::Damaged { .. }) => {
-                    tracing::error!(%error, "falling back on an older state");
-                    checkpoints.remove(position)?;
-                }
-                result => return result.map(Some),
-            }
-        }
-        Ok(None)
-    }
-
     /// Whether `part` begins the record for `slot` in this archive, and not in that of another
     /// ledger or shard. It looks no further than the first field.
     pub(crate) fn owns(&self, slot: u64, part: &[u8]) -> bool {
@@ -95,18 +63,19 @@ impl Checkpoint {
         }
     }
 
+    /// The checkpoint that it shares files with.
+    pub(crate) fn parent(&self) -> Option<Position> {
+        match self {
+            Self::Shard(checkpoint) => checkpoint.parent(),
+            Self::Main(_) => None,
+        }
+    }
+
     /// The last slot that replaying from here will not write again.
     pub(crate) fn slot(&self) -> u64 {
         match self {
             Self::Shard(checkpoint) => checkpoint.height().0,
             Self::Main(checkpoint) => slot_of(checkpoint.height()),
-        }
-    }
-
-    pub(crate) fn write(&self, writer: &mut dyn io::Write) -> io::Result<()> {
-        match self {
-            Self::Shard(checkpoint) => checkpoint.write(writer),
-            Self::Main(checkpoint) => checkpoint.write(writer),
         }
     }
 }

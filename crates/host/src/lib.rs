@@ -37,8 +37,9 @@ mod stopping;
 mod verifying;
 
 pub use budget::{host_budget, process_budget};
+pub use checkpoint::StateSource;
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
-pub use host::{Host, Identity, OpenError, Origin, Storage};
+pub use host::{Host, Identity, OpenError, Storage};
 pub use job::{Done, Job, Lane};
 pub use log_check::check_log;
 pub use settings::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};

@@ -12,6 +12,7 @@ use kedge_wire::{Message, ToShard};
 
 use crate::{
     Identity, Now, OpenError, Settings, Storage, Vitals,
+    checkpoint::Loader,
     effect::Outlet,
     history::{Queries, Search},
     host::Role,
@@ -52,8 +53,15 @@ impl MainRole {
     ) -> Result<Self, OpenError> {
         let NodeId::Main(seat) = node else { return Err(OpenError::Identity(node)) };
         let kind = Kind { genesis: genesis.clone(), shard: None };
-        let (replica, loaded) =
-            Replica::open(kind, seat, generation, settings, storage, boot, now)?;
+        let (replica, loaded) = Replica::open(
+            Loader { kind, source: None },
+            seat,
+            generation,
+            settings,
+            storage,
+            boot,
+            now,
+        )?;
         let chain = match loaded {
             Some(Loaded::Main(chain)) => *chain,
             _ => Chain::origin(&genesis),
@@ -77,7 +85,7 @@ impl MainRole {
                 let height = slot.checked_sub(1).expect("slots count from 1");
                 self.member.handle_archived(MainHeight(height));
             }
-            Notice::WantCheckpoint => {
+            Notice::WantCheckpoint(_) => {
                 if let Some(checkpoint) = self.member.checkpoint() {
                     self.replica.checkpoint(Checkpoint::Main(Box::new(checkpoint)));
                 }

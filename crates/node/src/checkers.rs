@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use kedge_ledger::{Checked, Genesis, Piece, check_pieces};
+use kedge_ledger::{Checked, Genesis, Piece, Threads, check_pieces};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// No share is smaller, because a signature in a smaller batch costs noticeably more.
@@ -39,17 +39,19 @@ impl Checkers {
         check_pieces(genesis, pieces)
     }
 
-    pub(crate) fn join(&self, left: impl FnOnce() + Send, right: impl FnOnce() + Send) {
-        match self.pool.get_or_init(|| self.start()) {
-            Some(pool) => pool.join(left, right),
-            None => (left(), right()),
-        };
-    }
-
     fn start(&self) -> Option<ThreadPool> {
         let pool = ThreadPoolBuilder::new().num_threads(self.threads);
         let pool = pool.thread_name(|number| format!("checker({number})")).build();
         pool.inspect_err(|error| tracing::warn!("each proof gets only one thread: {error}")).ok()
+    }
+}
+
+impl Threads for Checkers {
+    fn join(&self, left: &mut (dyn FnMut() + Send), right: &mut (dyn FnMut() + Send)) {
+        match self.pool.get_or_init(|| self.start()) {
+            Some(pool) => pool.join(left, right),
+            None => (left(), right()),
+        };
     }
 }
 

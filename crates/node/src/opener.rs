@@ -12,12 +12,13 @@ use std::{
 };
 
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Host, Identity, Now, Origin, Storage};
+use kedge_host::{Host, Identity, Now, StateSource, Storage};
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_store::{Disk, FORMAT_VERSION, FjallIndex, FolderDisk, OverlayDisk, migrate};
 
 use crate::{
-    Config, NodeError, cgroup::Limits, file, level::NodeLevel, pki::Tls, process, read_origin,
+    Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, pki::Tls,
+    process, read_origin,
 };
 
 /// The index's own folder, within the data folder.
@@ -70,6 +71,7 @@ pub(crate) struct Opener {
     /// It keeps the data folder locked from one host to the next.
     disk: Arc<dyn Disk>,
     index: PathBuf,
+    pub(crate) checkers: Arc<Checkers>,
     pub(crate) epoch: Instant,
     pub(crate) limits: Limits,
 }
@@ -91,7 +93,8 @@ impl Opener {
     }
 
     fn on(config: Arc<Config>, disk: Arc<dyn Disk>, index: PathBuf) -> Self {
-        Self { config, disk, index, epoch: Instant::now(), limits: Limits::read() }
+        let checkers = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
+        Self { config, disk, index, checkers, epoch: Instant::now(), limits: Limits::read() }
     }
 
     /// A host with a boot id of its own.
@@ -107,14 +110,15 @@ impl Opener {
             NodeId::Main(_) => {
                 Host::open_main(identity, settings, self.storage()?, boot, self.now())?
             }
-            NodeId::Shard(shard, _) => {
-                let (path, map) = (folder.join(file::ACCOUNTS), genesis.map());
-                let origin: Origin = Arc::new(move || {
-                    read_origin(&path, shard, map.clone()).map_err(|error| {
+            NodeId::Shard(..) => {
+                let path = folder.join(file::ACCOUNTS);
+                let origin = Arc::new(move || {
+                    read_origin(&path).map_err(|error| {
                         io::Error::new(error.kind(), format!("{}: {error}", path.display()))
                     })
                 });
-                Host::open_shard(identity, settings, self.storage()?, origin, boot, self.now())?
+                let source = StateSource { origin, threads: self.checkers.clone() };
+                Host::open_shard(identity, settings, self.storage()?, source, boot, self.now())?
             }
         })
     }

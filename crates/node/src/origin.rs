@@ -5,12 +5,11 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, BufWriter, Write},
-    iter,
     path::Path,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Account, AccountId, BucketMap, ShardId, State};
+use kedge_ledger::{Account, AccountId, AccountTable, BucketMap, ShardId, State};
 
 const MAGIC: [u8; 16] = *b"kedge/accounts/2";
 const BUFFER_BYTES: usize = 1 << 20;
@@ -40,18 +39,18 @@ impl OriginWriter {
     }
 }
 
-/// The state that a file of accounts gives.
-pub fn read_origin(path: &Path, shard: ShardId, map: BucketMap) -> io::Result<State> {
+/// The accounts in a file.
+pub fn read_origin(path: &Path) -> io::Result<AccountTable> {
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
     if <[u8; 16]>::deserialize_reader(&mut file)? != MAGIC {
         return Err(io::Error::other("it is not a file of accounts, or not of this version"));
     }
-    let holdings = iter::from_fn(|| match file.fill_buf() {
-        Ok([]) => None,
-        Ok(_) => Some(Holding::deserialize_reader(&mut file)),
-        Err(error) => Some(Err(error)),
-    });
-    origin_state(shard, map, holdings)
+    let mut accounts = AccountTable::default();
+    while !file.fill_buf()?.is_empty() {
+        let (id, account) = Holding::deserialize_reader(&mut file)?;
+        accounts.add(id, account).map_err(io::Error::other)?;
+    }
+    Ok(accounts)
 }
 
 /// The state that `holdings` give, or the first error among them.

@@ -66,7 +66,9 @@ mod watches;
 pub use action::{Action, Recall};
 pub use backlog::{CheckJob, CheckedEntries};
 pub use chain::{Adoption, Chain, Footprint, KeyArchive, KeySearch};
-pub use checkpoint::{Checkpoint, CheckpointError};
+pub use checkpoint::{
+    Checkpoint, CheckpointError, CheckpointPlan, CheckpointReader, Layer, Origin, Parent,
+};
 pub use entry::Entry;
 pub use flawless::Flawless;
 pub use hearing::{Experience, Hearing};

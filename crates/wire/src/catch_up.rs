@@ -24,6 +24,8 @@ pub enum CatchUp {
     Chunk {
         /// Of which checkpoint.
         position: Position,
+        /// About how long all of it is.
+        size_bytes: u64,
         /// Counting from 0.
         index: u64,
         /// The content.

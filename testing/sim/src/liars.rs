@@ -15,7 +15,8 @@ use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
     Amount, Anchor, Candidate, Epoch, Finding, Format, Genesis, Hash, Header, Home, LedgerId,
-    NodeId, Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId, testing::Keys,
+    NodeId, Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId,
+    testing::{Fixture, Keys},
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
@@ -70,10 +71,10 @@ pub(super) struct Liars {
 }
 
 impl Liars {
-    pub(super) fn new(genesis: Arc<Genesis>, keys: Keys, mut dice: Dice) -> Self {
+    pub(super) fn new(genesis: Arc<Genesis>, fixture: &Fixture, mut dice: Dice) -> Self {
         let verifier = dice.pick(&VerifierId::first(Seat::ALL.len()).collect::<Vec<_>>());
-        let ledger = genesis.id();
-        let forger = Forger::new(genesis, keys, Dice::new(xxh3_64(&ledger.0.0)));
+        let (ledger, keys) = (genesis.id(), fixture.keys);
+        let forger = Forger::new(genesis, fixture, Dice::new(xxh3_64(&ledger.0.0)));
         Self {
             lies: BTreeSet::new(),
             mislead: None,

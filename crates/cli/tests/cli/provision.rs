@@ -10,7 +10,7 @@ use std::{
 };
 
 use kedge_client::Cluster;
-use kedge_ledger::{AccountId, Accounts, Amount, ShardId};
+use kedge_ledger::{AccountId, Accounts, Amount, ShardId, State, ThisThread};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -126,7 +126,8 @@ fn seed_makes_the_accounts_that_genesis_promised() {
     assert_eq!(genesis.supply, Amount(90_007));
     let file = folder.path("ledger/nodes/shard-1-3/accounts.bin");
     assert_eq!(file.metadata().unwrap().nlink(), 6);
-    let state = kedge_node::read_origin(&file, ShardId::new(1).unwrap(), genesis.map()).unwrap();
+    let (shard, accounts) = (ShardId::new(1).unwrap(), kedge_node::read_origin(&file).unwrap());
+    let state = State::origin_from_table(shard, genesis.map(), accounts, &ThisThread).unwrap();
     assert_eq!(*state.summary(), genesis.origins[1]);
     let last = AccountId::new(8999).unwrap();
     assert_eq!(state.account(last).unwrap().owner, trial.unwrap().key(last).public());

@@ -3,11 +3,16 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{Entry, LogIndex, Moment, Position};
-use kedge_ledger::{MAJORITY, SEATS, Seat};
-use kedge_store::{Checkpoints, Result};
+use kedge_ledger::{BUCKETS, Height, MAJORITY, SEATS, Seat};
+use kedge_shard::{CheckpointPlan, Parent};
+use kedge_store::{Checkpoints, Result, StoreError};
 use kedge_wire::CatchUp;
 
-use super::{lineage::LineageNote, outcome::CheckpointOutcome};
+use super::{
+    lineage::LineageNote,
+    outcome::{CheckpointOutcome, Written},
+    write::{has_room, write},
+};
 use crate::{DiskSettings, Lane, effect::Outlet, history::History, kind::Checkpoint};
 
 /// The newest, and one to fall back on. The log reaches back to the older.
@@ -56,7 +61,10 @@ pub(super) struct Checkpointer {
     /// It waits for the archive to catch up with it.
     pending: Option<(Checkpoint, LineageNote)>,
     is_writing: bool,
-    writing_slot: u64,
+    /// Whether the one that is being written shares no file with another.
+    is_renewing: bool,
+    /// The newest checkpoint on the disk.
+    parent: Parent,
     /// How far each colleague has said that its archive is synced, and when to ask them again.
     pub(super) synced_by: [u64; SEATS],
     poll_at: Moment,
@@ -67,15 +75,17 @@ pub(super) struct Checkpointer {
     /// What the leader has said of its own.
     pub(super) told_secured: Option<u64>,
     pending_since: Moment,
-    /// When one is due though nothing has happened, so that no damage lies in the last for long.
+    /// When every file is to be written afresh, so that no damage lies in one for long.
     renew_at: Moment,
+    /// Where the sweep was when they last had been. Once it has gone round, they have been again.
+    renewed_sweep: u64,
 }
 
 impl Checkpointer {
     pub(super) fn new(
         checkpoints: Arc<Checkpoints>,
         settings: DiskSettings,
-        seat: Seat,
+        (seat, parent): (Seat, Parent),
         now: Moment,
     ) -> Self {
         Self {
@@ -87,7 +97,8 @@ impl Checkpointer {
             ask_at: Moment::default(),
             pending: None,
             is_writing: false,
-            writing_slot: 0,
+            is_renewing: false,
+            parent,
             synced_by: [0; SEATS],
             poll_at: Moment::default(),
             survey_at: Moment::default(),
@@ -95,6 +106,7 @@ impl Checkpointer {
             told_secured: None,
             pending_since: now,
             renew_at: now + settings.scrub_pass(),
+            renewed_sweep: parent.swept.unwrap_or(0),
         }
     }
 
@@ -116,16 +128,27 @@ impl Checkpointer {
         self.next.bytes_left = 0;
     }
 
-    /// Whether the member should be asked for a checkpoint now.
-    pub(super) fn wants_one(&mut self, now: Moment) -> bool {
+    /// Has another made as soon as can be, which builds on no file that there is.
+    pub(super) fn renew(&mut self) {
+        self.renew_at = Moment::default();
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.parent.height
+    }
+
+    /// The checkpoint that the member should be asked for now, if any.
+    pub(super) fn wanted(&mut self, now: Moment) -> Option<CheckpointPlan> {
         let wanted = (self.next.has_come(now) || now >= self.renew_at)
             && self.pending.is_none()
             && !self.is_writing
             && now >= self.ask_at;
-        if wanted {
+        wanted.then(|| {
             self.ask_at = now + REMINDER;
-        }
-        wanted
+            let swept = self.parent.swept.filter(|_| now < self.renew_at);
+            let layer_accounts = self.settings.layer_accounts();
+            CheckpointPlan { parent: Parent { swept, ..self.parent }, layer_accounts }
+        })
     }
 
     pub(super) fn take(&mut self, checkpoint: Checkpoint, note: LineageNote, now: Moment) {
@@ -133,7 +156,6 @@ impl Checkpointer {
         (self.pending, self.pending_since, self.poll_at) = (Some((checkpoint, note)), now, now);
         // A colleague's disk may have been replaced since it last answered.
         (self.synced_by, self.told_secured) = ([0; SEATS], None);
-        self.renew_at = now + self.settings.scrub_pass();
     }
 
     /// The log is about to be cut, here and by whoever installs the checkpoint. So three archives are
@@ -157,30 +179,54 @@ impl Checkpointer {
         else {
             return;
         };
-        (self.is_writing, self.writing_slot) = (true, slot);
+        (self.is_writing, self.is_renewing) = (true, checkpoint.parent().is_none());
         let (checkpoints, history) = (self.checkpoints.clone(), history.clone());
-        let write = move || -> Result<Option<(Option<Position>, u64)>> {
+        let store = move || -> Result<Written> {
             // A draft that cannot be finished would take the last byte from the log while it lasts.
-            if is_short_of_disk && !checkpoints.has_room_for(|writer| checkpoint.write(writer)) {
-                return Ok(None);
+            if is_short_of_disk && !has_room(&checkpoints, &checkpoint) {
+                return Ok(Written::NoRoom);
             }
             history.sync()?;
             note.write()?;
-            checkpoints.write(checkpoint.position(), |writer| checkpoint.write(writer))?;
-            let bytes = checkpoints.size_bytes(checkpoint.position())?;
+            let (newest, size_bytes) = match write(&checkpoints, checkpoint) {
+                Err(error @ (StoreError::Missing { .. } | StoreError::Damaged { .. })) => {
+                    tracing::error!(%error, "the next checkpoint will be written whole");
+                    return Ok(Written::Orphaned);
+                }
+                written => written?,
+            };
             let older = checkpoints.list().into_iter().skip(KEPT).rev();
             for position in older.filter(|it| !in_use.contains(&Some(*it))) {
                 checkpoints.remove(position)?;
             }
-            Ok(Some((checkpoints.list().get(KEPT - 1).copied(), bytes)))
+            let older = checkpoints.list().get(KEPT - 1).copied();
+            Ok(Written::Done { newest, size_bytes, older })
         };
-        outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Written(write()).into());
+        outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Written(store()).into());
     }
 
-    pub(super) fn finish(&mut self, is_written: bool) {
+    /// After a failure the parent stays, so the next checkpoint has this one's changes too.
+    pub(super) fn finish(&mut self, written: &Written, now: Moment) {
         self.is_writing = false;
-        if is_written {
-            self.secured = self.secured.max(self.writing_slot);
+        match *written {
+            Written::Done { newest, .. } => {
+                self.secured = self.secured.max(newest.height.0);
+                self.build_on(newest, self.is_renewing, now);
+            }
+            Written::NoRoom => self.hurry(),
+            Written::Orphaned => self.renew(),
+        }
+    }
+
+    /// Takes note of a checkpoint that has reached the disk, with no older file if it `is_fresh`.
+    pub(super) fn build_on(&mut self, parent: Parent, is_fresh: bool, now: Moment) {
+        if parent.height < self.parent.height {
+            return;
+        }
+        self.parent = parent;
+        let swept = parent.swept.unwrap_or(0);
+        if is_fresh || swept.abs_diff(self.renewed_sweep) >= BUCKETS as u64 {
+            (self.renew_at, self.renewed_sweep) = (now + self.settings.scrub_pass(), swept);
         }
     }
 

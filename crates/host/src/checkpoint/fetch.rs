@@ -8,15 +8,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use kedge_committee::{LogIndex, MAX_BYTES_IN_FLIGHT, Moment, Position};
 use kedge_ledger::Seat;
-use kedge_store::{Checkpoints, Result};
+use kedge_store::Checkpoints;
 use kedge_wire::CatchUp;
+use parking_lot::Mutex;
 
-use super::{checkpointer::KEPT, lineage::LineageNote, outcome::CheckpointOutcome};
-use crate::{
-    Lane,
-    effect::Outlet,
-    kind::{Kind, Loaded},
+use super::{
+    checkpointer::KEPT,
+    lineage::LineageNote,
+    loader::{Intake, Loader},
+    outcome::CheckpointOutcome,
 };
+use crate::{Lane, effect::Outlet};
 
 /// How long a colleague gets for each chunk at first, and how often one is asked for.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -29,23 +31,29 @@ const FIRST_TURN: Duration = Duration::from_secs(30);
 /// What a colleague sends is held in memory until it has been checked, so its size must be bounded.
 const FIRST_BYTES: usize = 256 << 20;
 const MAX_DOUBLINGS: u32 = 6;
+/// Chunks are parsed while more are coming, at least so many at a time.
+const BATCH_CHUNKS: u64 = 8;
 /// What a chunk counts for in a window beside its content, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD_BYTES: u64 = 1024;
 /// The most chunks that are ever awaited at once.
 pub(crate) const MAX_WINDOW: u64 = MAX_BYTES_IN_FLIGHT / CHUNK_OVERHEAD_BYTES;
 
-/// How much one colleague may send. It doubles when two have needed more, so no one liar raises it.
+/// How much one colleague may send. It grows when two have needed more, so no one liar raises it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Allowance {
     doublings: u32,
-    exceeded_by: Option<Seat>,
+    exceeded_by: Option<(Seat, usize)>,
 }
 
 impl Allowance {
     pub(crate) fn admits(&mut self, from: Seat, bytes: usize) -> bool {
         let fits = bytes <= FIRST_BYTES << self.doublings;
-        if !fits && self.exceeded_by.replace(from).is_some_and(|other| other != from) {
-            let doublings = MAX_DOUBLINGS.min(self.doublings.saturating_add(1));
+        if !fits
+            && let Some((other, others_bytes)) = self.exceeded_by.replace((from, bytes))
+            && other != from
+        {
+            let is_enough = |doublings: &u32| bytes.min(others_bytes) <= FIRST_BYTES << doublings;
+            let doublings = (0..MAX_DOUBLINGS).find(is_enough).unwrap_or(MAX_DOUBLINGS);
             *self = Self { doublings, exceeded_by: None };
         }
         fits
@@ -55,7 +63,12 @@ impl Allowance {
 /// Each limit grows when it proves too small, and is remembered for the next fetch. To learn it
 /// again could take longer than the leader keeps its log.
 pub(crate) struct Fetch {
+    loader: Loader,
+    checkpoints: Arc<Checkpoints>,
+    layer_accounts: u64,
     stage: Stage,
+    /// Whether a job is parsing chunks. There is at most one, however many transfers have failed.
+    is_parsing: bool,
     patience: Duration,
     turn: Duration,
     allowance: Allowance,
@@ -77,12 +90,17 @@ struct Transfer {
     at_least: LogIndex,
     /// Known from the first chunk.
     position: Option<Position>,
-    /// How many chunks have come without a gap, and their content.
+    /// How many chunks have come without a gap.
     chunks: u64,
+    /// How many of those have been given to `intake`, and the content of the others.
+    parsed: u64,
     bytes: Vec<u8>,
-    /// The chunks that have come from beyond a gap, and how much they hold.
+    /// Only jobs touch it, and the first of them makes it.
+    intake: Arc<Mutex<Option<Intake>>>,
+    /// The chunks that have come from beyond a gap.
     early: BTreeMap<u64, Received>,
-    early_bytes: usize,
+    /// How much all the chunks have held.
+    received_bytes: usize,
     /// The first chunk that has not been asked for.
     asked: u64,
     /// How many chunks may be awaited. It grows with each that comes, and is 1 after a timeout.
@@ -97,19 +115,33 @@ struct Transfer {
 /// One chunk of a checkpoint, as it came.
 pub(crate) struct Received {
     pub(crate) position: Position,
+    /// The size of the whole checkpoint, on the sender's word.
+    pub(crate) size_bytes: u64,
     pub(crate) index: u64,
     pub(crate) bytes: Bytes,
     pub(crate) last: bool,
 }
 
-impl Default for Fetch {
-    fn default() -> Self {
-        let (stage, allowance) = (Stage::Idle, Allowance::default());
-        Self { stage, patience: PATIENCE, turn: FIRST_TURN, allowance, most_bytes: 0 }
-    }
-}
-
 impl Fetch {
+    pub(super) fn new(loader: Loader, checkpoints: Arc<Checkpoints>, layer_accounts: u64) -> Self {
+        Self {
+            loader,
+            checkpoints,
+            layer_accounts,
+            stage: Stage::Idle,
+            is_parsing: false,
+            patience: PATIENCE,
+            turn: FIRST_TURN,
+            allowance: Allowance::default(),
+            most_bytes: 0,
+        }
+    }
+
+    /// One that is idle, and has learnt nothing.
+    pub(super) fn another(&self) -> Self {
+        Self::new(self.loader.clone(), self.checkpoints.clone(), self.layer_accounts)
+    }
+
     /// The committee repeats its need for as long as it has it, so nothing here need persist.
     pub(crate) fn need(&mut self, outlet: &mut Outlet, leader: Seat, at_least: LogIndex) {
         let source = match self.stage {
@@ -127,7 +159,9 @@ impl Fetch {
             chunks: 0,
             bytes: Vec::new(),
             early: BTreeMap::new(),
-            early_bytes: 0,
+            parsed: 0,
+            intake: Arc::default(),
+            received_bytes: 0,
             asked: 0,
             window: 1,
             attempts: 0,
@@ -155,7 +189,7 @@ impl Fetch {
     pub(crate) fn handle_chunk(
         &mut self,
         outlet: &mut Outlet,
-        (kind, checkpoints, note): (&Kind, &Arc<Checkpoints>, Option<LineageNote>),
+        note: Option<LineageNote>,
         from: Seat,
         chunk: Received,
     ) {
@@ -173,19 +207,44 @@ impl Fetch {
         if !transfer.lacks(index) {
             return;
         }
-        let held_bytes = transfer.bytes.len() + transfer.early_bytes + chunk.bytes.len();
-        if !self.allowance.admits(from, held_bytes) {
+        transfer.received_bytes += chunk.bytes.len();
+        // One that will prove too large is given up at its first chunk.
+        let claimed_bytes = usize::try_from(chunk.size_bytes).unwrap_or(usize::MAX);
+        if !self.allowance.admits(from, transfer.received_bytes.max(claimed_bytes)) {
             return self.finish(false);
         }
-        self.most_bytes = self.most_bytes.max(held_bytes);
+        self.most_bytes = self.most_bytes.max(transfer.received_bytes);
         if !transfer.take(chunk) {
+            if !self.is_parsing && transfer.chunks.abs_diff(transfer.parsed) >= BATCH_CHUNKS {
+                self.is_parsing = true;
+                let parse = transfer.parse(self.loader.clone());
+                outlet.run(Lane::Checkpoint, move |_| {
+                    parse();
+                    CheckpointOutcome::Parsed.into()
+                });
+            }
             return transfer.fill_window(outlet);
         }
-        let (bytes, kind, checkpoints) =
-            (std::mem::take(&mut transfer.bytes), kind.clone(), checkpoints.clone());
-        let install = move || install(&kind, &checkpoints, note, position, &bytes);
+        let (parse, intake) = (transfer.parse(self.loader.clone()), transfer.intake.clone());
+        let (loader, checkpoints) = (self.loader.clone(), self.checkpoints.clone());
+        let layer_accounts = self.layer_accounts;
+        let install = move || {
+            parse();
+            let intake = intake.lock().take().expect("parsing has made it");
+            let prepare = || note.iter().try_for_each(LineageNote::write);
+            let installed =
+                loader.install((intake, position), (&checkpoints, layer_accounts), prepare)?;
+            if installed.is_some() {
+                checkpoints.keep_newest(KEPT)?;
+            }
+            Ok(installed)
+        };
         outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Installed(install()).into());
         self.stage = Stage::Installing(from, outlet.now.moment.since(transfer.began));
+    }
+
+    pub(crate) fn handle_parsed(&mut self) {
+        self.is_parsing = false;
     }
 
     pub(crate) fn finish(&mut self, succeeded: bool) {
@@ -229,6 +288,13 @@ impl Fetch {
 }
 
 impl Transfer {
+    /// The work of parsing the chunks that have come since this was last called.
+    fn parse(&mut self, loader: Loader) -> impl FnOnce() + use<> {
+        self.parsed = self.chunks;
+        let (bytes, intake) = (std::mem::take(&mut self.bytes), self.intake.clone());
+        move || intake.lock().get_or_insert_with(|| loader.begin()).push(&bytes)
+    }
+
     /// Asks for the first chunk that is missing, and takes all other requests to be lost.
     fn ask(&mut self, outlet: &mut Outlet, patience: Duration) {
         (self.attempts, self.until) = (self.attempts + 1, outlet.now.moment + patience);
@@ -262,39 +328,15 @@ impl Transfer {
         if chunk.index == self.chunks && std::mem::replace(&mut self.attempts, 1) > 1 {
             self.repeated = Some(chunk.index);
         }
-        self.early_bytes += chunk.bytes.len();
         self.early.insert(chunk.index, chunk);
         while let Some(Received { bytes, last, .. }) = self.early.remove(&self.chunks) {
             self.bytes.extend_from_slice(&bytes);
-            self.early_bytes -= bytes.len();
             self.chunks = self.chunks.saturating_add(1);
             if last {
                 return true;
             }
         }
         false
-    }
-}
-
-/// Nothing reaches the disk until it has been checked against the anchored root.
-fn install(
-    kind: &Kind,
-    checkpoints: &Checkpoints,
-    note: Option<LineageNote>,
-    position: Position,
-    bytes: &[u8],
-) -> Result<Option<Loaded>> {
-    match kind.load(position, &mut &*bytes) {
-        Ok(loaded) => {
-            note.iter().try_for_each(LineageNote::write)?;
-            checkpoints.write(position, |writer| writer.write_all(bytes))?;
-            checkpoints.keep_newest(KEPT)?;
-            Ok(Some(loaded))
-        }
-        Err(error) => {
-            tracing::error!(%position, %error, "a colleague sent a bad checkpoint");
-            Ok(None)
-        }
     }
 }
 
@@ -311,5 +353,12 @@ mod tests {
             assert!(!allowance.admits(other, limit + 1));
         }
         assert!(allowance.admits(other, 16 << 30));
+    }
+
+    #[test]
+    fn an_allowance_grows_in_one_step_to_the_smaller_of_two_needs() {
+        let (mut allowance, [liar, honest, ..]) = (Allowance::default(), Seat::ALL);
+        assert!(!allowance.admits(liar, usize::MAX) && !allowance.admits(honest, 900 << 20));
+        assert!(allowance.admits(honest, 1 << 30) && !allowance.admits(liar, (1 << 30) + 1));
     }
 }

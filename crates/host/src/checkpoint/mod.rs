@@ -3,22 +3,30 @@
 mod checkpointer;
 mod fetch;
 mod lineage;
+mod loader;
 mod outcome;
 mod serve;
 mod spared;
+mod write;
 
 use std::sync::Arc;
 
 use kedge_committee::{Committee, Entry, LogIndex, Moment, Position};
-use kedge_ledger::Seat;
+use kedge_ledger::{Height, Seat};
 use kedge_service::Counter;
+use kedge_shard::{CheckpointPlan, Parent};
 use kedge_store::{Checkpoints, Disk, Result};
 use kedge_wire::CatchUp;
 
-use self::{checkpointer::Checkpointer, lineage::LineageFile, spared::Spared};
+pub use self::loader::StateSource;
+use self::{
+    checkpointer::Checkpointer, lineage::LineageFile, outcome::Written, serve::Trouble,
+    spared::Spared,
+};
 pub(crate) use self::{
     checkpointer::KEPT,
     fetch::{Allowance, Fetch, MAX_WINDOW, Received},
+    loader::Loader,
     outcome::CheckpointOutcome,
     serve::Served,
 };
@@ -26,7 +34,7 @@ use crate::{
     DiskSettings,
     effect::Outlet,
     history::History,
-    kind::{Checkpoint, Kind, Loaded},
+    kind::{Checkpoint, Loaded},
 };
 
 /// What the rest of the replica must hear of a job that has ended.
@@ -38,7 +46,6 @@ pub(crate) enum CheckpointNews {
 }
 
 pub(crate) struct Checkpointing {
-    kind: Kind,
     files: Arc<Checkpoints>,
     history: Arc<History>,
     lineage: LineageFile,
@@ -50,25 +57,31 @@ pub(crate) struct Checkpointing {
 impl Checkpointing {
     /// Gives `committee`, which has just started, the lineage of the entries that checkpoints replaced.
     pub(crate) fn open(
-        (kind, seat): (Kind, Seat),
+        (loader, seat, loaded): (Loader, Seat, Option<&Loaded>),
         (files, history, disk): (Arc<Checkpoints>, Arc<History>, Arc<dyn Disk>),
         settings: DiskSettings,
         committee: &mut Committee,
         now: Moment,
     ) -> Result<Self> {
+        let parent = loaded.map_or(Ok(Parent::origin()), |it| write::parent_of(&files, it))?;
         Ok(Self {
-            lineage: LineageFile::open(&kind, disk, committee)?,
-            checkpointer: Checkpointer::new(files.clone(), settings, seat, now),
-            fetch: Fetch::default(),
+            lineage: LineageFile::open(&loader.kind, disk, committee)?,
+            checkpointer: Checkpointer::new(files.clone(), settings, (seat, parent), now),
+            fetch: Fetch::new(loader, files.clone(), settings.layer_accounts()),
             spared: Spared::new(&settings),
-            kind,
             files,
             history,
         })
     }
 
-    pub(crate) fn files(&self) -> Arc<Checkpoints> {
-        self.files.clone()
+    /// A fetch into the same files, for a member that is leaving its committee.
+    pub(crate) fn another_fetch(&self) -> Fetch {
+        self.fetch.another()
+    }
+
+    /// The last block that a checkpoint on the disk has.
+    pub(crate) fn height(&self) -> Height {
+        self.checkpointer.height()
     }
 
     /// The colleague whose checkpoint is being fetched.
@@ -107,7 +120,7 @@ impl Checkpointing {
 
     /// The job that reads the first chunk of the newest checkpoint, if that reaches `at_least`.
     pub(crate) fn serve_newest(&self, at_least: LogIndex) -> impl FnOnce() -> Served + use<> {
-        let files = self.files();
+        let files = self.files.clone();
         move || serve::first_chunk(&files, at_least)
     }
 
@@ -117,7 +130,7 @@ impl Checkpointing {
         position: Position,
         index: u64,
     ) -> impl FnOnce() -> Served + use<> {
-        let files = self.files();
+        let files = self.files.clone();
         move || serve::chunk(&files, position, index)
     }
 
@@ -125,8 +138,10 @@ impl Checkpointing {
         if let Some(CatchUp::Chunk { position, .. }) = served.answer {
             self.spared.handle_served(now, seat, position);
         }
-        if served.lacks_checkpoint {
-            self.checkpointer.hurry();
+        match served.trouble {
+            Some(Trouble::TooOld) => self.checkpointer.hurry(),
+            Some(Trouble::Unreadable) => self.checkpointer.renew(),
+            None => {}
         }
     }
 
@@ -139,10 +154,10 @@ impl Checkpointing {
         message: CatchUp,
     ) {
         match message {
-            CatchUp::Chunk { position, index, bytes, last } => {
-                let chunk = Received { position, index, bytes, last };
+            CatchUp::Chunk { position, size_bytes, index, bytes, last } => {
+                let chunk = Received { position, size_bytes, index, bytes, last };
                 let note = Some(self.lineage.note(&committee.offered_lineage()));
-                self.fetch.handle_chunk(outlet, (&self.kind, &self.files, note), from, chunk);
+                self.fetch.handle_chunk(outlet, note, from, chunk);
             }
             CatchUp::Synced(through) => self.checkpointer.synced_by[from.index()] = through,
             CatchUp::WantSecured => outlet.tell(from, CatchUp::Secured(self.checkpointer.secured)),
@@ -162,23 +177,26 @@ impl Checkpointing {
         committee: &mut Committee,
         outcome: CheckpointOutcome,
     ) -> Option<CheckpointNews> {
+        let now = outlet.now.moment;
         match outcome {
             CheckpointOutcome::Written(result) => {
-                self.checkpointer.finish(matches!(result, Ok(Some(_))));
-                let Some((older, bytes)) = outlet.unless_full(result).flatten() else {
-                    self.checkpointer.hurry();
-                    return None;
-                };
+                let written = outlet.unless_full(result).unwrap_or(Written::NoRoom);
+                self.checkpointer.finish(&written, now);
+                let Written::Done { size_bytes, older, .. } = written else { return None };
                 outlet.counters.count(Counter::CheckpointsWritten);
-                self.spared.compact(committee, older?, bytes);
+                self.spared.compact(committee, older?, size_bytes);
                 older.map(CheckpointNews::Covered)
             }
+            CheckpointOutcome::Parsed => {
+                self.fetch.handle_parsed();
+                None
+            }
             CheckpointOutcome::Installed(result) => {
-                let loaded = outlet.unless_full(result).flatten();
-                self.fetch.finish(loaded.is_some());
-                let now = outlet.now.moment;
-                let loaded =
-                    loaded.filter(|it| committee.restore(now, it.position(), it.seating()))?;
+                let installed = outlet.unless_full(result).flatten();
+                self.fetch.finish(installed.is_some());
+                let (loaded, parent) = installed
+                    .filter(|(it, _)| committee.restore(now, it.position(), it.seating()))?;
+                self.checkpointer.build_on(parent, true, now);
                 tracing::info!(position = %loaded.position(), "installed a checkpoint");
                 Some(CheckpointNews::Installed(loaded))
             }
@@ -186,14 +204,14 @@ impl Checkpointing {
     }
 
     /// Does what is due, now that the log is `applied` and the archive reaches the slot `archived`.
-    /// Tells whether the member should be asked for a checkpoint.
+    /// Gives the checkpoint that the member should be asked for, if any.
     pub(crate) fn advance(
         &mut self,
         outlet: &mut Outlet,
         committee: &Committee,
         applied: LogIndex,
         archived: u64,
-    ) -> bool {
+    ) -> Option<CheckpointPlan> {
         let (now, is_short) = (outlet.now.moment, committee.is_short_of_disk());
         self.checkpointer.handle_applied(applied);
         let in_use = self.spared.checkpoints(now, committee);
@@ -205,6 +223,6 @@ impl Checkpointing {
             is_short,
         );
         self.fetch.advance(outlet);
-        self.checkpointer.wants_one(now)
+        self.checkpointer.wanted(now)
     }
 }

@@ -1,14 +1,29 @@
 //! What the jobs of the checkpoint lane come back with.
 
 use kedge_committee::Position;
+use kedge_shard::Parent;
 use kedge_store::Result;
 
 use crate::kind::Loaded;
 
 pub(crate) enum CheckpointOutcome {
-    /// With the position of the older checkpoint if there are two, and the size of the new one.
-    /// It has neither if there was no room to begin.
-    Written(Result<Option<(Option<Position>, u64)>>),
+    Written(Result<Written>),
+    /// Part of a colleague's checkpoint has been taken in.
+    Parsed,
     /// With a colleague's checkpoint, if that has passed its checks and is on the disk.
-    Installed(Result<Option<Loaded>>),
+    Installed(Result<Option<(Loaded, Parent)>>),
+}
+
+/// What came of a member's own checkpoint.
+pub(crate) enum Written {
+    Done {
+        newest: Parent,
+        size_bytes: u64,
+        /// The older checkpoint, if there are two.
+        older: Option<Position>,
+    },
+    /// There was no room to begin.
+    NoRoom,
+    /// The checkpoint that it builds on has gone, or is damaged.
+    Orphaned,
 }

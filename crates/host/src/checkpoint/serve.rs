@@ -7,13 +7,20 @@ use kedge_wire::CatchUp;
 /// What came of a colleague's request.
 pub(crate) struct Served {
     pub(crate) answer: Option<CatchUp>,
-    /// There is no checkpoint as new as was asked for, or it could not be read.
-    pub(super) lacks_checkpoint: bool,
+    pub(super) trouble: Option<Trouble>,
+}
+
+/// Why another checkpoint is needed.
+#[derive(Clone, Copy)]
+pub(super) enum Trouble {
+    /// There is none as new as was asked for.
+    TooOld,
+    Unreadable,
 }
 
 impl From<Option<CatchUp>> for Served {
     fn from(answer: Option<CatchUp>) -> Self {
-        Self { answer, lacks_checkpoint: false }
+        Self { answer, trouble: None }
     }
 }
 
@@ -21,32 +28,35 @@ impl From<Option<CatchUp>> for Served {
 pub(super) fn first_chunk(checkpoints: &Checkpoints, at_least: LogIndex) -> Served {
     match checkpoints.list().first() {
         Some(&newest) if newest.index >= at_least => chunk(checkpoints, newest, 0),
-        _ => Served { answer: None, lacks_checkpoint: true },
+        _ => Served { answer: None, trouble: Some(Trouble::TooOld) },
     }
 }
 
 pub(super) fn chunk(checkpoints: &Checkpoints, position: Position, index: u64) -> Served {
-    match checkpoints.read_chunk(position, index) {
+    let read = || {
+        let size_bytes = checkpoints.size_bytes(position)?;
+        let answer = |Chunk { bytes, last }| CatchUp::Chunk {
+            position,
+            size_bytes,
+            index,
+            bytes: bytes.into(),
+            last,
+        };
+        Ok::<_, StoreError>(checkpoints.read_chunk(position, index)?.map(answer))
+    };
+    let is_lost = match read() {
         // Every checkpoint has a first chunk, so the file has been deleted.
         Ok(None) if index == 0 && checkpoints.list().contains(&position) => {
             tracing::error!(%position, "a checkpoint is missing");
-            Served { answer: None, lacks_checkpoint: checkpoints.remove(position).is_ok() }
+            true
         }
-        Ok(chunk) => {
-            let answer = |Chunk { bytes, last }| CatchUp::Chunk {
-                position,
-                index,
-                bytes: bytes.into(),
-                last,
-            };
-            Served { answer: chunk.map(answer), lacks_checkpoint: false }
-        }
+        Ok(answer) => return answer.into(),
         Err(error) => {
             tracing::error!(%error, "cannot serve a checkpoint");
             // A device that fails may work again, so only a checkpoint that is damaged is removed.
-            let is_stuck = matches!(error, StoreError::Damaged { .. })
-                && checkpoints.remove(position).is_err();
-            Served { answer: None, lacks_checkpoint: !is_stuck }
+            matches!(error, StoreError::Damaged { .. })
         }
-    }
+    };
+    let is_stuck = is_lost && checkpoints.remove(position).is_err();
+    Served { answer: None, trouble: (!is_stuck).then_some(Trouble::Unreadable) }
 }

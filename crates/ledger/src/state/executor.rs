@@ -42,6 +42,18 @@ impl Closed {
     pub fn block(&self) -> &OpenBlock {
         &self.block
     }
+
+    /// Each account that it opened or changed, as it was before and as it is now.
+    pub fn changed(&self) -> impl Iterator<Item = (AccountId, Option<Account>, Account)> {
+        let changed = self.block.overlay.touched.iter().filter(|it| it.is_changed());
+        changed.filter_map(|it| Some((it.id, it.before(), it.after()?)))
+    }
+
+    /// The buckets that it adopted or handed over.
+    pub fn moved(&self) -> Vec<BucketId> {
+        let adopted = self.adopted.iter().map(|it| it.hand_over.bucket);
+        adopted.chain(hand_overs(&self.block.records).map(|(it, _)| it.bucket)).collect()
+    }
 }
 
 impl Executor {

@@ -4,6 +4,7 @@ mod executor;
 mod overlay;
 mod residents;
 mod snapshot;
+mod table;
 mod trees;
 
 use std::io;
@@ -11,10 +12,10 @@ use std::io;
 use borsh::BorshDeserialize;
 
 pub(crate) use self::overlay::Overlay;
-pub use self::{executor::*, overlay::Touched, residents::*, snapshot::*, trees::*};
+pub use self::{executor::*, overlay::Touched, residents::*, snapshot::*, table::*, trees::*};
 use crate::{
     Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Flaws, Genesis, Hash,
-    Height, OpenBlock, Piece, ShardId, Summary, ThisThread, Void, Witness,
+    Height, OpenBlock, Piece, ShardId, Summary, ThisThread, Threads, Void, Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two
@@ -69,9 +70,19 @@ impl State {
         map: BucketMap,
         accounts: impl IntoIterator<Item = (AccountId, Account)>,
     ) -> Result<Self, StateError> {
+        Self::origin_from_table(shard, map, table_of(accounts)?, &ThisThread)
+    }
+
+    /// The state that `shard` starts from, hashed on `threads`.
+    pub fn origin_from_table(
+        shard: ShardId,
+        map: BucketMap,
+        accounts: AccountTable,
+        threads: &dyn Threads,
+    ) -> Result<Self, StateError> {
         let books =
             Books { shard, height: Height(0), map, channels: Vec::new(), balances: Amount::ZERO };
-        Self::build(books, accounts)
+        Self::build(books, accounts, threads)
     }
 
     /// The state of a shard that starts with no account.
@@ -85,8 +96,17 @@ impl State {
         books: Books,
         accounts: impl IntoIterator<Item = (AccountId, Account)>,
     ) -> Result<Self, StateError> {
+        Self::from_table(books, table_of(accounts)?, &ThisThread)
+    }
+
+    /// [Restores](Self::restore) a state, hashing it on `threads`.
+    pub fn from_table(
+        books: Books,
+        accounts: AccountTable,
+        threads: &dyn Threads,
+    ) -> Result<Self, StateError> {
         let claimed = books.balances;
-        let state = Self::build(books, accounts)?;
+        let state = Self::build(books, accounts, threads)?;
         (state.summary().balances == claimed).then_some(state).ok_or(StateError::Balances)
     }
 
@@ -138,29 +158,24 @@ impl State {
     }
 
     fn build(
-        mut books: Books,
-        accounts: impl IntoIterator<Item = (AccountId, Account)>,
+        books: Books,
+        accounts: AccountTable,
+        threads: &dyn Threads,
     ) -> Result<Self, StateError> {
         if books.height == Height(u64::MAX) {
             return Err(StateError::Height);
         }
-        let mut sealed = Snapshot::empty(books.clone());
-        books.balances = Amount::ZERO;
-        for (id, account) in accounts {
-            if books.map.shard_of(id) != books.shard {
-                return Err(StateError::Elsewhere(id));
-            }
-            if sealed.account(id).is_some() {
-                return Err(StateError::Repeated(id));
-            }
-            books.balances =
-                books.balances.checked_add(account.total()).ok_or(StateError::Balances)?;
-            sealed.bucket_mut(id.bucket()).accounts.set(id.slot(), Some(account));
-        }
-        sealed.books = books;
-        let trees = Trees::build(&mut sealed);
+        let (sealed, trees) = Trees::build(books, accounts, threads)?;
         Ok(Self { executor: Executor::new(sealed), trees })
     }
+}
+
+fn table_of(
+    accounts: impl IntoIterator<Item = (AccountId, Account)>,
+) -> Result<AccountTable, StateError> {
+    let mut table = AccountTable::default();
+    accounts.into_iter().try_for_each(|(id, account)| table.add(id, account))?;
+    Ok(table)
 }
 
 /// Accounts as they stand now, with the open block.
@@ -173,17 +188,8 @@ impl Accounts for State {
 /// Reads what a [`Snapshot`] wrote.
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (books, count) = <(Books, u64)>::deserialize_reader(reader)?;
-        let (mut previous, mut failure) = (None, None);
-        let mut read = || {
-            let (id, account) = <(AccountId, Account)>::deserialize_reader(reader)?;
-            if previous.replace(id.tree_order()) > Some(id.tree_order()) {
-                return Err(io::Error::other("the accounts are not in tree order"));
-            }
-            Ok((id, account))
-        };
-        let accounts = (0..count).map_while(|_| read().map_err(|it| failure = Some(it)).ok());
-        let state = Self::restore(books, accounts);
-        failure.map_or(state.map_err(io::Error::other), Err)
+        let mut accounts = AccountTable::default();
+        let books = accounts.read_snapshot(reader)?;
+        Self::from_table(books, accounts, &ThisThread).map_err(io::Error::other)
     }
 }

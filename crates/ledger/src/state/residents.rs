@@ -92,8 +92,9 @@ impl Residents {
         Parcel { hand_over, first, accounts, is_last: rest.next().is_none() }
     }
 
+    /// Puts an account at `slot`, or takes away the one that is there.
     #[expect(clippy::arithmetic_side_effects, reason = "it counts slots, which have 28 bits")]
-    pub(crate) fn set(&mut self, slot: u32, account: Option<Account>) {
+    pub fn set(&mut self, slot: u32, account: Option<Account>) {
         let before = self.slots.set(slot, account.map(|it| (it.owner, it.standing())));
         let terms = account.map(|it| it.terms).unwrap_or_default();
         if terms != self.terms.get(slot) {

@@ -6,8 +6,8 @@ use borsh::BorshSerialize;
 use kedge_merkle::Tree;
 
 use crate::{
-    Account, AccountId, Accounts, BUCKETS, Balance, Block, Books, BucketId, BucketSummary, Channel,
-    Inclusion, Residents, ShardId, Summary,
+    Account, AccountId, AccountTable, Accounts, BUCKETS, Balance, Block, Books, BucketId,
+    BucketSummary, Channel, Inclusion, Residents, ShardId, Summary,
 };
 
 /// The books and accounts after some block. Copies share memory until one of them changes.
@@ -30,7 +30,8 @@ pub(crate) struct Bucket {
 pub struct WrongBlock;
 
 impl Snapshot {
-    pub(crate) fn empty(books: Books) -> Self {
+    /// The books alone, with no accounts.
+    pub fn empty(books: Books) -> Self {
         Self { books, buckets: Arc::new(vec![None; BUCKETS]) }
     }
 
@@ -47,6 +48,11 @@ impl Snapshot {
     /// The accounts of one bucket.
     pub fn residents(&self, id: BucketId) -> Residents {
         self.bucket(id).map(|bucket| bucket.accounts.clone()).unwrap_or_default()
+    }
+
+    /// A copy of every account.
+    pub fn table(&self) -> AccountTable {
+        AccountTable(BucketId::first(BUCKETS).map(|id| self.residents(id)).collect())
     }
 
     /// How many accounts one bucket has.

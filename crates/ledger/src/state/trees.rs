@@ -3,9 +3,9 @@
 use kedge_merkle::{Hash, Tree};
 
 use crate::{
-    Account, Amount, BUCKETS, BucketId, BucketSummary, BucketWitness, Change, Closed, Format,
-    Genesis, HandOver, Header, Snapshot, Summary, Threads, Touched, Witness, block::Past,
-    hand_overs, runs_of_buckets,
+    Account, AccountTable, Amount, BUCKETS, Books, Bucket, BucketId, BucketSummary, BucketWitness,
+    Change, Closed, Format, Genesis, HandOver, Header, Residents, Snapshot, StateError, Summary,
+    Threads, Touched, Witness, block::Past, hand_overs, runs_of_buckets,
 };
 
 /// The trees as of the last block that was hashed.
@@ -56,18 +56,32 @@ pub(crate) struct Update {
 }
 
 impl Trees {
-    /// Hashes all of `snapshot`, whose balances must not overflow, and gives it its summaries.
-    pub(crate) fn build(snapshot: &mut Snapshot) -> Self {
+    /// Hashes every account. The snapshot has `books`, but for the sum of the balances, which is the
+    /// accounts' own.
+    pub(crate) fn build(
+        books: Books,
+        AccountTable(accounts): AccountTable,
+        threads: &dyn Threads,
+    ) -> Result<(Snapshot, Self), StateError> {
+        let count = accounts.iter().map(|it| it.count() as usize).sum();
+        let occupied = BucketId::first(BUCKETS).zip(accounts).filter(|(_, it)| it.count() > 0);
+        let hash = |(id, it): (BucketId, Residents)| (id, it.total(), it.tree(), it);
+        let mut snapshot = Snapshot::empty(Books { balances: Amount::ZERO, ..books });
         let mut held = vec![None; BUCKETS];
-        for id in snapshot.held().map(|(id, _)| id).collect::<Vec<_>>() {
-            let bucket = snapshot.bucket_mut(id);
-            let total = bucket.accounts.total().expect("the balances were added up");
-            let tree = bucket.accounts.tree();
-            let summary = *bucket.summary.insert(BucketSummary { root: tree.root(), total });
+        for (id, total, tree, accounts) in threads.map(count, occupied.collect(), &hash) {
+            let books = &mut snapshot.books;
+            if let Some((stray, _)) = accounts.of(id).next().filter(|_| !books.holds(id)) {
+                return Err(StateError::Elsewhere(stray));
+            }
+            let total = total.ok_or(StateError::Balances)?;
+            books.balances = books.balances.checked_add(total).ok_or(StateError::Balances)?;
+            let summary = BucketSummary { root: tree.root(), total };
+            *snapshot.bucket_mut(id) = Bucket { accounts, summary: Some(summary) };
             held[id.index()] = Some((tree, summary));
         }
         let buckets = snapshot.bucket_tree();
-        Self { summary: snapshot.books.summary(buckets.root()), held, buckets }
+        let summary = snapshot.books.summary(buckets.root());
+        Ok((snapshot, Self { summary, held, buckets }))
     }
 
     /// The summary of the state.

@@ -15,8 +15,8 @@ use kedge_ledger::{
 use kedge_service::{Fate, KeyLookup, KeyStatus, Refusal};
 
 use crate::{
-    Action, Adoption, Chain, Checkpoint, CheckpointError, Entry, KeyArchive, RecentKeys, SealJob,
-    Settings, context::Context,
+    Action, Adoption, Chain, CheckpointError, CheckpointPlan, CheckpointReader, Entry, KeyArchive,
+    Parent, RecentKeys, SealJob, Settings, context::Context,
 };
 
 pub(crate) const WINDOW_BLOCKS: u64 = 12;
@@ -185,13 +185,18 @@ impl Rig {
         &mut self,
         spoil: impl FnOnce(&mut RecentKeys),
     ) -> Result<Chain, CheckpointError> {
-        self.chain.want_checkpoint(&mut self.context);
+        let plan = CheckpointPlan { parent: Parent::origin(), layer_accounts: 1 };
+        self.chain.want_checkpoint(&mut self.context, plan);
         let Some(Action::Checkpoint(mut checkpoint)) = self.context.actions.pop_back() else {
             panic!("no checkpoint")
         };
         spoil(&mut checkpoint.seal.keys);
         let mut bytes = Vec::new();
-        checkpoint.write(&mut bytes).unwrap();
-        Checkpoint::read(&self.ledger.genesis, self.context.shard, &mut &bytes[..])
+        checkpoint.layers().iter().for_each(|layer| layer.write(&mut bytes).unwrap());
+        checkpoint.write_head(&mut bytes).unwrap();
+        let origin = self.ledger.origin(self.context.shard);
+        let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.sealed().table())));
+        reader.push(&bytes);
+        reader.finish(&self.ledger.genesis, self.context.shard, &ThisThread)
     }
 }

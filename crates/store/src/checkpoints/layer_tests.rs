@@ -10,7 +10,7 @@ fn extend(store: &Checkpoints, nth: u64) -> Result<()> {
         draft.inherit(at(1, nth - 1), |mark| mark + 2 >= nth)?;
     }
     draft.add_layer(nth, |out| out.write_all(&layer(nth)))?;
-    draft.finish(|out| out.write_all(&noise(100 + nth, 20)))
+    draft.finish(|out| out.write_all(&noise(100 + nth, 20))).map(drop)
 }
 
 /// Some end with a full chunk.

@@ -14,7 +14,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,11 +33,14 @@ use crate::{Disk, Result, Settings, StoreError};
 const DRAFT_PREFIX: &str = "checkpoint-draft-";
 const FOLDER: &str = "the data folder";
 
+type Manifest = Vec<Layer>;
+
 /// A member's checkpoints. Share it by reference.
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
     settings: Settings,
-    positions: Mutex<BTreeSet<(LogIndex, Term)>>,
+    /// Each with its manifest, if that could be read. So a disk that fails reads can still be written.
+    positions: Mutex<BTreeMap<(LogIndex, Term), Option<Manifest>>>,
     next_draft: AtomicU64,
     next_layer: AtomicU64,
     /// No layer is removed while there is a draft, which may be about to name it.
@@ -52,10 +55,12 @@ impl Checkpoints {
         listing.drafts.iter().try_for_each(|name| disk.remove(name).about(name))?;
         // The last process may have died between a rename and its sync.
         disk.sync_folder().about(FOLDER)?;
+        let read = |&it: &Position| ((it.index, it.term), read_manifest(&*disk, it).ok());
+        let positions = Mutex::new(listing.positions.iter().map(read).collect());
         let store = Self {
             disk,
             settings: settings.clone(),
-            positions: Mutex::new(listing.positions.iter().map(|it| (it.index, it.term)).collect()),
+            positions,
             next_draft: AtomicU64::new(0),
             next_layer: listing.layers.last().map_or(0, |last| last.wrapping_add(1)).into(),
             open_drafts: Mutex::new(0),
@@ -66,7 +71,7 @@ impl Checkpoints {
 
     /// The checkpoints, highest index first. Any of them may yet turn out to be damaged.
     pub fn list(&self) -> Vec<Position> {
-        self.positions.lock().iter().rev().map(|&(index, term)| Position { term, index }).collect()
+        self.positions.lock().keys().rev().map(|&(index, term)| Position { term, index }).collect()
     }
 
     /// Durably stores what `produce` writes, in place of any checkpoint at `position`.
@@ -75,7 +80,7 @@ impl Checkpoints {
         position: Position,
         produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>,
     ) -> Result<()> {
-        self.draft(position).finish(produce)
+        self.draft(position).finish(produce).map(drop)
     }
 
     /// Begins a checkpoint that has layers.
@@ -136,14 +141,16 @@ impl Checkpoints {
 
     /// The [mark](CheckpointDraft::add_layer) of a checkpoint's last layer, if it has layers.
     pub fn last_mark(&self, position: Position) -> Result<Option<u64>> {
-        Ok(Source::checkpoint(&*self.disk, position)?.manifest.last().map(|layer| layer.mark))
+        Ok(self.manifest(position)?.last().map(|layer| layer.mark))
     }
 
     /// The room on `disk` that is taken by drafts, and by all but the newest `kept` checkpoints.
     pub fn passing_bytes(disk: &dyn Disk, kept: usize) -> io::Result<u64> {
         let Listing { drafts, mut positions, layers } = Listing::of(disk)?;
         let kept = positions.split_off(positions.len().saturating_sub(kept));
-        let layers = unused_layers(disk, layers, &kept).into_iter().map(Name::Layer);
+        let layers = unused_layers(layers, kept.into_iter().map(|it| read_manifest(disk, it)))
+            .into_iter()
+            .map(Name::Layer);
         let names = positions.into_iter().map(Name::Checkpoint).chain(layers).map(Name::text);
         names.chain(drafts).map(|name| disk.open(&name)?.size_bytes()).sum()
     }
@@ -160,6 +167,11 @@ impl Checkpoints {
     /// Removes all but the first `count` of [`list`](Self::list), oldest first.
     pub fn keep_newest(&self, count: usize) -> Result<()> {
         self.list().into_iter().skip(count).rev().try_for_each(|position| self.remove(position))
+    }
+
+    fn manifest(&self, position: Position) -> Result<Manifest> {
+        let known = self.positions.lock().get(&(position.index, position.term)).cloned().flatten();
+        known.map_or_else(|| read_manifest(&*self.disk, position), Ok)
     }
 
     fn find_chunk(&self, position: Position, mut index: u64) -> Result<Option<Chunk>> {
@@ -180,7 +192,7 @@ impl Checkpoints {
             return Ok(());
         }
         let Listing { positions, layers, .. } = Listing::of(&*self.disk).about(FOLDER)?;
-        let unused = unused_layers(&*self.disk, layers, &positions);
+        let unused = unused_layers(layers, positions.into_iter().map(|it| self.manifest(it)));
         if unused.is_empty() {
             return Ok(());
         }
@@ -197,17 +209,19 @@ impl Checkpoints {
 pub struct CheckpointDraft<'a> {
     store: &'a Checkpoints,
     position: Position,
-    manifest: Vec<Layer>,
+    manifest: Manifest,
 }
 
 impl CheckpointDraft<'_> {
     /// Shares those layers of the checkpoint at `parent` whose marks pass `is_needed`. It fails with
     /// [`StoreError::Missing`] or [`StoreError::Damaged`] if they are not all there.
     pub fn inherit(&mut self, parent: Position, is_needed: impl Fn(u64) -> bool) -> Result<()> {
-        let disk = &*self.store.disk;
-        let mut layers = Source::checkpoint(disk, parent)?.manifest;
+        let mut layers = self.store.manifest(parent)?;
         layers.retain(|layer| is_needed(layer.mark));
-        layers.iter().try_for_each(|layer| Source::layer(disk, layer).map(drop))?;
+        let present = Listing::of(&*self.store.disk).about(FOLDER)?.layers;
+        if let Some(gone) = layers.iter().find(|layer| !present.contains(&layer.number)) {
+            return Err(Name::Layer(gone.number).damaged("it is missing"));
+        }
         self.manifest.extend(layers);
         Ok(())
     }
@@ -228,24 +242,26 @@ impl CheckpointDraft<'_> {
     }
 
     /// Ends the stream with what `produce` writes, and durably puts the checkpoint in place of any at
-    /// its position.
-    pub fn finish(self, produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>) -> Result<()> {
+    /// its position. Gives the size of all its files.
+    pub fn finish(self, produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>) -> Result<u64> {
         let Checkpoints { disk, settings, positions, next_draft, .. } = self.store;
         let draft = format!("{DRAFT_PREFIX}{}", next_draft.fetch_add(1, Ordering::Relaxed));
         let (name, file) = (Name::Checkpoint(self.position), disk.create(&draft).about(&draft)?);
         let put_in_place = || {
-            Writer::new(settings, name, &*file).fill(&self.manifest, produce)?;
+            let own = Writer::new(settings, name, &*file).fill(&self.manifest, produce)?;
             if !self.manifest.is_empty() {
                 // The layers' names must outlast any loss of power that the manifest's does.
                 disk.sync_folder().about(&draft)?;
             }
-            disk.rename(&draft, &name.text()).about(&draft)
+            disk.rename(&draft, &name.text()).about(&draft).map(|()| own)
         };
         // If the draft cannot be removed, the next start removes it.
-        put_in_place().inspect_err(|_| drop(disk.remove(&draft)))?;
+        let own = put_in_place().inspect_err(|_| drop(disk.remove(&draft)))?;
         disk.sync_folder().about(&draft)?;
-        positions.lock().insert((self.position.index, self.position.term));
-        Ok(())
+        positions
+            .lock()
+            .insert((self.position.index, self.position.term), Some(self.manifest.clone()));
+        Ok(own.size_bytes + self.manifest.iter().map(|it| it.extent.size_bytes).sum::<u64>())
     }
 }
 
@@ -282,18 +298,18 @@ impl Listing {
     }
 }
 
-/// Those of `layers` that no checkpoint at `positions` names. One that cannot be read may name any.
+fn read_manifest(disk: &dyn Disk, position: Position) -> Result<Manifest> {
+    Ok(Source::checkpoint(disk, position)?.manifest)
+}
+
+/// Those of `layers` that none of `manifests` names. One that cannot be read may name any.
 fn unused_layers(
-    disk: &dyn Disk,
     mut layers: BTreeSet<u64>,
-    positions: &[Position],
+    manifests: impl Iterator<Item = Result<Manifest>>,
 ) -> BTreeSet<u64> {
-    for &position in positions {
-        if layers.is_empty() {
-            break;
-        }
-        match Source::checkpoint(disk, position) {
-            Ok(own) => own.manifest.iter().for_each(|layer| _ = layers.remove(&layer.number)),
+    for manifest in manifests {
+        match manifest {
+            Ok(manifest) => manifest.iter().for_each(|layer| _ = layers.remove(&layer.number)),
             Err(_) => layers.clear(),
         }
     }

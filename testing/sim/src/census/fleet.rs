@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Effect, Event, Host, Identity, Job, Lane, Now, Settings, Storage};
-use kedge_ledger::{Checked, NodeId, Seat, ShardId, Threads, Timestamp, testing::Fixture};
+use kedge_host::{Effect, Event, Host, Identity, Job, Lane, Now, Settings, StateSource, Storage};
+use kedge_ledger::{
+    Checked, NodeId, Seat, ShardId, ThisThread, Threads, Timestamp, testing::Fixture,
+};
 use kedge_proof::Cpu;
 use kedge_service::{Readiness, Reply, Request, RequestId};
 use kedge_store::{MemoryDisk, MemoryIndex};
@@ -81,8 +83,9 @@ impl Fleet {
                 NodeId::Shard(shard, seat) if shard.index() < real => {
                     let (identity, state) =
                         (identity(keys.member(shard, seat)), ledger.origin(shard));
-                    let origin = Arc::new(move || Ok(state.clone()));
-                    Host::open_shard(identity, settings, storage, origin, boot, now)?
+                    let origin = Arc::new(move || Ok(state.sealed().table()));
+                    let source = StateSource { origin, threads: Arc::new(ThisThread) };
+                    Host::open_shard(identity, settings, storage, source, boot, now)?
                 }
                 _ => continue,
             };

@@ -184,7 +184,14 @@ impl<'a> Traitor<'a> {
             }
             Kind::Chunk => {
                 let (position, index) = (self.position(), self.choices.around(0));
-                CatchUp::Chunk { position, index, bytes: self.bytes(), last: self.flag() }.into()
+                CatchUp::Chunk {
+                    position,
+                    size_bytes: index,
+                    index,
+                    bytes: self.bytes(),
+                    last: self.flag(),
+                }
+                .into()
             }
             Kind::WantArchive => {
                 let skipped = self.choices.around_u32(0);

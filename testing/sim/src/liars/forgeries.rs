@@ -1,18 +1,19 @@
 //! Lies that hang together. A flipped bit is given away by the first hash over it, so it never
 //! tests the checks behind that one. A forger redoes every hash, and lacks only others' signatures.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     Account, Amount, Anchor, BucketSummary, Format, Genesis, Header, Height, Input, NodeId, Order,
-    Parcel, Receipt, Record, Residents, Staging, State, testing::Keys,
+    Parcel, Receipt, Record, Residents, ShardId, Snapshot, Staging, State, ThisThread,
+    testing::{Fixture, Keys},
 };
 use kedge_merkle::Tree;
 use kedge_proof::{Proof, Segment};
-use kedge_shard::{AnchoredBlock, Outbox};
+use kedge_shard::{AnchoredBlock, CheckpointReader, Outbox};
 use kedge_wire::{CatchUp, Message, Moving, Receipts, ToShard, ToVerifier};
 
 use crate::{coverage::Injected, dice::Dice};
@@ -36,11 +37,18 @@ pub(super) struct Forger {
     pub(super) last_segment: Option<Segment>,
     /// The accounts for the last hand-over that was invented.
     invented: Option<Parcel>,
+    /// The starting state of each of the first shards.
+    origins: Vec<Snapshot>,
+    /// The chunks that each liar has sent, by their numbers.
+    chunks: BTreeMap<NodeId, BTreeMap<u64, Bytes>>,
 }
 
 /// The fields of a shard's checkpoint, after its version.
 type Checkpoint =
     (Position, (Seating, Height, Vec<u64>), Staging, Anchor, Outbox, Vec<Residents>, State);
+
+/// The section of a layer that forgets every account before it.
+const CLEAR_ALL_BUCKETS: [u8; 9] = [0x80, 4, 0, 0, 0, 0, 0, 0x80, 0x20];
 
 impl Forgery {
     pub(super) fn of(message: &Message) -> Option<Self> {
@@ -57,8 +65,18 @@ impl Forgery {
 }
 
 impl Forger {
-    pub(super) fn new(genesis: Arc<Genesis>, keys: Keys, dice: Dice) -> Self {
-        Self { genesis, keys, dice, last_segment: None, invented: None }
+    pub(super) fn new(genesis: Arc<Genesis>, fixture: &Fixture, dice: Dice) -> Self {
+        let origins =
+            genesis.registry.shards().map(|it| fixture.origin(it).sealed().clone()).collect();
+        Self {
+            genesis,
+            keys: fixture.keys,
+            dice,
+            last_segment: None,
+            invented: None,
+            origins,
+            chunks: BTreeMap::new(),
+        }
     }
 
     /// Forges `message` if it gives enough to work with. What must be sent first goes in `before`.
@@ -76,8 +94,18 @@ impl Forger {
                 *bytes = borsh::to_vec(&segment).ok()?.into();
                 Some(told)
             }
-            Message::CatchUp(CatchUp::Chunk { position, index: 0, bytes, last: true }) => {
-                self.checkpoint(position, bytes)
+            Message::CatchUp(CatchUp::Chunk { position, index, bytes, last, .. }) => {
+                let sent = self.chunks.entry(from).or_default();
+                sent.insert(*index, bytes.clone());
+                let (NodeId::Shard(shard, _), true) = (from, *last) else { return None };
+                let stream = Vec::from_iter(sent.range(..=*index).flat_map(|it| it.1).copied());
+                // Only a head that lies whole in the last chunk can be replaced.
+                let start = bytes.get(..size_of::<Position>())?;
+                let head =
+                    self.without_layers(shard, &stream).filter(|it| it.starts_with(start))?;
+                let undo_layers = if *index == 0 { &[] } else { &CLEAR_ALL_BUCKETS[..] };
+                *bytes = [undo_layers, &self.checkpoint(position, &head)?].concat().into();
+                Some(Injected::ForgedCheckpointRehashed)
             }
             Message::CatchUp(CatchUp::Archive { parts, .. }) => {
                 let forged = parts.iter_mut().filter_map(|(part, _)| self.archived(part));
@@ -103,9 +131,20 @@ impl Forger {
         Some(told)
     }
 
+    /// A shard's checkpoint, with the accounts of any layers moved into its head.
+    fn without_layers(&self, shard: ShardId, stream: &[u8]) -> Option<Vec<u8>> {
+        let origin = self.origins.get(shard.index()).map(Snapshot::table).unwrap_or_default();
+        let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.clone())));
+        reader.push(stream);
+        let (chain, mut head) =
+            (reader.finish(&self.genesis, shard, &ThisThread).ok()?, Vec::new());
+        chain.as_checkpoint(u64::MAX)?.write_head(&mut head).ok()?;
+        Some(head)
+    }
+
     /// A state in which a unit has been stolen, or the true state under a later position.
-    fn checkpoint(&mut self, named: &mut Position, bytes: &mut Bytes) -> Option<Injected> {
-        let (version, checkpoint) = <(u8, Checkpoint)>::try_from_slice(bytes).ok()?;
+    fn checkpoint(&mut self, named: &mut Position, head: &[u8]) -> Option<Vec<u8>> {
+        let (version, checkpoint) = <(u8, Checkpoint)>::try_from_slice(head).ok()?;
         let (mut position, seating, staging, mut anchor, outbox, departed, mut state) = checkpoint;
         if self.dice.percent(25) {
             position.index.0 += 1;
@@ -119,8 +158,7 @@ impl Forger {
         }
         let fields =
             (version, position, seating, staging, anchor, outbox, departed, state.sealed());
-        *bytes = borsh::to_vec(&fields).ok()?.into();
-        Some(Injected::ForgedCheckpointRehashed)
+        borsh::to_vec(&fields).ok()
     }
 
     /// A block in which one payment was for a unit more.

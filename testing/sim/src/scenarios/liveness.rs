@@ -9,6 +9,7 @@ use kedge_ledger::{
     testing::{Setup, account},
 };
 use kedge_service::{Counter, Request};
+use kedge_store::Checkpoints;
 use kedge_wire::{CatchUp, Message};
 
 use super::{Check, Committee, Cue, Plan, Run, Stop, committee, ticket};
@@ -58,6 +59,19 @@ impl Run {
             let links = nodes.iter().flat_map(|&node| [(node, other), (other, node)]);
             self.world.network.distances.extend(links.map(|link| (link, distance)));
         }
+    }
+
+    /// A young shard's checkpoints are small, since they build on its starting accounts. This has
+    /// each member renew its own, so that all later ones hold every account.
+    fn outgrow_the_origin(&mut self) -> Check {
+        for scrub_seconds in [1, self.world.settings.disk.scrub_seconds] {
+            self.world.settings.disk.scrub_seconds = scrub_seconds;
+            self.cut_power(&committee(0).members())?;
+            self.calm()?;
+            self.pay(0, 1)?;
+            self.run_for(seconds(2))?;
+        }
+        Ok(())
     }
 
     fn move_the_lead(&mut self) -> Check {
@@ -156,7 +170,7 @@ fn a_source_that_repeats_chunks_and_leaves_gaps_holds_a_fetch_for_only_one_turn(
     for step in 0..4000 {
         for index in [0, step + 2, u64::MAX - step] {
             let bytes = vec![7; 16].into();
-            let chunk = CatchUp::Chunk { position, index, bytes, last: index > 0 };
+            let chunk = CatchUp::Chunk { position, size_bytes: 0, index, bytes, last: index > 0 };
             run.world.tell(zone[0], Event::Message { from, message: Message::CatchUp(chunk) });
         }
         run.run_for(millis(10))?;
@@ -187,10 +201,14 @@ fn a_zone_returns(
     plan.settings.store.checkpoint_chunk_bytes = chunk_bytes;
     plan.settings.disk.checkpoint_log_bytes = 16_000;
     let mut run = Run::started(plan)?;
-    let (_, [.., a, b]) = run.leader_and_followers(committee(0))?;
+    run.outgrow_the_origin()?;
+    let (leader, [.., a, b]) = run.leader_and_followers(committee(0))?;
     run.move_away(&[a, b], distance);
     run.cut_power(&[a, b])?;
     run.pay_steadily(seconds(8), |_| false)?;
+    let disk = run.world.machine(leader).disk.fork().shared();
+    let checkpoints = Checkpoints::open(disk, &run.world.settings.store).unwrap();
+    assert!(checkpoints.size_bytes(checkpoints.list()[0]).unwrap() > 49 * accounts as u64);
 
     [a, b].into_iter().try_for_each(|node| run.world.start(node))?;
     Ok((run, [a, b]))

@@ -4,6 +4,7 @@
 //! scenario need only assert what is particular to it. Account `n` lives on shard `n mod shards`.
 
 mod backpressure;
+mod checkpoints;
 mod disks;
 mod extremes;
 mod failover;

@@ -1,16 +1,22 @@
-//! Checks that no checkpoint is written before three archives have synced the blocks behind it.
+//! Checks that no checkpoint is written before three archives have synced the blocks behind it,
+//! and that each one loads.
 //!
 //! Until a member has a checkpoint past a block, its log has that block's entries. So with the
 //! check that each entry reaches three logs, this shows that a final block is always on three disks.
 //! Every seed of the simulator has it. Scenarios do not, since some destroy history on purpose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
-use kedge_ledger::{MAJORITY, NodeId};
-use kedge_store::{Archive, Checkpoints};
+use kedge_ledger::{MAJORITY, NodeId, ThisThread};
+use kedge_shard::CheckpointReader;
+use kedge_store::{Archive, Checkpoints, StoreError};
 
 use super::{Committee, Soundness, World};
-use crate::oracle::{Check, require};
+use crate::oracle::{Check, broken, require};
 
 /// What is known of one committee's archives.
 #[derive(Default)]
@@ -42,12 +48,10 @@ impl World {
 
     /// `node` may just have written a checkpoint.
     pub(super) fn check_archives(&mut self, node: NodeId) -> Check {
-        let committee = Committee::of(node).filter(|_| self.archives.is_some());
-        let Some((committee, newest)) =
-            committee.and_then(|it| Some((it, self.newest_slot(node)?)))
-        else {
+        let Some(committee) = Committee::of(node).filter(|_| self.archives.is_some()) else {
             return Ok(());
         };
+        let Some(newest) = self.newest_slot(node)? else { return Ok(()) };
         let members = committee.members();
         members.iter().for_each(|&member| self.survey_archive(member));
         let known =
@@ -71,19 +75,30 @@ impl World {
         Ok(())
     }
 
-    /// The last slot that is behind `node`'s newest checkpoint.
-    fn newest_slot(&self, node: NodeId) -> Option<u64> {
+    /// The last slot that is behind `node`'s newest checkpoint, unless that cannot be read. One that
+    /// is intact must load, or the node could not start again.
+    pub(crate) fn newest_slot(&self, node: NodeId) -> Check<Option<u64>> {
         let disk = self.machines[&node].disk.fork().shared();
-        let checkpoints = Checkpoints::open(disk, &self.settings.store).ok()?;
-        let slot = |reader: &mut dyn std::io::Read| match node {
-            NodeId::Shard(shard, _) => {
-                let chain = kedge_shard::Checkpoint::read(&self.genesis, shard, reader).ok()?;
-                Some(chain.archived().0)
-            }
-            _ => {
-                Some(kedge_anchor::Checkpoint::read(&self.genesis, reader).ok()?.certified()?.0 + 1)
-            }
+        let Ok(checkpoints) = Checkpoints::open(disk, &self.settings.store) else {
+            return Ok(None);
         };
-        checkpoints.read(*checkpoints.list().first()?, |reader| Ok(slot(reader))).ok()?
+        let Some(&newest) = checkpoints.list().first() else { return Ok(None) };
+        match checkpoints.read(newest, |stream| self.load(node, stream)) {
+            Err(error @ StoreError::Contents { .. }) => broken!("P3", "at {node}, {error}"),
+            slot => Ok(slot.ok().flatten()),
+        }
+    }
+
+    fn load(&self, node: NodeId, stream: &mut dyn io::Read) -> io::Result<Option<u64>> {
+        let NodeId::Shard(shard, _) = node else {
+            let chain = kedge_anchor::Checkpoint::read(&self.genesis, stream);
+            return Ok(chain.map_err(io::Error::other)?.certified().map(|height| height.0 + 1));
+        };
+        let (origin, mut bytes) = (self.fixture.origin(shard), Vec::new());
+        let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.sealed().table())));
+        stream.read_to_end(&mut bytes)?;
+        reader.push(&bytes);
+        let chain = reader.finish(&self.genesis, shard, &ThisThread).map_err(io::Error::other)?;
+        Ok(Some(chain.archived().0))
     }
 }

@@ -138,7 +138,7 @@ impl World {
             overheard: Overheard::new(),
             machines,
             network: Network::new(plan, dice.split()),
-            liars: Liars::new(genesis.clone(), fixture.keys, dice.split()),
+            liars: Liars::new(genesis.clone(), &fixture, dice.split()),
             oracle: Oracle::new(&fixture, plan.settings.proof),
             notices: VecDeque::new(),
             faults: Counters::default(),

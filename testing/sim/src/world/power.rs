@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::BootId;
-use kedge_host::{Halt, Host, Identity, OpenError, Storage};
-use kedge_ledger::NodeId;
+use kedge_host::{Halt, Host, Identity, OpenError, StateSource, Storage};
+use kedge_ledger::{NodeId, ThisThread};
 use kedge_service::Readiness;
 use kedge_store::Checkpoints;
 
@@ -210,8 +210,9 @@ impl World {
             NodeId::Shard(shard, seat) => {
                 let (identity, state) =
                     (identity(keys.member(shard, seat)), self.fixture.origin(shard));
-                let origin = Arc::new(move || Ok(state.clone()));
-                Host::open_shard(identity, settings, storage, origin, boot, now)
+                let origin = Arc::new(move || Ok(state.sealed().table()));
+                let source = StateSource { origin, threads: Arc::new(ThisThread) };
+                Host::open_shard(identity, settings, storage, source, boot, now)
             }
         }
     }

@@ -368,8 +368,13 @@ fn a_colleague_cannot_send_a_checkpoint_without_end() -> Check {
     run.restart_empty(victim)?;
     let source = run.await_cue(Cue::Chunk, &committee(0).members())?;
     let position = Position { term: Term(1), index: LogIndex(1 << 20) };
-    let chunk =
-        |nth: u32, bytes| CatchUp::Chunk { position, index: nth.into(), bytes, last: false };
+    let chunk = |nth: u32, bytes| CatchUp::Chunk {
+        position,
+        size_bytes: 0,
+        index: nth.into(),
+        bytes,
+        last: false,
+    };
     assert_takes_little(&mut run, (source, victim), chunk);
     Ok(())
 }

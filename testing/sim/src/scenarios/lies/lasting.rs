@@ -169,7 +169,13 @@ fn a_colleague_that_sends_its_checkpoint_without_end_is_given_up_on() -> Check {
     let (liar, [victim, ..]) = run.leader_and_followers(committee(0))?;
     run.restart_empty(victim)?;
     let position = Position { term: Term(1), index: LogIndex(1 << 40) };
-    let chunk = |index| CatchUp::Chunk { position, index, bytes: Bytes::from("x"), last: false };
+    let chunk = |index| CatchUp::Chunk {
+        position,
+        size_bytes: 0,
+        index,
+        bytes: Bytes::from("x"),
+        last: false,
+    };
 
     run.await_fetch(victim)?;
     for index in 0..1500 {
@@ -340,7 +346,10 @@ fn a_checkpoint_with_an_anchor_that_the_log_lacks_does_not_stop_its_shard() -> C
     run.world.network.cut(&Committee::Main.members(), &committee(0).members(), Time::MAX);
     run.restart_empty(victim)?;
     run.await_fetch(victim)?;
-    run.lie((liar, victim), CatchUp::Chunk { position, index: 0, bytes: bytes.into(), last: true });
+    run.lie(
+        (liar, victim),
+        CatchUp::Chunk { position, size_bytes: 0, index: 0, bytes: bytes.into(), last: true },
+    );
     run.run_for(seconds(3))?;
     run.call(victim, Request::TakeLead)?;
     run.run_for(seconds(2))?;

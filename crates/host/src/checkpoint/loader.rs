@@ -1,0 +1,134 @@
+//! Turning a checkpoint's stream into a chain, whether it comes from the disk or from a colleague.
+
+use std::{io, sync::Arc};
+
+use kedge_committee::Position;
+use kedge_ledger::{Height, ShardId, Threads};
+use kedge_shard::{CheckpointReader, Origin, Parent};
+use kedge_store::{Checkpoints, Result, StoreError};
+
+use super::write::write;
+use crate::kind::{Checkpoint, Kind, Loaded};
+
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// What a shard's member needs, besides its disk, to build its state.
+#[derive(Clone)]
+pub struct StateSource {
+    /// The shard's starting accounts.
+    pub origin: Origin,
+    /// The threads that share the hashing of a whole state.
+    pub threads: Arc<dyn Threads + Send>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Loader {
+    pub(crate) kind: Kind,
+    /// `None` for the main shard.
+    pub(crate) source: Option<StateSource>,
+}
+
+/// A stream that has been read in part.
+pub(crate) enum Intake {
+    Shard(ShardId, Box<CheckpointReader>, Arc<dyn Threads + Send>),
+    Main(Vec<u8>),
+}
+
+impl Loader {
+    pub(crate) fn begin(&self) -> Intake {
+        match self.kind.shard.zip(self.source.clone()) {
+            Some((shard, StateSource { origin, threads })) => {
+                Intake::Shard(shard, Box::new(CheckpointReader::new(origin)), threads)
+            }
+            None => Intake::Main(Vec::new()),
+        }
+    }
+
+    /// Damaged checkpoints are removed. One that is intact and yet unusable is not damage but some
+    /// mistake, such as an older build, and the member does not start.
+    pub(crate) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
+        for position in checkpoints.list() {
+            let load = |stream: &mut dyn io::Read| {
+                let mut intake = self.begin();
+                io::copy(&mut io::BufReader::with_capacity(BUFFER_BYTES, stream), &mut intake)?;
+                self.check(intake, position)
+            };
+            match checkpoints.read(position, load) {
+                Err(error @ StoreError::Damaged { .. }) => {
+                    tracing::error!(%error, "falling back on an older state");
+                    checkpoints.remove(position)?;
+                }
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stores a colleague's checkpoint, unless it is bad. Nothing reaches the disk, and `prepare` is
+    /// not called, until it has been checked against the anchored root. A shard's is then written
+    /// afresh, so no colleague has a say in which layers later checkpoints rely on.
+    pub(crate) fn install(
+        &self,
+        (intake, position): (Intake, Position),
+        (checkpoints, layer_accounts): (&Checkpoints, u64),
+        prepare: impl FnOnce() -> Result<()>,
+    ) -> Result<Option<(Loaded, Parent)>> {
+        let bytes = if let Intake::Main(bytes) = &intake { bytes.clone() } else { Vec::new() };
+        let loaded = match self.check(intake, position) {
+            Ok(loaded) => loaded,
+            Err(error) => {
+                tracing::error!(%position, %error, "a colleague sent a bad checkpoint");
+                return Ok(None);
+            }
+        };
+        prepare()?;
+        let parent = match &loaded {
+            Loaded::Shard(chain) => {
+                let whole = chain.as_checkpoint(layer_accounts).expect("it was read from one");
+                write(checkpoints, Checkpoint::Shard(Box::new(whole)))?.0
+            }
+            Loaded::Main(_) => {
+                checkpoints.write(position, |writer| writer.write_all(&bytes))?;
+                Parent { position, height: Height(loaded.slot()), swept: None }
+            }
+        };
+        Ok(Some((loaded, parent)))
+    }
+
+    /// Checks a whole stream, which is said to be the checkpoint at `position`.
+    fn check(&self, intake: Intake, position: Position) -> io::Result<Loaded> {
+        let genesis = &self.kind.genesis;
+        let loaded = match intake {
+            Intake::Shard(shard, reader, threads) => Loaded::Shard(Box::new(
+                reader.finish(genesis, shard, &*threads).map_err(io::Error::other)?,
+            )),
+            Intake::Main(bytes) => Loaded::Main(Box::new(
+                kedge_anchor::Checkpoint::read(genesis, &mut &*bytes).map_err(io::Error::other)?,
+            )),
+        };
+        if loaded.position() != position {
+            return Err(io::Error::other("it is for another place in the log"));
+        }
+        Ok(loaded)
+    }
+}
+
+impl Intake {
+    pub(crate) fn push(&mut self, bytes: &[u8]) {
+        match self {
+            Self::Shard(_, reader, _) => reader.push(bytes),
+            Self::Main(all) => all.extend_from_slice(bytes),
+        }
+    }
+}
+
+impl io::Write for Intake {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.push(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

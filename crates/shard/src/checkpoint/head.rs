@@ -1,0 +1,104 @@
+//! What a checkpoint holds, and how its head is written.
+
+use std::{io, sync::Arc};
+
+use borsh::BorshSerialize;
+use kedge_committee::{Position, Seating};
+use kedge_ledger::{Anchor, BUCKETS, Hash, Height, Residents, Staging, StagingSnapshot, Tag};
+
+use super::layer::{Image, Layer};
+use crate::{RecentKeys, outbox::Outbox};
+
+pub(super) const VERSION: u8 = 5;
+/// The same, with the recent keys just after the version. It is written only if there are any.
+pub(super) const VERSION_WITH_KEYS: u8 = 6;
+
+/// What a block's members agree on at its seal, besides the state. Its header commits to this.
+#[derive(Clone, Debug, BorshSerialize)]
+pub(crate) struct Seal {
+    /// The last entry that was applied before the next block began.
+    pub(crate) position: Position,
+    /// The last seating at or before that entry.
+    pub(crate) seating: Seating,
+    /// The last block whose anchor the log had by then.
+    pub(crate) logged: Height,
+    /// The bytes of each block after that one, up to the one that it seals.
+    pub(crate) unlogged: Vec<u64>,
+    pub(crate) staging: StagingSnapshot,
+    #[borsh(skip)]
+    pub(crate) keys: RecentKeys,
+}
+
+impl Seal {
+    pub(crate) fn new(position: Position, seating: Seating, staging: &Staging) -> Self {
+        Self {
+            position,
+            seating,
+            logged: Height(0),
+            unlogged: Vec::new(),
+            staging: staging.snapshot(),
+            keys: RecentKeys::default(),
+        }
+    }
+
+    pub(crate) fn hash(&self) -> Hash {
+        let bytes = borsh::to_vec(&(self.position, self.logged, &self.unlogged, self.staging.hash));
+        let mut bytes = bytes.expect("writing to memory cannot fail");
+        bytes.extend(self.seating.commitment());
+        bytes.extend(self.keys.hash().iter().flat_map(|hash| hash.0));
+        const { Tag::new("kedge/seal") }.hash(&bytes)
+    }
+}
+
+/// A checkpoint that is ready to be written, on any thread.
+#[derive(Debug)]
+pub struct Checkpoint {
+    pub(crate) seal: Seal,
+    pub(crate) anchor: Arc<Anchor>,
+    pub(crate) outbox: Outbox,
+    /// The accounts for each hand-over in the outbox.
+    pub(crate) departed: Vec<Residents>,
+    pub(crate) image: Image,
+}
+
+impl Checkpoint {
+    /// The last entry that it includes.
+    pub fn position(&self) -> Position {
+        self.seal.position
+    }
+
+    /// The last block that it includes.
+    pub fn height(&self) -> Height {
+        self.anchor.header.height()
+    }
+
+    /// The checkpoint that it shares layers with.
+    pub fn parent(&self) -> Option<Position> {
+        self.image.parent
+    }
+
+    /// Whether its stream must have the parent's layer that had [swept](Layer::swept) so far.
+    pub fn needs_layer(&self, swept: u64) -> bool {
+        self.layers().last().is_some_and(|new| swept.saturating_add(BUCKETS as u64) > new.swept())
+    }
+
+    /// The layers that follow the parent's.
+    pub fn layers(&self) -> &[Layer] {
+        &self.image.layers
+    }
+
+    /// Takes out its own layers, and leaves the head.
+    pub fn take_layers(&mut self) -> Vec<Layer> {
+        std::mem::take(&mut self.image.layers)
+    }
+
+    /// Writes the end of its stream.
+    pub fn write_head(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
+        let Self { seal, anchor, outbox, departed, image } = self;
+        match seal.keys.hash() {
+            Some(_) => (VERSION_WITH_KEYS, &seal.keys).serialize(&mut writer)?,
+            None => VERSION.serialize(&mut writer)?,
+        }
+        (seal, anchor, outbox, departed, &image.head).serialize(&mut writer)
+    }
+}

@@ -1,0 +1,132 @@
+//! Reading a checkpoint, as its bytes come, and checking it.
+
+use std::{io, sync::Arc};
+
+use borsh::BorshDeserialize;
+use kedge_ledger::{
+    AccountTable, Anchor, EvidenceError, Genesis, ShardId, Staging, State, Threads, at_most,
+};
+
+use super::{
+    head::{Seal, VERSION, VERSION_WITH_KEYS},
+    section::{self, OVER_ORIGIN},
+};
+use crate::{Chain, RecentKeys, chain::MAX_UNANCHORED, departed::Departed, outbox::Outbox};
+
+/// Gives a shard's starting accounts. They are needed until its checkpoints have swept every bucket.
+pub type Origin = Arc<dyn Fn() -> io::Result<AccountTable> + Send + Sync>;
+
+/// Why some bytes are not a checkpoint of this shard.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckpointError {
+    /// It cannot be read.
+    #[error("it is malformed: {0}")]
+    Malformed(#[from] io::Error),
+    /// It builds on the shard's starting accounts, and those cannot be read.
+    #[error("it needs the shard's starting accounts, which cannot be read: {0}")]
+    Origin(io::Error),
+    /// Another version of Kedge wrote it.
+    #[error("it is of version {0}, and this build reads only {VERSION} and {VERSION_WITH_KEYS}")]
+    Version(u8),
+    /// Its anchor is not valid.
+    #[error("its anchor is not valid: {0}")]
+    Anchor(#[from] EvidenceError),
+    /// Its accounts do not hash to the anchored root of this shard.
+    #[error("its state is not the anchored one")]
+    State,
+    /// The same, of one that builds on the shard's starting accounts.
+    #[error("its state is not the anchored one, or the shard's starting accounts are damaged")]
+    StateOverOrigin,
+    /// Its header names another position in the log, another seating, or other accounts as staged.
+    #[error("its position, its seating, or what it has staged, is not the anchored one")]
+    Seal,
+    /// An undelivered receipt or bucket is missing, or its evidence is bad.
+    #[error("its outbox is not whole")]
+    Outbox,
+}
+
+/// Takes in a checkpoint's stream. Of the layers it keeps only the accounts that they leave.
+pub struct CheckpointReader {
+    /// It is taken at the first byte.
+    origin: Option<Origin>,
+    is_over_origin: bool,
+    accounts: Result<AccountTable, CheckpointError>,
+    /// The start of a section, or of the head.
+    unread: Vec<u8>,
+}
+
+impl CheckpointReader {
+    /// A reader that has had no bytes yet.
+    pub fn new(origin: Origin) -> Self {
+        let accounts = Ok(AccountTable::default());
+        Self { origin: Some(origin), is_over_origin: false, accounts, unread: Vec::new() }
+    }
+
+    /// Takes the next bytes. What is wrong with them is told at the [finish](Self::finish).
+    pub fn push(&mut self, bytes: &[u8]) {
+        if let Err(error) = self.apply(bytes) {
+            self.accounts = Err(error);
+        }
+    }
+
+    /// Hashes every account, and checks all of it against the main shard's signatures.
+    pub fn finish(
+        self,
+        genesis: &Genesis,
+        shard: ShardId,
+        threads: &dyn Threads,
+    ) -> Result<Chain, CheckpointError> {
+        let (mut accounts, mut head) = (self.accounts?, &self.unread[..]);
+        let keys = match u8::deserialize(&mut head)? {
+            VERSION => RecentKeys::default(),
+            VERSION_WITH_KEYS => RecentKeys::deserialize(&mut head)?,
+            version => return Err(CheckpointError::Version(version)),
+        };
+        let (position, seating, logged) = BorshDeserialize::deserialize(&mut head)?;
+        let unlogged = at_most::<MAX_UNANCHORED, u64>(&mut head)?;
+        let (staging, anchor, outbox, departed): (Staging, Arc<Anchor>, Outbox, _) =
+            BorshDeserialize::deserialize(&mut head)?;
+        let books = accounts.read_snapshot(&mut head)?;
+        borsh::from_slice::<()>(head)?;
+        drop(self.unread);
+
+        anchor.check(genesis)?;
+        let is_anchored = |state: &State| {
+            anchor.header.shard() == shard && anchor.header.state == *state.summary()
+        };
+        let state = match State::from_table(books, accounts, threads) {
+            Ok(state) if is_anchored(&state) => state,
+            _ if self.is_over_origin => return Err(CheckpointError::StateOverOrigin),
+            _ => return Err(CheckpointError::State),
+        };
+        let seal = Seal { logged, unlogged, keys, ..Seal::new(position, seating, &staging) };
+        if !anchor.header.matches_seal(seal.hash()) {
+            return Err(CheckpointError::Seal);
+        }
+        if !outbox.is_whole(genesis, state.sealed().books()) {
+            return Err(CheckpointError::Outbox);
+        }
+        let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
+        Ok(Chain::resume(
+            state,
+            (position, seating, staging),
+            (logged, seal.unlogged, seal.keys),
+            Some(anchor),
+            (outbox, departed),
+        ))
+    }
+
+    fn apply(&mut self, mut bytes: &[u8]) -> Result<(), CheckpointError> {
+        let (Ok(accounts), Some((&first, rest))) = (&mut self.accounts, bytes.split_first()) else {
+            return Ok(());
+        };
+        if let Some(origin) = self.origin.take().filter(|_| first == OVER_ORIGIN) {
+            *accounts = origin().map_err(CheckpointError::Origin)?;
+            (self.is_over_origin, bytes) = (true, rest);
+        }
+        self.unread.extend_from_slice(bytes);
+        let left = section::apply_all(accounts, &self.unread)?.len();
+        self.unread.drain(..self.unread.len() - left);
+        Ok(())
+    }
+}

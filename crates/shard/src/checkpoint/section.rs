@@ -1,0 +1,165 @@
+//! The bytes of a layer: a run of *sections*, each of which changes the accounts read so far.
+//!
+//! A section is a [`Kind`] (u8), a length (u32) and that many bytes, which begin with a bucket (u16).
+//! Other numbers are varints, and a slot is written as its distance from the one before.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{Account, AccountTable, Amount, BUCKETS, BucketId, Nonce, Residents};
+use unsigned_varint::{decode, encode};
+
+const HEADER_BYTES: usize = 5;
+/// A section ends once it is this long, so that a reader need hold little.
+const SECTION_BYTES: usize = 256 << 10;
+
+/// No version of a checkpoint's head is one of these.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+enum Kind {
+    /// Forgets the accounts of a number of buckets, going round from the last to the first.
+    Clear = 0x80,
+    /// Adds or replaces accounts.
+    Accounts = 0x81,
+    /// Sets balances and nonces. An account that is absent is skipped: the layer that had it has
+    /// gone, because a later one holds its whole bucket.
+    Balances = 0x82,
+}
+
+/// The first byte of a stream whose layers lie over the shard's starting accounts.
+pub(super) const OVER_ORIGIN: u8 = 0xFF;
+
+pub(super) struct SectionWriter<'a> {
+    out: &'a mut dyn io::Write,
+    body: Vec<u8>,
+}
+
+impl<'a> SectionWriter<'a> {
+    pub(super) fn new(out: &'a mut dyn io::Write) -> Self {
+        Self { out, body: Vec::new() }
+    }
+
+    /// Writes whole buckets, which must follow each other.
+    pub(super) fn buckets(&mut self, buckets: &[(BucketId, Residents)]) -> io::Result<()> {
+        let Some((first, _)) = buckets.first() else { return Ok(()) };
+        push_number(&mut self.body, buckets.len() as u64);
+        self.end(Kind::Clear, *first)?;
+        buckets.iter().try_for_each(|(id, accounts)| self.accounts(*id, accounts.from(0)))
+    }
+
+    pub(super) fn accounts(
+        &mut self,
+        bucket: BucketId,
+        rows: impl Iterator<Item = (u32, Account)>,
+    ) -> io::Result<()> {
+        self.rows(Kind::Accounts, bucket, rows, |body, account| account.serialize(body))
+    }
+
+    pub(super) fn balances(
+        &mut self,
+        bucket: BucketId,
+        rows: impl Iterator<Item = (u32, (Amount, Nonce))>,
+    ) -> io::Result<()> {
+        self.rows(Kind::Balances, bucket, rows, |body, (balance, nonce)| {
+            push_number(body, balance.0);
+            push_number(body, nonce.0);
+            Ok(())
+        })
+    }
+
+    /// The slots must ascend.
+    fn rows<T>(
+        &mut self,
+        kind: Kind,
+        bucket: BucketId,
+        rows: impl Iterator<Item = (u32, T)>,
+        push: impl Fn(&mut Vec<u8>, T) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut previous = 0;
+        for (slot, row) in rows {
+            if self.body.len() >= SECTION_BYTES {
+                self.end(kind, bucket)?;
+                previous = 0;
+            }
+            push_number(&mut self.body, slot.abs_diff(previous).into());
+            push(&mut self.body, row)?;
+            previous = slot;
+        }
+        if self.body.is_empty() { Ok(()) } else { self.end(kind, bucket) }
+    }
+
+    fn end(&mut self, kind: Kind, bucket: BucketId) -> io::Result<()> {
+        let length = (size_of::<BucketId>() + self.body.len()) as u32;
+        (kind, length, bucket).serialize(&mut self.out)?;
+        self.out.write_all(&self.body)?;
+        self.body.clear();
+        Ok(())
+    }
+}
+
+/// Applies the whole sections that `bytes` begins with, and gives what follows them.
+pub(super) fn apply_all<'a>(table: &mut AccountTable, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+    while let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>()
+        && let Ok((kind, length)) = borsh::from_slice::<(Kind, u32)>(header)
+        && let Some((body, later)) = rest.split_at_checked(length as usize)
+    {
+        apply(table, kind, body)?;
+        bytes = later;
+    }
+    Ok(bytes)
+}
+
+fn apply(table: &mut AccountTable, kind: Kind, mut body: &[u8]) -> io::Result<()> {
+    let bucket = BucketId::deserialize(&mut body)?;
+    let accounts = table.bucket_mut(bucket);
+    match kind {
+        Kind::Clear => {
+            let count = take_number(&mut body)?.min(BUCKETS as u64) as usize;
+            let cleared = buckets_from(bucket.get()).take(count);
+            cleared.for_each(|id| *table.bucket_mut(id) = Residents::default());
+            Ok(())
+        }
+        Kind::Accounts => each_row(body, |slot, row| {
+            accounts.set(slot, Some(Account::deserialize(row)?));
+            Ok(())
+        }),
+        Kind::Balances => each_row(body, |slot, row| {
+            let (balance, nonce) = (Amount(take_number(row)?), Nonce(take_number(row)?));
+            if let Some(account) = accounts.get(slot) {
+                accounts.set(slot, Some(Account { balance, nonce, ..account }));
+            }
+            Ok(())
+        }),
+    }
+}
+
+/// Every bucket once, beginning `steps` after the first, and going round.
+pub(super) fn buckets_from(steps: u64) -> impl Iterator<Item = BucketId> {
+    const ROUND: u64 = BUCKETS as u64;
+    (0..ROUND).filter_map(move |step| BucketId::new(steps.wrapping_add(step) % ROUND).ok())
+}
+
+fn each_row(
+    mut body: &[u8],
+    mut take: impl FnMut(u32, &mut &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut slot = 0u64;
+    while !body.is_empty() {
+        slot = slot.saturating_add(take_number(&mut body)?);
+        if slot >= BucketId::SLOTS.into() {
+            return Err(io::Error::other("a slot is out of range"));
+        }
+        take(slot as u32, &mut body)?;
+    }
+    Ok(())
+}
+
+fn push_number(body: &mut Vec<u8>, number: u64) {
+    body.extend_from_slice(encode::u64(number, &mut encode::u64_buffer()));
+}
+
+fn take_number(bytes: &mut &[u8]) -> io::Result<u64> {
+    let (number, rest) = decode::u64(bytes).map_err(io::Error::other)?;
+    *bytes = rest;
+    Ok(number)
+}
