@@ -5,6 +5,7 @@ mod key;
 mod order;
 mod receipt;
 mod record;
+mod reference;
 mod request;
 mod terms;
 mod transition;

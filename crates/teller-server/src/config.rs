@@ -1,0 +1,178 @@
+//! `teller.toml`, and the files that it names. Paths in it are relative to its folder.
+
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kedge_client::{Cluster, FileError, Trial, read_seed};
+use kedge_ledger::{AccountId, SecretKey};
+use kedge_teller::{Custodian, Keyring};
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::TokenSecret;
+
+/// The file as it is written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigFile {
+    /// Where to serve.
+    pub listen: SocketAddr,
+    /// A cluster file, whose token needs the scope `pay`.
+    pub cluster: PathBuf,
+    /// The file with the secret that callers' tokens are made with.
+    pub token_secret: PathBuf,
+    /// The ids of tokens to turn away before they expire.
+    #[serde(default)]
+    pub revoked_tokens: BTreeSet<u32>,
+    /// The id of the restored ledger whose old keys the operator has dealt with.
+    pub accepted_restore: Option<String>,
+    /// Whether to serve without TLS on an address that is not loopback.
+    // It lets a proxy on another machine end TLS; no gain was measured. Off by default, because the
+    // tokens, which move money, would cross the network in the clear. Turn it on only where a mesh
+    // encrypts that hop. See journal/decisions/089-the-tellers-api.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plain_http: bool,
+    /// What it signs with.
+    pub keys: KeysFile,
+    /// What it shows callers.
+    pub tls: Option<TlsFile>,
+}
+
+/// The `[keys]` of a [`ConfigFile`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KeysFile {
+    /// The file with the custodian's secret key. Without it, the teller signs for the cluster file's
+    /// trial accounts.
+    pub custodian: Option<PathBuf>,
+    /// The number of the custodian's first lane.
+    pub first_lane: u64,
+    /// How many lanes there are, with consecutive numbers.
+    pub lanes: u32,
+}
+
+/// The `[tls]` of a [`ConfigFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFile {
+    /// The certificate in PEM, followed by any intermediates.
+    pub certificate: PathBuf,
+    /// Its private key in PEM.
+    pub key: PathBuf,
+}
+
+/// Why a teller cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// A file is missing, or makes no sense.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// A node's address makes no sense.
+    #[error(transparent)]
+    Connect(#[from] kedge_client::ConnectError),
+    /// It has nothing to sign with.
+    #[error("name the custodian's key file as `custodian` under [keys]")]
+    NoKeys,
+    /// Tokens would cross the network in the clear.
+    #[error("{0} is not a loopback address, so it needs a certificate and a key under [tls]")]
+    NoTls(SocketAddr),
+    /// The nodes would refuse its payments.
+    #[error("the cluster file needs a token of this ledger's with the scope `pay`")]
+    NodeToken,
+    /// The address is taken, or is not this machine's.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+}
+
+/// A [`ConfigFile`], with its cluster and its token secret.
+#[derive(Debug)]
+pub struct Config {
+    /// As it was read.
+    pub file: ConfigFile,
+    /// The ledger.
+    pub cluster: Cluster,
+    /// What callers' tokens are made with.
+    pub token_secret: TokenSecret,
+    folder: PathBuf,
+}
+
+impl ConfigFile {
+    /// Its name in a teller's folder.
+    pub const NAME: &str = "teller.toml";
+
+    /// Reads the file alone.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let text = fs::read_to_string(path).map_err(in_file(path))?;
+        toml::from_str(&text).map_err(io::Error::other).map_err(in_file(path))
+    }
+}
+
+impl Config {
+    /// Reads the file at `path`. The signing keys are not read until a teller starts.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let (file, folder) = (ConfigFile::load(path)?, path.parent().unwrap_or(Path::new("")));
+        let cluster = Cluster::load(&folder.join(&file.cluster))?;
+        let seed = read_seed(&folder.join(&file.token_secret))?;
+        let token_secret = TokenSecret::new(seed, cluster.genesis.id());
+        Ok(Self { file, cluster, token_secret, folder: folder.into() })
+    }
+
+    /// Whether the operator has dealt with the keys from before this ledger was restored.
+    pub fn accepts_restore(&self) -> bool {
+        self.file.accepted_restore == Some(self.cluster.genesis.id().to_string())
+    }
+
+    /// Reads the signing keys.
+    pub fn keyring(&self) -> Result<Keyring, ConfigError> {
+        let KeysFile { custodian, first_lane, lanes } = &self.file.keys;
+        let lanes = *first_lane..first_lane.saturating_add((*lanes).into());
+        if let Some(file) = custodian {
+            let key = SecretKey::from_seed(read_seed(&self.folder.join(file))?);
+            return Ok(Custodian { key, lanes }.into());
+        }
+        let trial: Trial = self.cluster.trial.ok_or(ConfigError::NoKeys)?;
+        let holder = AccountId::new(1).ok().filter(|_| trial.custodial);
+        let has_own_key = move |account| Some(trial.key_holder(account)) != holder;
+        Ok(Keyring {
+            custodian: holder.map(|holder| Custodian { key: trial.key(holder), lanes }),
+            own_key: Box::new(move |account| has_own_key(account).then(|| trial.key(account))),
+        })
+    }
+
+    pub(crate) fn tls(&self) -> Result<Option<Arc<ServerConfig>>, ConfigError> {
+        let ConfigFile { listen, allow_plain_http, tls, .. } = &self.file;
+        let Some(TlsFile { certificate, key }) = tls else {
+            let is_safe = listen.ip().is_loopback() || *allow_plain_http;
+            return if is_safe { Ok(None) } else { Err(ConfigError::NoTls(*listen)) };
+        };
+        let (certificate, key) = (self.folder.join(certificate), self.folder.join(key));
+        let chain = CertificateDer::pem_file_iter(&certificate).and_then(Iterator::collect);
+        let chain = chain.map_err(io::Error::other).map_err(in_file(&certificate))?;
+        let key =
+            PrivateKeyDer::from_pem_file(&key).map_err(io::Error::other).map_err(in_file(&key))?;
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
+        let builder =
+            ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let mut tls = builder
+            .with_safe_default_protocol_versions()
+            .expect("ring has every default version")
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .map_err(io::Error::other)
+            .map_err(in_file(&certificate))?;
+        tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Some(Arc::new(tls)))
+    }
+}
+
+fn in_file(path: &Path) -> impl FnOnce(io::Error) -> FileError {
+    |source| FileError { path: path.into(), source }
+}

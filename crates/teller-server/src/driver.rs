@@ -1,0 +1,183 @@
+//! Runs a [`Teller`] on one task, and each of its questions on another.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use kedge_client::{Client, Error};
+use kedge_ledger::NodeId;
+use kedge_service::{Counters, Failure};
+use kedge_teller::{
+    Answers, Call, CallId, Event, Keyring, Output, Question, QuestionId, Response, Setup, Teller,
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+
+/// How long a node may take over one question.
+const NODE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The most messages that are handled between two advances.
+const MAX_MESSAGES: usize = 1024;
+/// How often the [`Vitals`] are brought up to date while there is work.
+const VITALS_INTERVAL: Duration = Duration::from_millis(50);
+/// The processors are overloaded if the loop gets its turn this late, with this many tasks open.
+const STRAIN: (Duration, usize) = (Duration::from_millis(100), 1024);
+/// The least time between two warnings about the nodes.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A running teller. Clones are cheap, and it stops when the last is dropped.
+#[derive(Clone, Debug)]
+pub struct Handle {
+    inbox: mpsc::UnboundedSender<Message>,
+    pub(crate) vitals: Arc<Vitals>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Vitals {
+    pub(crate) open_and_counters: Mutex<(usize, Counters<Event>)>,
+    /// Whether the processors are overloaded.
+    pub(crate) is_strained: AtomicBool,
+    /// Whether the last node to respond turned the teller's own token away.
+    pub(crate) is_barred: AtomicBool,
+}
+
+#[derive(Debug)]
+enum Message {
+    Call(Call, oneshot::Sender<Answers>),
+    Response(QuestionId, Result<kedge_service::Reply, Error>),
+}
+
+struct Driver {
+    teller: Teller,
+    client: Client,
+    start: Instant,
+    inbox: mpsc::WeakUnboundedSender<Message>,
+    callers: FxHashMap<CallId, oneshot::Sender<Answers>>,
+    vitals: Arc<Vitals>,
+    next_vitals: Instant,
+    next_warning: Instant,
+}
+
+impl Handle {
+    /// Starts a teller on the current Tokio runtime. See [`Setup`] for `accepts_restore`.
+    pub async fn start(client: &Client, keyring: Keyring, accepts_restore: bool) -> Self {
+        let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
+        let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
+        let (inbox, messages) = mpsc::unbounded_channel();
+        let (vitals, start) = (Arc::<Vitals>::default(), Instant::now());
+        let driver = Driver {
+            teller: Teller::new(setup),
+            client: client.with_timeout(NODE_TIMEOUT),
+            start,
+            inbox: inbox.downgrade(),
+            callers: FxHashMap::default(),
+            vitals: vitals.clone(),
+            next_vitals: start,
+            next_warning: start,
+        };
+        tokio::spawn(driver.run(messages));
+        Self { inbox, vitals }
+    }
+
+    /// Makes a call. Dropping the future does not take the call back.
+    pub async fn call(&self, call: Call) -> Answers {
+        let (way_back, answers) = oneshot::channel();
+        self.inbox
+            .send(Message::Call(call, way_back))
+            .expect("the loop runs while it has a handle");
+        answers.await.expect("the loop answers every call")
+    }
+
+    /// Ends if the loop has panicked.
+    pub(crate) async fn failure(&self) {
+        self.inbox.closed().await;
+    }
+}
+
+impl Driver {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Message>) {
+        let (mut messages, mut timer) = (Vec::new(), std::pin::pin!(sleep_until(self.start)));
+        loop {
+            let deadline = self.teller.deadline().map(|time| self.start + time);
+            if let Some(deadline) = deadline.filter(|&it| it != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                count = inbox.recv_many(&mut messages, MAX_MESSAGES) => if count == 0 { return },
+                () = &mut timer, if deadline.is_some() => {}
+            }
+            let now = Instant::now();
+            messages.drain(..).for_each(|message| self.handle(now, message));
+            self.teller.advance(now - self.start);
+            while let Some(output) = self.teller.poll() {
+                match output {
+                    Output::Ask(id, node, question) => self.ask(id, node, question),
+                    // A caller that has gone needs no answer.
+                    Output::Answer(id, it) => _ = self.callers.remove(&id).map(|to| to.send(it)),
+                }
+            }
+            if now >= self.next_vitals || self.teller.deadline().is_none() {
+                self.note_vitals(now, deadline.map(|it| now - it).unwrap_or_default());
+            }
+            // Calls gather meanwhile, so a busy teller advances once for many.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn handle(&mut self, now: Instant, message: Message) {
+        match message {
+            Message::Call(call, way_back) => {
+                self.callers.insert(self.teller.handle_call(now - self.start, call), way_back);
+            }
+            Message::Response(id, result) => {
+                let response = self.interpret(now, result);
+                self.teller.handle_response(now - self.start, id, response);
+            }
+        }
+    }
+
+    fn interpret(&mut self, now: Instant, result: Result<kedge_service::Reply, Error>) -> Response {
+        if let Ok(_) | Err(Error::Token(_) | Error::Forbidden(_)) = result {
+            self.vitals.is_barred.store(result.is_err(), Ordering::Relaxed);
+        }
+        match result {
+            Ok(reply) => Some(Ok(reply)),
+            Err(Error::Refused(refusal)) => Some(Err(refusal.into())),
+            Err(Error::Unknown) => Some(Err(Failure::Unknown)),
+            Err(error) => {
+                if now >= self.next_warning {
+                    self.next_warning = now + WARNING_INTERVAL;
+                    tracing::warn!("a call to a node failed: {error}");
+                }
+                None
+            }
+        }
+    }
+
+    fn ask(&self, id: QuestionId, node: NodeId, question: Question) {
+        let (member, inbox) = (self.client.node(node), self.inbox.clone());
+        tokio::spawn(async move {
+            let result = match question {
+                Question::Read(request) => member.ask(request).await,
+                Question::Submit(batch) => member.submit(&batch.sign()).await,
+            };
+            _ = inbox.upgrade().map(|inbox| inbox.send(Message::Response(id, result)).is_ok());
+        });
+    }
+
+    fn note_vitals(&mut self, now: Instant, lateness: Duration) {
+        self.next_vitals = now + VITALS_INTERVAL;
+        self.teller.handle_shard_count(self.client.known_roster().committees.len());
+        let open = self.teller.open_tasks();
+        *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
+        self.vitals.is_strained.store(lateness >= STRAIN.0 && open >= STRAIN.1, Ordering::Relaxed);
+    }
+}

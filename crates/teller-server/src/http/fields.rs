@@ -1,0 +1,187 @@
+//! The values that are written as strings, and the rules for each.
+
+use std::{borrow::Cow, fmt, marker::PhantomData, time::Duration};
+
+use kedge_ledger::{AccountId, Amount, Key, Reference, Timestamp};
+use kedge_teller::{TransferId, WaitFor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::Value;
+
+use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem};
+
+/// The longest idempotency key.
+const MAX_KEY_BYTES: usize = 255;
+
+/// A value that is a string in JSON and in paths.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Text<T>(pub(super) T);
+
+pub(super) trait Field: Sized {
+    /// Completes "expected ...".
+    const EXPECTED: &str;
+
+    fn parse(text: &str) -> Option<Self>;
+}
+
+impl<'de, T: Field> Deserialize<'de> for Text<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor<T>(PhantomData<T>);
+
+        impl<T: Field> de::Visitor<'_> for Visitor<T> {
+            type Value = T;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str(T::EXPECTED)
+            }
+
+            fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+                T::parse(text).ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+            }
+        }
+
+        deserializer.deserialize_str(Visitor(PhantomData)).map(Self)
+    }
+}
+
+/// Digits alone: Rust's own parser would allow a sign.
+fn decimal(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+'))
+}
+
+impl Field for AccountId {
+    const EXPECTED: &str = "an account's number as a string, such as \"17\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        Self::new(decimal(text)?).ok().filter(|_| text == "0" || !text.starts_with('0'))
+    }
+}
+
+impl Field for Amount {
+    const EXPECTED: &str = "a whole number of minor units as a string, such as \"250\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        decimal(text).map(Self)
+    }
+}
+
+impl Field for Reference {
+    const EXPECTED: &str = "a reference: up to 16 bytes of text, 32 hexadecimal digits, or a UUID";
+
+    fn parse(text: &str) -> Option<Self> {
+        text.parse().ok()
+    }
+}
+
+impl Field for Timestamp {
+    const EXPECTED: &str = "a time in RFC 3339, such as \"2030-01-31T17:00:00Z\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        let time: jiff::Timestamp = text.parse().ok()?;
+        Some(Self(time.as_microsecond().try_into().unwrap_or(0)))
+    }
+}
+
+impl Field for TransferId {
+    const EXPECTED: &str = "a transfer's id, such as \"17-4\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        text.parse().ok()
+    }
+}
+
+impl Field for WaitFor {
+    const EXPECTED: &str = "`acknowledged`, `final`, `credited` or `settled`";
+
+    fn parse(text: &str) -> Option<Self> {
+        match text {
+            "acknowledged" => Some(Self::Acknowledged),
+            "final" => Some(Self::Final),
+            "credited" => Some(Self::Credited),
+            "settled" => Some(Self::Settled),
+            _ => None,
+        }
+    }
+}
+
+impl Serialize for Text<AccountId> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0.get()))
+    }
+}
+
+impl Serialize for Text<Amount> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0.0))
+    }
+}
+
+impl Serialize for Text<TransferId> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+/// How long a call may wait.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "u64")]
+pub(super) struct Timeout(pub(super) Duration);
+
+impl Default for Timeout {
+    fn default() -> Self {
+        Self(DEFAULT_TIMEOUT)
+    }
+}
+
+impl TryFrom<u64> for Timeout {
+    type Error = String;
+
+    fn try_from(milliseconds: u64) -> Result<Self, String> {
+        let timeout = Duration::from_millis(milliseconds);
+        if timeout.is_zero() || timeout > MAX_TIMEOUT {
+            return Err(format!("`timeout_ms` must be from 1 to {}", MAX_TIMEOUT.as_millis()));
+        }
+        Ok(Self(timeout))
+    }
+}
+
+/// A key must be the same in a header, a path and a body. A header loses the spaces at its ends, and
+/// can hold no control character, so no key may have those.
+pub(super) fn key(text: &str) -> Result<Key, Problem> {
+    if !(1..=MAX_KEY_BYTES).contains(&text.len()) {
+        return Err(Problem::malformed(format!("a key must have 1 to {MAX_KEY_BYTES} bytes")));
+    }
+    if text.starts_with(' ') || text.ends_with(' ') || text.bytes().any(|it| it.is_ascii_control())
+    {
+        return Err(Problem::malformed(
+            "a key can have no control character, and no space at either end",
+        ));
+    }
+    Ok(Key::of(text.as_bytes()))
+}
+
+/// The one spelling of a JSON value, so that a retry has the same digest whatever wrote it.
+pub(super) fn encode_metadata(metadata: Option<Value>) -> Result<Vec<u8>, Problem> {
+    let Some(mut value) = metadata else { return Ok(Vec::new()) };
+    if has_inexact_number(&value) {
+        let detail =
+            "a number in `metadata` must be an integer that fits 64 bits; write others as strings";
+        return Err(Problem::malformed(detail));
+    }
+    value.sort_all_objects();
+    serde_json::to_vec(&value).map_err(Problem::malformed)
+}
+
+/// A program that signs its own requests can put any bytes there. Those are shown as text.
+pub(super) fn decode_metadata(bytes: &[u8]) -> Option<Value> {
+    let as_text = |_| Cow::into_owned(String::from_utf8_lossy(bytes)).into();
+    (!bytes.is_empty()).then(|| serde_json::from_slice(bytes).unwrap_or_else(as_text))
+}
+
+fn has_inexact_number(value: &Value) -> bool {
+    match value {
+        Value::Number(number) => number.is_f64(),
+        Value::Array(items) => items.iter().any(has_inexact_number),
+        Value::Object(fields) => fields.values().any(has_inexact_number),
+        Value::Null | Value::Bool(_) | Value::String(_) => false,
+    }
+}

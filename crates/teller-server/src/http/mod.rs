@@ -1,0 +1,224 @@
+//! The routes, and what every call passes through: its token, and the limits on its body.
+
+mod fields;
+mod problem;
+mod reads;
+mod transfers;
+mod views;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::{Body, Bytes, HttpBody},
+    extract::{FromRequestParts, Path, Request, State},
+    http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+    routing::{MethodFilter, MethodRouter, get, on},
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use kedge_client::Client;
+use kedge_ledger::AccountId;
+use kedge_teller::{Failure, limits::Limit};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{sync::Semaphore, time::timeout};
+
+use self::problem::{Problem, Reason};
+pub use self::transfers::MAX_BATCH_TRANSFERS;
+use crate::{Action, Handle, Permit, TokenError, TokenSecret, metrics::Metrics};
+
+/// How long a call waits, unless it says otherwise.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that a call may ask to wait.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+/// The largest body. A full batch with the longest keys and metadata takes under half of it.
+const MAX_BODY_BYTES: usize = 4 << 20;
+/// The most bytes of all the bodies that are being read.
+const MAX_READING_BYTES: usize = 512 << 20;
+/// How long a body may take to arrive.
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+const JSON: HeaderValue = HeaderValue::from_static("application/json");
+const OPENAPI: &str = include_str!("../../openapi.json");
+
+pub(crate) struct App {
+    client: Client,
+    pub(crate) teller: Handle,
+    pub(crate) metrics: Metrics,
+    token_secret: TokenSecret,
+    revoked_tokens: BTreeSet<u32>,
+    reading_bytes: Semaphore,
+}
+
+/// A request whose token allows its route's action.
+struct Caller {
+    app: Arc<App>,
+    permit: Permit,
+    head: Parts,
+    body: Body,
+}
+
+pub(crate) fn routes(app: Arc<App>) -> Router {
+    use Action::{Cancel, Metrics, Pay, Read};
+    Router::new()
+        .route("/v1/transfers", guarded("createTransfer", Pay, transfers::create))
+        .route("/v1/transfers/batch", guarded("createTransfers", Pay, transfers::create_many))
+        .route("/v1/transfers/{id}", guarded("getTransfer", Read, reads::transfer))
+        .route("/v1/accounts/{id}", guarded("getAccount", Read, reads::account))
+        .route("/v1/accounts/{id}/statement", guarded(reads::STATEMENT, Read, reads::statement))
+        .route("/v1/accounts/{id}/keys/{key}", guarded("getKey", Read, reads::key))
+        .route(
+            "/v1/accounts/{id}/keys/{key}/cancel",
+            guarded("cancelKey", Cancel, transfers::cancel),
+        )
+        .route("/metrics", guarded("metrics", Metrics, scrape))
+        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, JSON)], OPENAPI)))
+        .route("/livez", get("alive\n"))
+        .route("/readyz", get(readiness))
+        .fallback(async || no_such_route(StatusCode::NOT_FOUND))
+        .method_not_allowed_fallback(async || no_such_route(StatusCode::METHOD_NOT_ALLOWED))
+        .with_state(app)
+}
+
+/// A route that needs `action`. No body is read before the token is known to be good.
+fn guarded<F: Future<Output = Result<Response, Problem>> + Send + 'static>(
+    operation: &'static str,
+    action: Action,
+    handler: fn(Caller) -> F,
+) -> MethodRouter<Arc<App>> {
+    let is_write = matches!(action, Action::Pay | Action::Cancel);
+    let method = if is_write { MethodFilter::POST } else { MethodFilter::GET };
+    on(method, async move |State(app): State<Arc<App>>, request: Request| {
+        let start = Instant::now();
+        let response = match Caller::admit(app.clone(), operation, action, request) {
+            Ok(caller) => handler(caller).await.into_response(),
+            Err(problem) => problem.into_response(),
+        };
+        app.metrics.note_call(operation, response.status().as_u16(), start.elapsed());
+        response
+    })
+}
+
+/// It is not `not_found`, which a caller would take to mean that a key is unused.
+fn no_such_route(status: StatusCode) -> Problem {
+    Problem::malformed("there is no such call; /v1/openapi.json lists them").with_status(status)
+}
+
+async fn scrape(caller: Caller) -> Result<Response, Problem> {
+    let media_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
+    Ok((media_type, caller.app.metrics.text()).into_response())
+}
+
+/// A shard that is down does not make a teller unready, since every teller would then be.
+async fn readiness(State(app): State<Arc<App>>) -> (StatusCode, &'static str) {
+    if app.teller.vitals.is_barred.load(Ordering::Relaxed) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "the nodes refuse this teller's token\n");
+    }
+    (StatusCode::OK, "ready\n")
+}
+
+impl App {
+    pub(crate) fn new(
+        client: Client,
+        teller: Handle,
+        token_secret: TokenSecret,
+        revoked_tokens: BTreeSet<u32>,
+    ) -> Self {
+        let metrics = Metrics::new(teller.vitals.clone());
+        let reading_bytes = Semaphore::new(MAX_READING_BYTES);
+        Self { client, teller, metrics, token_secret, revoked_tokens, reading_bytes }
+    }
+
+    pub(crate) fn permit(&self, headers: &HeaderMap) -> Result<Permit, TokenError> {
+        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let (scheme, token) = value.and_then(|it| it.split_once(' ')).ok_or(TokenError::Missing)?;
+        if !scheme.eq_ignore_ascii_case("bearer") {
+            return Err(TokenError::Missing);
+        }
+        let permit = self.token_secret.check(token.trim(), jiff::Timestamp::now().as_second())?;
+        if self.revoked_tokens.contains(&permit.id) {
+            return Err(TokenError::Revoked);
+        }
+        Ok(permit)
+    }
+}
+
+impl Caller {
+    fn admit(
+        app: Arc<App>,
+        operation: &str,
+        action: Action,
+        request: Request,
+    ) -> Result<Self, Problem> {
+        let (head, body) = request.into_parts();
+        let permit = app.permit(&head.headers)?;
+        if !permit.actions.contains(&action) {
+            let detail = format!("the token does not allow the action `{action}`");
+            return Err(Problem::new(Reason::Forbidden, detail));
+        }
+        if action == Action::Read && app.teller.vitals.is_strained.load(Ordering::Relaxed) {
+            return Err(Failure::Full(Limit::Reads).into());
+        }
+        // One that was ignored would get the answer to another question than the caller asked.
+        if operation != reads::STATEMENT && head.uri.query().is_some_and(|it| !it.is_empty()) {
+            return Err(Problem::malformed("this call takes no query parameters"));
+        }
+        Ok(Self { app, permit, head, body })
+    }
+
+    fn may_use(&self, account: AccountId) -> Result<(), Problem> {
+        if self.permit.covers(account) {
+            return Ok(());
+        }
+        Err(Problem::new(Reason::Forbidden, format!("the token does not cover account {account}")))
+    }
+
+    async fn path<T: DeserializeOwned + Send>(&mut self) -> Result<T, Problem> {
+        let path = Path::from_request_parts(&mut self.head, &()).await;
+        path.map(|Path(it)| it).map_err(|rejection| Problem::malformed(rejection.body_text()))
+    }
+
+    async fn body(&mut self) -> Result<Bytes, Problem> {
+        let too_large = || Problem::new(Reason::TooLarge, "a body can have at most 4 MiB");
+        let body = std::mem::take(&mut self.body);
+        let length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
+        if length > MAX_BODY_BYTES as u64 {
+            return Err(too_large());
+        }
+        let read = async {
+            let _room = self.app.reading_bytes.acquire_many(length as u32).await;
+            Limited::new(body, MAX_BODY_BYTES).collect().await
+        };
+        match timeout(BODY_TIMEOUT, read).await {
+            Ok(Ok(body)) => Ok(body.to_bytes()),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
+            Ok(Err(_)) => Err(Problem::malformed("the body broke off")),
+            Err(_) => {
+                let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+                Err(Problem::new(Reason::Unavailable, detail)
+                    .with_status(StatusCode::REQUEST_TIMEOUT))
+            }
+        }
+    }
+}
+
+/// Serde would also fill a struct from an array, by position.
+fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Problem> {
+    let text = str::from_utf8(body).map_err(|_| Problem::malformed("the body must be UTF-8"))?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    if !text.trim_start().starts_with('{') {
+        return Err(Problem::malformed("the body must be a JSON object"));
+    }
+    serde_json::from_str(text).map_err(Problem::malformed)
+}
+
+fn respond(status: StatusCode, value: &impl Serialize, usual_bytes: usize) -> Response {
+    let mut body = Vec::with_capacity(usual_bytes);
+    serde_json::to_writer(&mut body, value).expect("every view has only strings as keys");
+    body.push(b'\n');
+    (status, [(header::CONTENT_TYPE, JSON)], Body::from(body)).into_response()
+}

@@ -1,0 +1,214 @@
+//! Errors, as RFC 9457 has them.
+
+use std::{fmt::Display, time::Duration};
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use kedge_client::Error;
+use kedge_service::Refusal;
+use kedge_teller::{Failure, Transfer};
+use serde::{Serialize, Serializer};
+
+use super::{respond, views::TransferView};
+use crate::TokenError;
+
+/// The most characters of an explanation. A parser's may quote the request.
+const MAX_DETAIL_CHARACTERS: usize = 512;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) struct Problem {
+    status: StatusCode,
+    pub(super) reason: Reason,
+    detail: String,
+    transfer: Option<Box<Transfer>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub(super) enum Reason {
+    Malformed,
+    TooLarge,
+    TokenMissing,
+    TokenInvalid,
+    TokenExpired,
+    TokenRevoked,
+    Forbidden,
+    NotOwner,
+    NotFound,
+    NoSuchAccount,
+    NoSuchPayee,
+    KeyReused,
+    NotKept,
+    RestoredLedger,
+    Overloaded,
+    DestinationBusy,
+    Unavailable,
+    Unknown,
+    WaitTimedOut,
+}
+
+impl Reason {
+    fn status(self) -> StatusCode {
+        match self {
+            Self::Malformed => StatusCode::BAD_REQUEST,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::TokenMissing | Self::TokenInvalid | Self::TokenExpired | Self::TokenRevoked => {
+                StatusCode::UNAUTHORIZED
+            }
+            Self::Forbidden | Self::NotOwner => StatusCode::FORBIDDEN,
+            Self::NotFound | Self::NoSuchAccount | Self::NoSuchPayee => StatusCode::NOT_FOUND,
+            Self::KeyReused | Self::NotKept | Self::RestoredLedger => StatusCode::CONFLICT,
+            Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unknown | Self::WaitTimedOut => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+
+    fn is_transient(self) -> bool {
+        self.status() == StatusCode::TOO_MANY_REQUESTS || self.status().is_server_error()
+    }
+}
+
+impl Problem {
+    pub(super) fn new(reason: Reason, detail: impl Display) -> Self {
+        let detail = format!("{:.MAX_DETAIL_CHARACTERS$}", detail.to_string());
+        Self { status: reason.status(), reason, detail, transfer: None }
+    }
+
+    pub(super) fn malformed(detail: impl Display) -> Self {
+        Self::new(Reason::Malformed, detail)
+    }
+
+    /// It is no success, because a caller that asked to wait takes a success to mean that it has.
+    pub(super) fn unfinished(transfer: Transfer) -> Self {
+        let detail = "the key has an outcome, but the wait did not end in time; send the same \
+                      request with the same key to go on waiting";
+        Self { transfer: Some(Box::new(transfer)), ..Self::new(Reason::WaitTimedOut, detail) }
+    }
+
+    /// Says which transfer of a batch it is about.
+    pub(super) fn at(self, index: usize) -> Self {
+        Self { detail: format!("in transfers[{index}]: {}", self.detail), ..self }
+    }
+
+    pub(super) fn with_status(self, status: StatusCode) -> Self {
+        Self { status, ..self }
+    }
+}
+
+impl From<TokenError> for Problem {
+    fn from(error: TokenError) -> Self {
+        let reason = match error {
+            TokenError::Missing => Reason::TokenMissing,
+            TokenError::Invalid => Reason::TokenInvalid,
+            TokenError::Expired => Reason::TokenExpired,
+            TokenError::Revoked => Reason::TokenRevoked,
+        };
+        Self::new(reason, error)
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        let reason = match failure {
+            Failure::KeyReused => Reason::KeyReused,
+            Failure::NotFound => Reason::NotFound,
+            Failure::NoSuchAccount(_) => Reason::NoSuchAccount,
+            Failure::NoSuchPayee(_) => Reason::NoSuchPayee,
+            Failure::NotOwner(_) => Reason::NotOwner,
+            Failure::DestinationBusy => Reason::DestinationBusy,
+            Failure::Full(_) | Failure::Unavailable(Some(Refusal::Overloaded { .. })) => {
+                Reason::Overloaded
+            }
+            Failure::Restored => Reason::RestoredLedger,
+            Failure::Refused(refusal) => return Error::Refused(refusal).into(),
+            Failure::BadLane(_) | Failure::Unavailable(_) => Reason::Unavailable,
+            Failure::Unknown => Reason::Unknown,
+        };
+        Self::new(reason, failure)
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let reason = match error {
+            Error::Refused(Refusal::NoSuchAccount(_)) => Reason::NoSuchAccount,
+            Error::Refused(Refusal::NotKept | Refusal::Pruned(_)) => Reason::NotKept,
+            Error::Refused(Refusal::TooLarge) => Reason::TooLarge,
+            Error::Refused(Refusal::Overloaded { .. }) => Reason::Overloaded,
+            Error::Malformed(_) | Error::OtherLedger => Reason::Malformed,
+            Error::Token(_) | Error::Forbidden(_) => {
+                return Self::new(Reason::Unavailable, "the nodes refuse this teller's own token");
+            }
+            _ => Reason::Unavailable,
+        };
+        Self::new(reason, error)
+    }
+}
+
+impl Serialize for Problem {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct View<'a> {
+            r#type: String,
+            title: String,
+            status: u16,
+            detail: &'a str,
+            reason: &'a str,
+            outcome: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            retry_after_ms: Option<u128>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            transfer: Option<TransferView<'a>>,
+        }
+
+        let reason: &str = self.reason.into();
+        let view = View {
+            r#type: format!("urn:kedge:problem:{reason}"),
+            title: reason.replace('_', " "),
+            status: self.status.as_u16(),
+            detail: &self.detail,
+            reason,
+            outcome: match self.reason {
+                Reason::Unknown => "unknown",
+                Reason::WaitTimedOut => "acknowledged",
+                _ => "refused",
+            },
+            retry_after_ms: self.reason.is_transient().then_some(RETRY_AFTER.as_millis()),
+            transfer: self.transfer.as_deref().map(TransferView::new),
+        };
+        view.serialize(serializer)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = respond(self.status, &self, 512);
+        let mut set =
+            |name, text| response.headers_mut().insert(name, HeaderValue::from_static(text));
+        set(header::CONTENT_TYPE, "application/problem+json");
+        if self.reason.is_transient() {
+            set(header::RETRY_AFTER, "1");
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            set(header::WWW_AUTHENTICATE, "Bearer");
+        }
+        response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use strum::VariantNames;
+
+    use super::*;
+
+    #[test]
+    fn the_openapi_document_lists_every_reason() {
+        let document: serde_json::Value = serde_json::from_str(crate::http::OPENAPI).unwrap();
+        let listed = &document["components"]["schemas"]["ProblemReason"]["enum"];
+        assert_eq!(*listed, serde_json::json!(Reason::VARIANTS));
+    }
+}

@@ -1,0 +1,32 @@
+//! The teller as a process. The loop itself is in `kedge-teller`.
+//!
+//! - A [`Handle`] runs that loop over a client's connections. A Rust program can pay through it directly.
+//! - A [`Server`] puts HTTP in front of a handle. `openapi.json`, beside this crate's manifest, is its
+//!   specification.
+//!
+//! ```no_run
+//! # use kedge_ledger::{AccountId, Amount, Key, Reference, SecretKey};
+//! # use kedge_teller::{Call, Custodian, Payment, Payout, Task, WaitFor};
+//! # async fn pay(client: kedge_client::Client, key: SecretKey, from: AccountId, to: AccountId) -> Result<(), Box<dyn std::error::Error>> {
+//! let keyring = Custodian { key, lanes: 0..0 }.into();
+//! let teller = kedge_teller_server::Handle::start(&client, keyring, false).await;
+//! let legs = [Payout { to, amount: Amount(250), reference: Reference::default() }];
+//! let key = Key::of(b"order-1041");
+//! let task = Task::pay(Payment { from, key, legs, deadline: None, metadata: Vec::new() })?;
+//! let timeout = std::time::Duration::from_secs(10);
+//! let answers = teller.call(Call { tasks: vec![task], wait_for: WaitFor::Settled, timeout }).await;
+//! # Ok(()) }
+//! ```
+
+mod config;
+mod driver;
+mod http;
+mod metrics;
+mod server;
+mod token;
+
+pub use config::{Config, ConfigError, ConfigFile, KeysFile, TlsFile};
+pub use driver::Handle;
+pub use http::MAX_BATCH_TRANSFERS;
+pub use server::Server;
+pub use token::{Action, Permit, TokenError, TokenSecret};

@@ -1,0 +1,175 @@
+//! Connections: accepting them, TLS, and stopping without dropping a call.
+
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use axum::Router;
+use hyper::{Request, body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
+use kedge_client::{Client, Scope};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{Semaphore, watch},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tower::Service;
+
+use crate::{
+    Config, ConfigError, Handle,
+    http::{self, App, MAX_TIMEOUT},
+};
+
+/// The most connections. A further one waits in the system's queue.
+const MAX_CONNECTIONS: usize = 65_536;
+/// The length of that queue.
+const LISTEN_BACKLOG: u32 = 4096;
+/// The most calls at once on one connection of HTTP/2.
+const MAX_STREAMS: u32 = 4096;
+/// The most bytes of a request's headers.
+const MAX_HEADER_BYTES: usize = 64 << 10;
+/// A connection that has shown no good token by then is closed. A handshake gets as long.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection of HTTP/1.1 may be idle. It is longer than load balancers usually keep one.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
+/// How often an idle connection of HTTP/2 is pinged.
+const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a call's answer gets to leave, once its connection is being closed.
+const LINGER: Duration = Duration::from_secs(1);
+/// The rest after a failure to accept, which is usually for want of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// A teller that listens, and has yet to serve.
+pub struct Server {
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    app: Arc<App>,
+}
+
+/// What each connection needs.
+#[derive(Clone)]
+struct Door {
+    app: Arc<App>,
+    routes: Router,
+    tls: Option<TlsAcceptor>,
+    stopping: watch::Receiver<()>,
+}
+
+impl Server {
+    /// Reads the keys, starts the loop and listens. The ledger need not be up.
+    pub async fn bind(config: Config) -> Result<Self, ConfigError> {
+        let (keyring, tls) = (config.keyring()?, config.tls()?.map(TlsAcceptor::from));
+        let grant = config.cluster.token.check(&config.cluster.genesis);
+        if !grant.is_ok_and(|grant| grant.scope >= Scope::Pay) {
+            return Err(ConfigError::NodeToken);
+        }
+        let address = config.file.listen;
+        let listener = listen(address).map_err(|error| ConfigError::Listen(address, error))?;
+        let client = Client::connect(&config.cluster)?;
+        let teller = Handle::start(&client, keyring, config.accepts_restore()).await;
+        let app = App::new(client, teller, config.token_secret, config.file.revoked_tokens);
+        Ok(Self { listener, tls, app: Arc::new(app) })
+    }
+
+    /// Where it listens.
+    pub fn url(&self) -> std::io::Result<String> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        Ok(format!("{scheme}://{}", self.listener.local_addr()?))
+    }
+
+    /// Serves until `stop`, and then until the calls that it has taken are answered.
+    pub async fn serve(self, stop: impl Future<Output = ()>) {
+        let Self { listener, tls, app } = self;
+        let (stopper, stopping) = watch::channel(());
+        let door = Door { routes: http::routes(app.clone()), app: app.clone(), tls, stopping };
+        tokio::select! {
+            () = accept(listener, door) => {}
+            () = stop => {}
+            () = app.teller.failure() => panic!("the teller's loop has stopped"),
+        }
+        stopper.send_replace(());
+        _ = timeout(MAX_TIMEOUT + LINGER, stopper.closed()).await;
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn accept(listener: TcpListener, door: Door) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let (door, connections) = (door.clone(), door.app.metrics.connections.clone());
+                tokio::spawn(async move {
+                    connections.inc();
+                    door.greet(socket).await;
+                    connections.dec();
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+impl Door {
+    async fn greet(self, socket: TcpStream) {
+        _ = socket.set_nodelay(true);
+        let Some(tls) = &self.tls else { return self.converse(socket).await };
+        if let Ok(Ok(stream)) = timeout(STRANGER_TIMEOUT, tls.accept(socket)).await {
+            self.converse(stream).await;
+        }
+    }
+
+    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+        let Self { app, routes, mut stopping, .. } = self;
+        let has_token = Arc::new(AtomicBool::new(false));
+        let shown = has_token.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            if !shown.load(Ordering::Relaxed) && app.permit(request.headers()).is_ok() {
+                shown.store(true, Ordering::Relaxed);
+            }
+            routes.clone().call(request)
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        (builder.http1().timer(TokioTimer::new()))
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES);
+        (builder.http2().timer(TokioTimer::new()))
+            .keep_alive_interval(PING_INTERVAL)
+            .max_concurrent_streams(MAX_STREAMS);
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let is_stranger = async {
+            sleep(STRANGER_TIMEOUT).await;
+            !has_token.load(Ordering::Relaxed)
+        };
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            _ = stopping.changed() => {}
+            true = is_stranger => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let calls = if has_token.load(Ordering::Relaxed) { MAX_TIMEOUT } else { Duration::ZERO };
+        _ = timeout(calls + LINGER, connection).await;
+    }
+}

@@ -1,0 +1,257 @@
+//! The calls that are unanswered, and the room that they take.
+
+use std::collections::BTreeSet;
+
+use kedge_ledger::{Account, AccountId, Home, MAX_SHARDS, ShardId};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Answer, Content, Failure, Time, WaitFor,
+    follow::Used,
+    limits::{
+        Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, MAX_SHARD_BACKLOG, METADATA_UNIT_BYTES,
+    },
+    lookup::Clearance,
+    task::Work,
+};
+
+/// Matches [`Answers`] with their call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(u64);
+
+/// Names a task. Queues keep the ids of tasks that have timed out, and those then find nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ItemId {
+    call: CallId,
+    index: u32,
+}
+
+/// A task, and how far it has come.
+#[derive(Debug)]
+pub(crate) struct Item {
+    pub(crate) work: Work,
+    pub(crate) wait_for: WaitFor,
+    /// The shard that it was admitted for.
+    pub(crate) shard: ShardId,
+    /// What the payer's present home said of the key.
+    pub(crate) clearance: Option<Clearance>,
+    /// The earlier home that is to be asked next.
+    pub(crate) earlier: Option<Home>,
+    pub(crate) has_checked_payees: bool,
+    /// How many of its legs are being asked about.
+    pub(crate) asking: u8,
+    pub(crate) retries: u8,
+    /// How many batches with it may have been executed.
+    pub(crate) in_doubt: u32,
+    pub(crate) used: Option<Used>,
+    is_in_backlog: bool,
+    end: Option<End>,
+}
+
+#[derive(Debug)]
+pub(crate) enum End {
+    Reached,
+    Unfinished,
+    Account(Box<Account>),
+    Failed(Failure),
+}
+
+/// One [`Answer`] for each task of a call, in order. They are put together as they are taken, which
+/// can be on another thread than the teller's.
+#[derive(Debug)]
+pub struct Answers(std::vec::IntoIter<Item>);
+
+struct OpenCall {
+    items: Vec<Item>,
+    unanswered: usize,
+    weight: usize,
+    expires: Time,
+}
+
+pub(crate) struct Calls {
+    open: FxHashMap<CallId, OpenCall>,
+    expiries: BTreeSet<(Time, CallId)>,
+    answered: Vec<(CallId, Answers)>,
+    count: u64,
+    weight: usize,
+    reads: usize,
+    payer_backlogs: FxHashMap<AccountId, usize>,
+    shard_backlogs: Vec<usize>,
+}
+
+impl Calls {
+    pub(crate) fn new() -> Self {
+        Self {
+            open: FxHashMap::default(),
+            expiries: BTreeSet::new(),
+            answered: Vec::new(),
+            count: 0,
+            weight: 0,
+            reads: 0,
+            payer_backlogs: FxHashMap::default(),
+            shard_backlogs: vec![0; MAX_SHARDS],
+        }
+    }
+
+    /// Opens a call that will be given so many `tasks`.
+    pub(crate) fn begin(&mut self, tasks: usize, expires: Time) -> CallId {
+        self.count += 1;
+        let id = CallId(self.count);
+        let items = Vec::with_capacity(tasks);
+        self.open.insert(id, OpenCall { items, unanswered: tasks, weight: 0, expires });
+        self.expiries.insert((expires, id));
+        if tasks == 0 {
+            self.close(id);
+        }
+        id
+    }
+
+    /// Adds a task to a call. If it is past a limit, the caller must [end](Self::end) it.
+    pub(crate) fn add(
+        &mut self,
+        call: CallId,
+        work: Work,
+        wait_for: WaitFor,
+        shard: ShardId,
+    ) -> (ItemId, Result<(), Limit>) {
+        let request = work.request();
+        let weight =
+            request.map_or(1, |it| it.steps.len().max(1) + it.metadata.len() / METADATA_UNIT_BYTES);
+        self.weight += weight;
+        let room = match request {
+            Some(request) => self.join_backlog(request.id.scope, shard),
+            None => self.join_reads(),
+        };
+        let item = Item {
+            wait_for: if request.is_some() { wait_for } else { WaitFor::Acknowledged },
+            is_in_backlog: request.is_some(),
+            work,
+            shard,
+            clearance: None,
+            earlier: None,
+            has_checked_payees: false,
+            asking: 0,
+            retries: 0,
+            in_doubt: 0,
+            used: None,
+            end: None,
+        };
+        let open = self.open.get_mut(&call).expect("a call is open until all its tasks have ended");
+        open.weight += weight;
+        open.items.push(item);
+        (ItemId { call, index: open.items.len() as u32 - 1 }, room)
+    }
+
+    /// The task, unless it has ended.
+    pub(crate) fn get(&mut self, id: ItemId) -> Option<&mut Item> {
+        let item = &mut self.open.get_mut(&id.call)?.items[id.index as usize];
+        item.end.is_none().then_some(item)
+    }
+
+    /// How many of `payer`'s payments wait for their acknowledgement.
+    pub(crate) fn backlog_of(&self, payer: AccountId) -> usize {
+        self.payer_backlogs.get(&payer).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn leave_backlog(&mut self, id: ItemId) {
+        let Some(item) = self.get(id).filter(|item| item.is_in_backlog) else { return };
+        item.is_in_backlog = false;
+        let (shard, payer) = (item.shard, item.work.key().expect("it is a write").scope);
+        self.shard_backlogs[shard.index()] -= 1;
+        let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
+        *backlog -= 1;
+        if *backlog == 0 {
+            self.payer_backlogs.remove(&payer);
+        }
+    }
+
+    pub(crate) fn fail(&mut self, id: ItemId, failure: Failure) {
+        self.end(id, End::Failed(failure));
+    }
+
+    pub(crate) fn end(&mut self, id: ItemId, end: End) {
+        self.leave_backlog(id);
+        let Some(open) = self.open.get_mut(&id.call) else { return };
+        let item = &mut open.items[id.index as usize];
+        if item.end.is_some() {
+            return;
+        }
+        item.end = Some(end);
+        self.reads -= usize::from(item.work.request().is_none());
+        open.unanswered -= 1;
+        if open.unanswered == 0 {
+            self.close(id.call);
+        }
+    }
+
+    /// The tasks of a call whose time is up.
+    pub(crate) fn next_expired(&self, now: Time) -> Option<impl Iterator<Item = ItemId> + use<>> {
+        let &(_, call) = self.expiries.first().filter(|(expires, _)| *expires <= now)?;
+        Some((0..self.open[&call].items.len() as u32).map(move |index| ItemId { call, index }))
+    }
+
+    pub(crate) fn next_answered(&mut self) -> Option<(CallId, Answers)> {
+        self.answered.pop()
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        self.weight
+    }
+
+    fn join_backlog(&mut self, payer: AccountId, shard: ShardId) -> Result<(), Limit> {
+        let of_payer = self.payer_backlogs.entry(payer).or_default();
+        let of_shard = &mut self.shard_backlogs[shard.index()];
+        *of_payer += 1;
+        *of_shard += 1;
+        if *of_payer > MAX_PAYER_BACKLOG {
+            return Err(Limit::PayerBacklog);
+        }
+        if *of_shard > MAX_SHARD_BACKLOG {
+            return Err(Limit::ShardBacklog);
+        }
+        if self.weight > MAX_OPEN {
+            return Err(Limit::Open);
+        }
+        Ok(())
+    }
+
+    fn join_reads(&mut self) -> Result<(), Limit> {
+        self.reads += 1;
+        if self.reads > MAX_READS || self.weight > MAX_OPEN / 2 {
+            return Err(Limit::Reads);
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, id: CallId) {
+        let open = self.open.remove(&id).expect("it is closed once");
+        self.expiries.remove(&(open.expires, id));
+        self.weight -= open.weight;
+        self.answered.push((id, Answers(open.items.into_iter())));
+    }
+}
+
+impl Iterator for Answers {
+    type Item = Answer;
+
+    fn next(&mut self) -> Option<Answer> {
+        let Item { work, used, end, .. } = self.0.next()?;
+        let transfer = || {
+            let asked = match work {
+                Work::Write(it) => Some(Content { steps: it.steps, metadata: it.metadata }),
+                _ => None,
+            };
+            used.expect("only a task with an outcome ends so").into_transfer(asked)
+        };
+        Some(match end.expect("a call is answered once all its tasks have ended") {
+            End::Reached => Answer::Transfer(transfer()),
+            End::Unfinished => Answer::Unfinished(transfer()),
+            End::Account(account) => Answer::Account(account),
+            End::Failed(failure) => Answer::Failed(failure),
+        })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.0.size_hint()
+    }
+}

@@ -1,0 +1,353 @@
+//! From a key's outcome to the answer: its content, its block's finality, and its receipts' arrivals.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{
+    Debit, Height, KeyUse, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId, Step, Ticket,
+};
+use kedge_service::{Arrival, Bulk, BulkReply, Executed, Recorded, Reply, Request};
+use smallvec::SmallVec;
+
+use crate::{
+    Content, Event, Failure, LegStatus, Question, Response, Status, Teller, Time, Transfer,
+    TransferId, WaitFor,
+    calls::{End, Item, ItemId},
+    inquiry::{Entry, Topic},
+    task::Work,
+    teller::Purpose,
+};
+
+/// The outcome of a request with no steps.
+const CANCELLED: Outcome = Outcome::Done { records: 0 };
+/// The least time between two questions about one shard's finality.
+const WATCH_GAP: std::time::Duration = std::time::Duration::from_millis(5);
+
+/// What is known of a request that has been executed.
+#[derive(Debug)]
+pub(crate) struct Used {
+    id: TransferId,
+    shard: ShardId,
+    place: Place,
+    outcome: Outcome,
+    is_final: bool,
+    replayed: bool,
+    /// Whether nothing needs reading from its block, or that has been done.
+    pub(crate) is_whole: bool,
+    legs: SmallVec<[Whereabouts; 1]>,
+    /// What its block says was asked for, if that is to be shown.
+    content: Option<Box<Content>>,
+}
+
+/// Where one leg's money is.
+#[derive(Clone, Copy, Debug)]
+enum Whereabouts {
+    Sent(Ticket),
+    Credited,
+    Returned,
+}
+
+/// The tasks that wait for one shard's blocks to be final.
+#[derive(Default)]
+pub(crate) struct Unfinal {
+    blocks: BTreeMap<Height, Vec<ItemId>>,
+    is_watched: bool,
+    next_watch: Time,
+}
+
+impl Teller {
+    /// A lookup has found the key used.
+    pub(crate) fn handle_used_key(
+        &mut self,
+        id: ItemId,
+        shard: ShardId,
+        row: KeyUse,
+        is_final: bool,
+    ) {
+        let Some(item) = self.calls.get(id) else { return };
+        let has_more_legs = matches!(row.outcome, Outcome::Done { records: 2.. });
+        let lacks_content = match &item.work {
+            _ if row.outcome == CANCELLED => false,
+            Work::Write(request) if request.steps.is_empty() => true,
+            Work::Write(request) if request.digest != row.digest => {
+                return self.calls.fail(id, Failure::KeyReused);
+            }
+            work => matches!(work, Work::ReadKey { with_content: true, .. }),
+        };
+        let key = item.work.key().expect("its key was looked up");
+        let (replayed, is_whole) =
+            (item.work.request().is_some(), !has_more_legs && !lacks_content);
+        item.used = Some(Used { is_final, replayed, is_whole, ..Used::new(key, shard, row, &[]) });
+        self.counters.add(Event::Replays, replayed.into());
+        self.calls.leave_backlog(id);
+        if is_whole { self.catch_up(id) } else { self.enqueue(Topic::Content, id.into()) }
+    }
+
+    /// This teller's batch has used the key.
+    pub(crate) fn handle_executed(
+        &mut self,
+        id: ItemId,
+        shard: ShardId,
+        row: KeyUse,
+        later: &[Debit],
+    ) {
+        let Some(item) = self.calls.get(id) else { return };
+        let key = item.work.key().expect("it was sent with its key");
+        item.used = Some(Used::new(key, shard, row, later));
+        self.calls.leave_backlog(id);
+        self.pursue(id);
+    }
+
+    /// Takes what a block holds of a request. A payment by nonce belongs to none.
+    pub(crate) fn handle_content(
+        &mut self,
+        shard: ShardId,
+        id: ItemId,
+        executed: Option<Executed>,
+    ) {
+        let Some(item) = self.calls.get(id) else { return };
+        let mut used = match (executed, &item.work) {
+            (Some(it), work) if work.key().is_none_or(|key| key == it.request.id) => {
+                Used::of_request(shard, it)
+            }
+            (None, Work::ReadRecord(recorded)) => match Used::of_order(recorded) {
+                Some(used) => used,
+                None => return self.calls.fail(id, Failure::NotFound),
+            },
+            _ => return self.retry(Topic::Content, id.into()),
+        };
+        if let Some(known) = &item.used {
+            (used.is_final, used.replayed) = (used.is_final || known.is_final, known.replayed);
+        }
+        used.content.take_if(|_| matches!(item.work, Work::ReadKey { with_content: false, .. }));
+        item.used = Some(used);
+        self.catch_up(id);
+    }
+
+    /// Asks what has become of an earlier request's receipts so far.
+    fn catch_up(&mut self, id: ItemId) {
+        if !self.ask_about_receipts(id, Topic::Arrivals) {
+            self.pursue(id);
+        }
+    }
+
+    /// Answers the task, or has it wait for what it lacks.
+    fn pursue(&mut self, id: ItemId) {
+        let Some(Item { used: Some(used), wait_for, .. }) = self.calls.get(id) else { return };
+        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(_)));
+        let has_reached = match wait_for {
+            WaitFor::Acknowledged => true,
+            WaitFor::Final => used.is_final,
+            WaitFor::Credited => is_credited,
+            WaitFor::Settled => used.is_final && is_credited,
+        };
+        if has_reached {
+            self.calls.end(id, End::Reached);
+        } else if used.is_final {
+            self.ask_about_receipts(id, Topic::Deliveries);
+        } else {
+            // No receipt is delivered before its block is final, so none is watched for until then.
+            let unfinal = &mut self.shards.entry(used.shard).or_default().unfinal;
+            unfinal.blocks.entry(used.place.height).or_default().push(id);
+        }
+    }
+
+    /// Gives whether any leg is in flight.
+    fn ask_about_receipts(&mut self, id: ItemId, topic: Topic) -> bool {
+        let Some(item) = self.calls.get(id) else { return false };
+        let legs = 0..item.used.as_ref().map_or(0, |used| used.legs.len() as u8);
+        let sent = SmallVec::<[u8; 8]>::from_iter(legs.filter(|&leg| item.ticket(leg).is_some()));
+        (item.asking, item.retries) = (sent.len() as u8, 0);
+        sent.iter().for_each(|&leg| self.enqueue(topic, Entry { item: id, leg }));
+        !sent.is_empty()
+    }
+
+    pub(crate) fn watch_finality(&mut self) {
+        let unwatched = self.shards.iter().filter(|(_, view)| view.unfinal.needs_watch());
+        for shard in Vec::from_iter(unwatched.map(|(&shard, _)| shard)) {
+            let (now, view) = (self.now, self.shard(shard));
+            let due = view.leader.paused_until.max(view.unfinal.next_watch);
+            if due > now {
+                self.wake_by(due);
+                continue;
+            }
+            (view.unfinal.is_watched, view.unfinal.next_watch) = (true, now + WATCH_GAP);
+            let (seat, height) = (view.leader.seat, view.unfinal.blocks.keys().next().copied());
+            let watch = Request::Bulk(Bulk::Watch { height, tickets: Vec::new() });
+            self.ask(shard, seat, Question::Read(watch), Purpose::Finality);
+        }
+    }
+
+    pub(crate) fn handle_finality(&mut self, shard: ShardId, response: Response) {
+        let final_height = match response {
+            Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, .. }))) => Some(final_height),
+            _ => None,
+        };
+        let unfinal = &mut self.shards.entry(shard).or_default().unfinal;
+        unfinal.is_watched = false;
+        let over = unfinal.blocks.extract_if(.., |&height, ids| {
+            Some(height) <= final_height || ids.iter().rev().all(|&id| self.calls.get(id).is_none())
+        });
+        for id in Vec::from_iter(over).into_iter().flat_map(|(_, ids)| ids) {
+            if let Some(Item { used: Some(used), .. }) = self.calls.get(id) {
+                used.is_final = true;
+                self.pursue(id);
+            }
+        }
+    }
+
+    pub(crate) fn handle_deliveries(&mut self, entries: Vec<Entry>, response: Response) {
+        match response {
+            Some(Ok(Reply::Bulk(BulkReply::Progress { arrivals, .. })))
+                if arrivals.len() == entries.len() =>
+            {
+                for (entry, arrival) in entries.into_iter().zip(arrivals) {
+                    match arrival {
+                        Arrival::Pending => self.enqueue(Topic::Deliveries, entry),
+                        arrival => self.handle_arrival(entry, arrival),
+                    }
+                }
+            }
+            _ => entries.into_iter().for_each(|entry| self.retry(Topic::Deliveries, entry)),
+        }
+    }
+
+    pub(crate) fn handle_recalled(&mut self, entry: Entry, found: Option<Recorded>) {
+        match found.and_then(|recorded| Arrival::of(&recorded.record)) {
+            Some(arrival) => self.handle_arrival(entry, arrival),
+            None => self.retry(Topic::Arrivals, entry),
+        }
+    }
+
+    pub(crate) fn handle_arrival(&mut self, entry: Entry, arrival: Arrival) {
+        let Some(Item { used: Some(used), asking, .. }) = self.calls.get(entry.item) else {
+            return;
+        };
+        // Only a final debit is ever delivered.
+        used.is_final |= arrival != Arrival::Pending;
+        let leg = &mut used.legs[usize::from(entry.leg)];
+        match arrival {
+            Arrival::Pending => {}
+            Arrival::Credited => *leg = Whereabouts::Credited,
+            Arrival::Returned => *leg = Whereabouts::Returned,
+            Arrival::Onward(ticket) => {
+                *leg = Whereabouts::Sent(ticket);
+                return self.enqueue(Topic::Arrivals, entry);
+            }
+            Arrival::Archived => return self.enqueue(Topic::Recall, entry),
+        }
+        *asking -= 1;
+        if *asking == 0 {
+            self.pursue(entry.item);
+        }
+    }
+}
+
+impl Unfinal {
+    fn needs_watch(&self) -> bool {
+        !self.is_watched && !self.blocks.is_empty()
+    }
+}
+
+impl Item {
+    /// The receipt that carries this leg's money, if it is in flight.
+    pub(crate) fn ticket(&self, leg: u8) -> Option<Ticket> {
+        match self.used.as_ref()?.legs.get(usize::from(leg))? {
+            Whereabouts::Sent(ticket) => Some(*ticket),
+            Whereabouts::Credited | Whereabouts::Returned => None,
+        }
+    }
+
+    /// Where one of its records is.
+    pub(crate) fn place(&self) -> Option<(ShardId, Place)> {
+        match &self.work {
+            Work::ReadRecord(recorded) => Some((recorded.shard, recorded.place)),
+            _ => self.used.as_ref().map(|used| (used.shard, used.place)),
+        }
+    }
+}
+
+impl Whereabouts {
+    fn after(record: &Record) -> Self {
+        record.departure().map_or(Self::Credited, |(ticket, _)| Self::Sent(ticket))
+    }
+}
+
+impl Used {
+    fn new(key: ScopedKey, shard: ShardId, row: KeyUse, later: &[Debit]) -> Self {
+        let whereabouts = |debit: &Debit| match debit.sent {
+            Some((destination, sequence)) => {
+                Whereabouts::Sent(Ticket { source: shard, destination, sequence })
+            }
+            None => Whereabouts::Credited,
+        };
+        let first = row.first.map(|debit| OrderId { payer: key.scope, nonce: debit.nonce });
+        Self {
+            id: first.map_or(TransferId::Key(key), TransferId::Nonce),
+            shard,
+            place: row.place,
+            outcome: row.outcome,
+            is_final: false,
+            replayed: false,
+            is_whole: true,
+            legs: row.first.iter().chain(later).map(whereabouts).collect(),
+            content: None,
+        }
+    }
+
+    fn of_request(shard: ShardId, executed: Executed) -> Self {
+        let Executed { request, outcome, place, records, anchored, .. } = executed;
+        let first = records.first().and_then(Record::order).map(|order| order.id());
+        Self {
+            id: first.map_or(TransferId::Key(request.id), TransferId::Nonce),
+            shard,
+            place,
+            outcome,
+            is_final: anchored.is_some(),
+            replayed: false,
+            is_whole: true,
+            legs: records.iter().map(Whereabouts::after).collect(),
+            content: Some(Box::new(Content { steps: request.steps, metadata: request.metadata })),
+        }
+    }
+
+    /// A payment by nonce, as a transfer of one leg.
+    fn of_order(&Recorded { record, shard, place, anchored, .. }: &Recorded) -> Option<Self> {
+        let (transfer, outcome) = match record {
+            Record::Paid(it) | Record::Sent(it, _) => (it, Outcome::Done { records: 1 }),
+            Record::Declined(it, why) => (it, Outcome::Declined { step: 0, why }),
+            _ => return None,
+        };
+        let kedge_ledger::Transfer { payer, payee, currency, amount, reference, .. } = transfer;
+        let steps = [Step::Pay(Leg { payer, payee, currency, amount, reference })];
+        Some(Self {
+            id: TransferId::Nonce(transfer.id()),
+            shard,
+            place,
+            outcome,
+            is_final: anchored.is_some(),
+            replayed: false,
+            is_whole: true,
+            legs: matches!(outcome, Outcome::Done { .. })
+                .then(|| Whereabouts::after(&record))
+                .into_iter()
+                .collect(),
+            content: Some(Box::new(Content { steps: steps.into(), metadata: Vec::new() })),
+        })
+    }
+
+    /// The answer, given what the task itself `asked` for.
+    pub(crate) fn into_transfer(self, asked: Option<Content>) -> Transfer {
+        let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
+            Whereabouts::Sent(_) => LegStatus::InFlight,
+            Whereabouts::Credited => LegStatus::Credited,
+            Whereabouts::Returned => LegStatus::Returned,
+        }));
+        let status = match self.outcome {
+            Outcome::Done { .. } => Status::of(&legs),
+            Outcome::Declined { step, why } => Status::Declined { leg: step, reason: why },
+        };
+        let content = self.content.map(|it| *it).or(asked).filter(|_| status != Status::Cancelled);
+        let Self { id, is_final, replayed, .. } = self;
+        Transfer { id, status, is_final, replayed, legs, content }
+    }
+}

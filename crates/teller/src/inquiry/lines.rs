@@ -1,0 +1,193 @@
+//! The lines in which tasks wait to be asked about, one for each shard and topic.
+
+use std::time::Duration;
+
+use kedge_ledger::{AccountId, ShardId};
+use kedge_service::{Bulk, KeyLookup, MAX_BULK, MAX_KEYS, MAX_PLACES, Query, Request};
+
+use crate::{
+    Question, Teller,
+    calls::{Item, ItemId},
+    queue::FairQueue,
+    teller::Purpose,
+    window::Window,
+};
+
+/// A payer with a longer backlog waits in a line of its own.
+const BUSY_PAYER_BACKLOG: usize = 64;
+/// The longest rest between two tries. The first is a millisecond, and each is twice the last.
+const MAX_BACKOFF: Duration = Duration::from_millis(100);
+
+/// What a shard is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    /// Whether keys are unused, before signing.
+    Lookup,
+    /// The same, of an earlier home.
+    Retrace,
+    /// What became of keys, linearizably.
+    KeyRead,
+    Accounts,
+    /// What requests asked for, and their legs' records.
+    Content,
+    /// What has become of receipts so far.
+    Arrivals,
+    /// The same of the leader, who waits for one to arrive.
+    Deliveries,
+    /// What became of a receipt whose record is on the disk.
+    Recall,
+}
+
+/// A task, or one of its legs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub(crate) item: ItemId,
+    pub(crate) leg: u8,
+}
+
+impl From<ItemId> for Entry {
+    fn from(item: ItemId) -> Self {
+        Self { item, leg: 0 }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    queue: FairQueue<Entry>,
+    pub(super) window: Window,
+}
+
+impl Topic {
+    /// How many members must answer. With two, one that lies cannot have a key paid twice.
+    pub(super) fn members(self) -> usize {
+        if matches!(self, Self::Lookup | Self::Retrace) { 2 } else { 1 }
+    }
+
+    /// How long a member may take before another is asked as well.
+    pub(super) fn hedge_delay(self) -> Duration {
+        let reads_a_block = matches!(self, Self::Content | Self::Recall);
+        Duration::from_millis(if reads_a_block { 600 } else { 150 })
+    }
+
+    /// The most entries in one question, and the most questions at once.
+    fn limits(self) -> (usize, u32) {
+        match self {
+            Self::Lookup | Self::Retrace | Self::KeyRead => (MAX_KEYS, 4),
+            Self::Accounts | Self::Arrivals | Self::Deliveries => (MAX_BULK, 4),
+            Self::Content => (MAX_PLACES, 4),
+            Self::Recall => (1, 32),
+        }
+    }
+}
+
+impl Teller {
+    /// Has `entry` asked about, at the shard that can answer.
+    pub(crate) fn enqueue(&mut self, topic: Topic, entry: Entry) {
+        let Some(item) = self.calls.get(entry.item) else { return };
+        let scope = item.work.key().map(|id| id.scope);
+        let home = |account: AccountId| self.homes[account.bucket().index()];
+        let shard = match topic {
+            Topic::Lookup | Topic::KeyRead => scope.map(home),
+            Topic::Retrace => item.earlier.map(|home| home.shard),
+            Topic::Accounts => item.account(entry.leg).map(home),
+            Topic::Content => item.place().map(|(shard, _)| shard),
+            Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
+                item.ticket(entry.leg).map(|ticket| ticket.destination)
+            }
+        };
+        let shard = shard.expect("a task has what its topic asks about");
+        let is_busy = |&payer: &_| self.calls.backlog_of(payer) > BUSY_PAYER_BACKLOG;
+        let busy_payer = scope.filter(|_| topic.members() > 1).filter(is_busy);
+        self.inquiries.lines.entry((shard, topic)).or_default().queue.push(entry, busy_payer);
+    }
+
+    /// The same after a setback, and so after a rest.
+    pub(crate) fn retry(&mut self, topic: Topic, entry: Entry) {
+        let Some(item) = self.calls.get(entry.item) else { return };
+        let backoff = Duration::from_millis(1 << item.retries.min(10)).min(MAX_BACKOFF);
+        item.retries = item.retries.saturating_add(1);
+        self.inquiries.resting.entry(self.now + backoff).or_default().push((topic, entry));
+    }
+
+    pub(crate) fn send_inquiries(&mut self) {
+        let now = self.now;
+        while let Some(rested) = self.inquiries.resting.first_entry().filter(|it| *it.key() <= now)
+        {
+            rested.remove().into_iter().for_each(|(topic, entry)| self.enqueue(topic, entry));
+        }
+        if let Some(&next) = self.inquiries.resting.keys().next() {
+            self.wake_by(next);
+        }
+        let waiting = self.inquiries.lines.iter().filter(|(_, line)| line.queue.len() > 0);
+        for (shard, topic) in Vec::from_iter(waiting.map(|(&key, _)| key)) {
+            while let Some(entries) = self.next_entries(shard, topic) {
+                self.ask_about(shard, topic, entries);
+            }
+        }
+    }
+
+    /// One question's worth of a line, if it is time to ask one.
+    fn next_entries(&mut self, shard: ShardId, topic: Topic) -> Option<Vec<Entry>> {
+        // A backlog is left in this line, where payers take turns and no lookup grows stale.
+        if topic == Topic::Lookup && self.outboxes.is_backed_up(shard) {
+            return None;
+        }
+        let (most, window) = topic.limits();
+        let line = self.inquiries.lines.get_mut(&(shard, topic)).filter(|it| it.queue.len() > 0)?;
+        let mut due = line.window.opens_at(window, line.queue.len() >= most)?;
+        if topic == Topic::Deliveries {
+            due = due.max(self.shards.entry(shard).or_default().leader.paused_until);
+        }
+        if due > self.now {
+            self.wake_by(due);
+            return None;
+        }
+        let queued = std::iter::from_fn(|| line.queue.pop());
+        let live = queued.filter(|entry| self.calls.get(entry.item).is_some());
+        Some(Vec::from_iter(live.take(most))).filter(|entries| !entries.is_empty())
+    }
+
+    fn ask_about(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
+        let request = match topic {
+            Topic::Lookup | Topic::KeyRead | Topic::Retrace => {
+                let epoch = |it: &Item| it.earlier.filter(|_| topic == Topic::Retrace);
+                let key = |it: &Item, _| Some((it.work.key()?, epoch(it).map(|home| home.epoch)));
+                let keys = self.gather(&entries, key);
+                Request::Keys(KeyLookup { keys, fresh: topic == Topic::KeyRead })
+            }
+            Topic::Accounts => Request::Bulk(Bulk::Accounts(self.gather(&entries, Item::account))),
+            Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
+            Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
+            Topic::Deliveries => return self.watch_deliveries(shard, entries),
+            Topic::Content => return self.ask_for_contents(shard, entries),
+        };
+        self.begin_inquiry(shard, topic, entries, request);
+    }
+
+    /// Asks one question for each block.
+    fn ask_for_contents(&mut self, shard: ShardId, entries: Vec<Entry>) {
+        let places = self.gather(&entries, |item, _| Some(item.place()?.1));
+        let mut placed = Vec::from_iter(places.into_iter().zip(entries));
+        placed.sort_by_key(|&(place, _)| place);
+        for block in placed.chunk_by(|one, next| one.0.height == next.0.height) {
+            let (indexes, entries) = block.iter().map(|&(place, it)| (place.index, it)).unzip();
+            let query = Query::Requests { height: block[0].0.height, indexes };
+            self.begin_inquiry(shard, Topic::Content, entries, Request::Query(query));
+        }
+    }
+
+    /// A watch waits at the leader, so it holds no place in the window.
+    fn watch_deliveries(&mut self, shard: ShardId, entries: Vec<Entry>) {
+        let line = self.inquiries.lines.entry((shard, Topic::Deliveries)).or_default();
+        line.window.start(self.now);
+        line.window.finish(Duration::ZERO);
+        let watch = Bulk::Watch { height: None, tickets: self.gather(&entries, Item::ticket) };
+        let seat = self.shard(shard).leader.seat;
+        self.ask(shard, seat, Question::Read(Request::Bulk(watch)), Purpose::Deliveries(entries));
+    }
+
+    fn gather<T>(&mut self, entries: &[Entry], part: impl Fn(&Item, u8) -> Option<T>) -> Vec<T> {
+        let mut part = |entry: &Entry| part(self.calls.get(entry.item)?, entry.leg);
+        entries.iter().map(|entry| part(entry).expect("it had that when it was queued")).collect()
+    }
+}

@@ -1,0 +1,262 @@
+//! Gathering many tasks' questions into one, and putting it to members until enough have answered.
+
+mod lines;
+mod ranking;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_ledger::{MAJORITY, SEATS, Seat, ShardId};
+use kedge_service::{Bulk, BulkReply, Query, Refusal, Reply, Request};
+use rand::{RngExt, seq::IteratorRandom};
+
+use self::lines::Line;
+pub(crate) use self::{
+    lines::{Entry, Topic},
+    ranking::Ranking,
+};
+use crate::{Failure, Question, Response, Teller, Time, leader::QUESTION_TIMEOUT, teller::Purpose};
+
+/// The least time between two questions about a silent shard's buckets.
+const MAP_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct InquiryId(u64);
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    lines: BTreeMap<(ShardId, Topic), Line>,
+    /// What rests after a setback, by the time at which it joins a line again.
+    resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
+    open: BTreeMap<InquiryId, Inquiry>,
+    count: u64,
+    next_map: Time,
+}
+
+struct Inquiry {
+    shard: ShardId,
+    topic: Topic,
+    entries: Vec<Entry>,
+    request: Request,
+    replies: Vec<(Seat, Reply)>,
+    /// How often each member has been asked, and whether it owes or has given a reply.
+    attempts: [u8; SEATS],
+    is_engaged: [bool; SEATS],
+    has_pruned: [bool; SEATS],
+    failures: usize,
+    began: Time,
+    hedge_at: Time,
+}
+
+impl Teller {
+    fn begin_inquiry(
+        &mut self,
+        shard: ShardId,
+        topic: Topic,
+        entries: Vec<Entry>,
+        request: Request,
+    ) {
+        self.inquiries.lines.entry((shard, topic)).or_default().window.start(self.now);
+        self.inquiries.count += 1;
+        let (id, now) = (InquiryId(self.inquiries.count), self.now);
+        let inquiry = Inquiry {
+            shard,
+            topic,
+            entries,
+            request,
+            replies: Vec::new(),
+            attempts: [0; SEATS],
+            is_engaged: [false; SEATS],
+            has_pruned: [false; SEATS],
+            failures: 0,
+            began: now,
+            hedge_at: now,
+        };
+        self.inquiries.open.insert(id, inquiry);
+        (0..topic.members()).for_each(|_| self.ask_next(id));
+        if let Some(seat) = self.shard(shard).ranking.next_to_sample(now) {
+            self.ask_member(id, seat);
+        }
+    }
+
+    /// Asks the best of the members that have been asked least.
+    fn ask_next(&mut self, id: InquiryId) {
+        let inquiry = &self.inquiries.open[&id];
+        let view = self.shards.entry(inquiry.shard).or_default();
+        let free = Seat::ALL.into_iter().filter(|seat| !inquiry.is_engaged[seat.index()]);
+        let rank = |&seat: &Seat| {
+            (inquiry.attempts[seat.index()], view.ranking.cost(seat, view.leader.seat))
+        };
+        if let Some(seat) = free.min_by_key(rank) {
+            self.ask_member(id, seat);
+        }
+    }
+
+    fn ask_member(&mut self, id: InquiryId, seat: Seat) {
+        let inquiry = self.inquiries.open.get_mut(&id).expect("it is open");
+        if std::mem::replace(&mut inquiry.is_engaged[seat.index()], true) {
+            return;
+        }
+        inquiry.attempts[seat.index()] += 1;
+        inquiry.hedge_at = self.now + inquiry.topic.hedge_delay();
+        let (shard, question) = (inquiry.shard, Question::Read(inquiry.request.clone()));
+        self.ask(shard, seat, question, Purpose::Inquiry(id));
+    }
+
+    pub(crate) fn handle_answer(
+        &mut self,
+        id: InquiryId,
+        (shard, seat): (ShardId, Seat),
+        took: Duration,
+        response: Response,
+    ) {
+        let view = self.shards.entry(shard).or_default();
+        match response {
+            Some(Ok(_)) => view.ranking.note_reply(seat, took),
+            _ => view.ranking.demote(seat),
+        }
+        let Some(inquiry) = self.inquiries.open.get_mut(&id) else { return };
+        match response {
+            Some(Ok(reply)) if fits(shard, &inquiry.request, &reply) => {
+                inquiry.replies.push((seat, reply));
+                if inquiry.replies.len() == inquiry.topic.members() {
+                    let Inquiry { topic, entries, replies, .. } = self.close_inquiry(id);
+                    self.handle_replies(shard, topic, entries, replies);
+                }
+                return;
+            }
+            Some(Err(kedge_service::Failure::Refused(refusal))) => {
+                view.obstacle = Some(refusal);
+                inquiry.has_pruned[seat.index()] =
+                    matches!(refusal, Refusal::Pruned(_) | Refusal::NotKept);
+            }
+            _ => view.ranking.demote(seat),
+        }
+        inquiry.is_engaged[seat.index()] = false;
+        inquiry.failures += 1;
+        // A block has three copies until three members have given it up.
+        if inquiry.has_pruned.iter().filter(|&&has| has).count() >= MAJORITY {
+            for entry in self.close_inquiry(id).entries {
+                self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept));
+            }
+        } else if inquiry.failures >= SEATS {
+            self.give_up(id);
+        } else {
+            self.ask_next(id);
+        }
+    }
+
+    /// Asks one more member wherever those that were asked are slow.
+    pub(crate) fn review_inquiries(&mut self) {
+        let now = self.now;
+        let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
+        for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
+            let inquiry = &self.inquiries.open[&id];
+            let (shard, age) = (inquiry.shard, now - inquiry.began);
+            let has_replied = |seat| inquiry.replies.iter().any(|&(by, _)| by == seat);
+            for seat in Seat::ALL {
+                if inquiry.is_engaged[seat.index()] && !has_replied(seat) {
+                    self.shards.entry(shard).or_default().ranking.note_wait(seat, age);
+                }
+            }
+            if age >= QUESTION_TIMEOUT {
+                self.give_up(id);
+            } else if inquiry.is_engaged.contains(&false) {
+                self.ask_next(id);
+            } else {
+                self.ask_for_map(shard);
+            }
+        }
+    }
+
+    /// Takes another shard's word for where the `silent` one's buckets are. If that is wrong, the
+    /// lookups that it misleads are redirected.
+    pub(crate) fn handle_map(&mut self, silent: ShardId, response: Response) {
+        let Some(Ok(Reply::Map { map, .. })) = response else { return };
+        for (known, (_, home)) in self.homes.iter_mut().zip(map.lines()) {
+            if *known == silent {
+                *known = home.shard;
+            }
+        }
+    }
+
+    /// A bucket's former home need not be up to say that the bucket has left.
+    fn ask_for_map(&mut self, silent: ShardId) {
+        if self.now < self.inquiries.next_map {
+            return;
+        }
+        self.inquiries.next_map = self.now + MAP_INTERVAL;
+        let others = ShardId::first(self.shard_count).filter(|&shard| shard != silent);
+        if let Some(other) = others.choose(&mut self.random) {
+            let seat = Seat::ALL[self.random.random_range(..SEATS)];
+            let question = Question::Read(Request::Query(Query::Map(None)));
+            self.ask(other, seat, question, Purpose::Map(silent));
+        }
+    }
+
+    fn give_up(&mut self, id: InquiryId) {
+        let Inquiry { shard, topic, entries, .. } = self.close_inquiry(id);
+        entries.into_iter().for_each(|entry| self.retry(topic, entry));
+        self.ask_for_map(shard);
+    }
+
+    fn close_inquiry(&mut self, id: InquiryId) -> Inquiry {
+        let inquiry = self.inquiries.open.remove(&id).expect("it is open");
+        let line = self.inquiries.lines.entry((inquiry.shard, inquiry.topic)).or_default();
+        line.window.finish(self.now - inquiry.began);
+        inquiry
+    }
+
+    fn handle_replies(
+        &mut self,
+        shard: ShardId,
+        topic: Topic,
+        entries: Vec<Entry>,
+        mut replies: Vec<(Seat, Reply)>,
+    ) {
+        match (replies.remove(0), replies.pop()) {
+            ((seat, Reply::Keys(report)), Some((other_seat, Reply::Keys(other)))) => {
+                self.handle_reports(topic, entries, [(seat, &report), (other_seat, &other)]);
+            }
+            ((seat, Reply::Keys(report)), None) => {
+                self.handle_reports(topic, entries, [(seat, &report); 2]);
+            }
+            ((_, Reply::Bulk(BulkReply::Accounts(accounts))), _) => {
+                self.handle_accounts(entries, accounts);
+            }
+            ((_, Reply::Bulk(BulkReply::Progress { arrivals, .. })), _) => {
+                entries
+                    .into_iter()
+                    .zip(arrivals)
+                    .for_each(|(it, how)| self.handle_arrival(it, how));
+            }
+            ((_, Reply::Record(found)), _) => self.handle_recalled(entries[0], found),
+            ((_, Reply::Requests(found)), _) => {
+                for (entry, executed) in entries.into_iter().zip(found) {
+                    self.handle_content(shard, entry.item, executed);
+                }
+            }
+            _ => unreachable!("each reply fits its question"),
+        }
+    }
+}
+
+/// Whether `reply` is of the kind and length that `request` calls for.
+fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
+    match (request, reply) {
+        (Request::Keys(lookup), Reply::Keys(report)) => {
+            report.seen.shard == shard && report.keys.len() == lookup.keys.len()
+        }
+        (Request::Bulk(Bulk::Accounts(asked)), Reply::Bulk(BulkReply::Accounts(found))) => {
+            asked.len() == found.len()
+        }
+        (
+            Request::Bulk(Bulk::Arrivals(asked)),
+            Reply::Bulk(BulkReply::Progress { arrivals, .. }),
+        ) => asked.len() == arrivals.len(),
+        (Request::Query(Query::Requests { indexes, .. }), Reply::Requests(found)) => {
+            indexes.len() == found.len()
+        }
+        (Request::Delivery(_), Reply::Record(_)) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,54 @@
+//! Which members of a shard to ask first: the quickest, which are also the nearest.
+
+use std::time::Duration;
+
+use kedge_ledger::{SEATS, Seat};
+
+use crate::Time;
+
+/// How often one more member is asked than is needed, so that one that has recovered is noticed.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How far behind the worst member one that has failed is put.
+const DEMOTION: Duration = Duration::from_secs(1);
+/// The leader has the most other work, so it is asked only if it is this much quicker.
+const LEADER_HANDICAP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Ranking {
+    /// Each member's smoothed time to reply. It is zero for one that has yet to be tried.
+    costs: [Duration; SEATS],
+    next_sample: Time,
+    samples: usize,
+}
+
+impl Ranking {
+    pub(super) fn cost(&self, seat: Seat, leader: Seat) -> Duration {
+        let handicap = if seat == leader { LEADER_HANDICAP } else { Duration::ZERO };
+        self.costs[seat.index()].saturating_add(handicap)
+    }
+
+    pub(super) fn note_reply(&mut self, seat: Seat, took: Duration) {
+        let cost = &mut self.costs[seat.index()];
+        *cost = if cost.is_zero() || *cost >= DEMOTION { took } else { (*cost * 3 + took) / 4 };
+    }
+
+    /// The member has owed a reply for this long.
+    pub(super) fn note_wait(&mut self, seat: Seat, waited: Duration) {
+        self.costs[seat.index()] = self.costs[seat.index()].max(waited);
+    }
+
+    /// Puts the member last.
+    pub(crate) fn demote(&mut self, seat: Seat) {
+        let worst = seat.others().map(|other| self.costs[other.index()]).max();
+        self.costs[seat.index()] = worst.unwrap_or_default().saturating_add(DEMOTION);
+    }
+
+    pub(super) fn next_to_sample(&mut self, now: Time) -> Option<Seat> {
+        if now < self.next_sample {
+            return None;
+        }
+        self.next_sample = now + SAMPLE_INTERVAL;
+        self.samples += 1;
+        Some(Seat::ALL[self.samples % SEATS])
+    }
+}

@@ -1,0 +1,43 @@
+//! The teller's loop. It pays each idempotency key once, and keeps nothing that a crash could lose.
+//!
+//! A [`Teller`] does no I/O. Its driver gives it calls, the nodes' responses and the time, and carries
+//! out its [`Output`]s. `kedge-teller-server` drives it over the network, and the simulator from a seed.
+//!
+//! A payment passes through these modules. Each step asks about thousands of payments in one call.
+//!
+//! | Module | Step |
+//! |---|---|
+//! | `calls` | It is admitted, within the [`limits`]. |
+//! | `lookup` | Two members of the payer's shard, and of each earlier home, must agree that its key is unused. |
+//! | `submit` | It is signed in a batch, with the height that both had searched, and sent on a lane. |
+//! | `follow` | Its block becomes final, and its receipts arrive. |
+//!
+//! Members skip a request whose key was used after the signed height. So whatever becomes of one
+//! attempt, another is safe, from this teller or any other.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod answer;
+mod calls;
+mod follow;
+mod inquiry;
+mod lanes;
+mod leader;
+pub mod limits;
+mod lookup;
+mod queue;
+mod submit;
+mod task;
+mod teller;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub use answer::{Answer, Content, Failure, LegStatus, Status, Transfer, TransferId};
+pub use calls::{Answers, CallId};
+pub use lanes::{Custodian, Keyring};
+pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
+pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};
+
+/// The time since any fixed start, by a clock that never goes back.
+pub type Time = std::time::Duration;

@@ -1,0 +1,273 @@
+//! Batching the requests whose keys are unused, and acting on what the leader makes of each.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kedge_ledger::{
+    KeyedRequest, MAX_BATCH, MAX_REQUESTS_BYTES, OrderId, Requests, Seen, ShardId, Unused,
+    encoded_length,
+};
+use kedge_service::{BatchAnswer, Fate, Refusal, Reply};
+
+use crate::{
+    Event, Failure, Question, Response, Teller, Unsigned,
+    calls::ItemId,
+    inquiry::Topic,
+    lanes::{Lane, Route},
+    teller::Purpose,
+    window::Window,
+};
+
+/// The most of a custodian's lanes that carry batches to one shard at once.
+const LANES_PER_SHARD: u32 = 8;
+/// A request that has waited this long since its lookup is looked up again. Members would skip it
+/// after eight blocks, and its bucket may have moved.
+const CLEARANCE_LIFETIME: Duration = Duration::from_secs(2);
+/// Room for a batch's lane, height, signature and framing.
+const ENVELOPE_BYTES: u64 = 256;
+
+#[derive(Default)]
+pub(crate) struct Outboxes(BTreeMap<Route, Outbox>);
+
+#[derive(Default)]
+struct Outbox {
+    queue: VecDeque<ItemId>,
+    window: Window,
+}
+
+/// A batch that has been sent.
+pub(crate) struct Submission {
+    route: Route,
+    lane: Lane,
+    items: Vec<ItemId>,
+}
+
+/// A batch that has no lane yet.
+#[derive(Default)]
+struct Draft {
+    seen: Option<Seen>,
+    items: Vec<ItemId>,
+    requests: Vec<KeyedRequest>,
+}
+
+impl Outboxes {
+    /// Whether a full batch is waiting for one of the custodian's lanes.
+    pub(crate) fn is_backed_up(&self, shard: ShardId) -> bool {
+        self.0.get(&Route { shard, own: None }).is_some_and(|it| it.queue.len() >= MAX_BATCH)
+    }
+}
+
+impl Teller {
+    /// Queues a request that has its clearance.
+    pub(crate) fn post(&mut self, id: ItemId) {
+        let Some(item) = self.calls.get(id) else { return };
+        let (Some(key), Some(clearance)) = (item.work.key(), item.clearance) else { return };
+        match self.lanes.route(key.scope, clearance.seen.shard, &self.homes) {
+            Some(route) => self.outboxes.0.entry(route).or_default().queue.push_back(id),
+            None => self.calls.fail(id, Failure::NotOwner(key.scope)),
+        }
+    }
+
+    pub(crate) fn send_batches(&mut self) {
+        let now = self.now;
+        self.outboxes.0.retain(|_, it| !it.queue.is_empty() || !it.window.is_idle(now));
+        let waiting = self.outboxes.0.iter().filter(|(_, outbox)| !outbox.queue.is_empty());
+        for route in Vec::from_iter(waiting.map(|(&route, _)| route)) {
+            while self.is_batch_due(route) && self.send_batch(route) {}
+        }
+    }
+
+    fn is_batch_due(&mut self, route: Route) -> bool {
+        let Outbox { queue, window } = &self.outboxes.0[&route];
+        let lanes = if route.own.is_some() { 1 } else { LANES_PER_SHARD };
+        let opens_at = window.opens_at(lanes, queue.len() >= MAX_BATCH);
+        let Some(opens_at) = opens_at.filter(|_| !queue.is_empty()) else { return false };
+        let leader = &self.shard(route.shard).leader;
+        let due = opens_at.max(leader.paused_until).max(leader.overloaded_until);
+        if due > self.now {
+            self.wake_by(due);
+        }
+        due <= self.now
+    }
+
+    /// Gives whether a batch was sent.
+    fn send_batch(&mut self, route: Route) -> bool {
+        let Some((lane, key)) = self.lanes.take(route, &self.homes, &mut self.random) else {
+            let outbox = self.outboxes.0.entry(route).or_default();
+            if outbox.window.is_empty() {
+                // The last lane has moved away, so these need another route.
+                let stranded = std::mem::take(&mut outbox.queue);
+                stranded.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
+            }
+            return false;
+        };
+        let Draft { seen: Some(seen), items, requests } = self.draft(route) else {
+            self.lanes.keep(route, lane);
+            return false;
+        };
+        self.counters.count(Event::Batches);
+        self.outboxes.0.entry(route).or_default().window.start(self.now);
+        let requests = Requests { lane: lane.next, seen, requests };
+        let batch = Box::new(Unsigned { ledger: self.genesis.id(), requests, key });
+        let seat = self.shard(route.shard).leader.seat;
+        let purpose = Purpose::Submission(Submission { route, lane, items });
+        self.ask(route.shard, seat, Question::Submit(batch), purpose);
+        true
+    }
+
+    /// Takes as many requests as surely fit half a block, under the lowest of their heights.
+    fn draft(&mut self, route: Route) -> Draft {
+        let limits = self.genesis.limits;
+        let most_weight = (MAX_BATCH as u64).min(limits.block_operations / 2);
+        let most_bytes = MAX_REQUESTS_BYTES.min(limits.block_bytes / 2);
+        let mut queue = std::mem::take(&mut self.outboxes.0.entry(route).or_default().queue);
+        let (mut draft, mut weight, mut bytes) = (Draft::default(), 1, ENVELOPE_BYTES);
+        draft.requests.reserve(queue.len().min(MAX_BATCH));
+        while let Some(id) = queue.pop_front() {
+            let Some(item) = self.calls.get(id) else { continue };
+            let request = item.work.request().expect("only writes are posted");
+            let clearance = item.clearance.expect("only cleared writes are posted");
+            if clearance.at + CLEARANCE_LIFETIME < self.now {
+                self.enqueue(Topic::Lookup, id.into());
+                continue;
+            }
+            weight += request.weight() as u64;
+            bytes += encoded_length(request);
+            let seen = draft.seen.unwrap_or(clearance.seen);
+            let fits = weight <= most_weight && bytes <= most_bytes;
+            if !draft.items.is_empty() && (!fits || seen.rebuilds != clearance.seen.rebuilds) {
+                queue.push_front(id);
+                break;
+            }
+            draft.seen = Some(Seen { height: seen.height.min(clearance.seen.height), ..seen });
+            draft.requests.push(KeyedRequest { epoch: clearance.epoch, ..request.clone() });
+            draft.items.push(id);
+            item.in_doubt += 1;
+        }
+        self.outboxes.0.entry(route).or_default().queue = queue;
+        draft
+    }
+
+    pub(crate) fn handle_submitted(
+        &mut self,
+        shard: ShardId,
+        Submission { route, lane, items }: Submission,
+        took: Duration,
+        response: Response,
+    ) {
+        self.outboxes.0.entry(route).or_default().window.finish(took);
+        let moved_on = |nonce| Lane { next: OrderId { nonce, ..lane.next }, is_known: true };
+        match response {
+            Some(Ok(Reply::Batch(BatchAnswer { next_nonce, ran: Some(ran) })))
+                if ran.fates.len() == items.len() =>
+            {
+                self.shard(shard).obstacle = None;
+                self.lanes.keep(route, moved_on(next_nonce));
+                items
+                    .into_iter()
+                    .zip(ran.fates)
+                    .for_each(|(id, it)| self.handle_fate(id, shard, it));
+            }
+            Some(Ok(Reply::Batch(BatchAnswer { next_nonce, ran: None }))) => {
+                if lane.is_known {
+                    self.counters.count(Event::LanesLost);
+                    self.lanes.leave(route, moved_on(next_nonce));
+                } else {
+                    self.lanes.keep(route, moved_on(next_nonce));
+                }
+                self.note_no_effect(&items);
+                self.send_again(route, items);
+            }
+            Some(Err(kedge_service::Failure::Refused(refusal))) => {
+                self.note_no_effect(&items);
+                self.handle_refusal(Submission { route, lane, items }, refusal);
+            }
+            _ => {
+                self.counters.count(Event::BatchesUnknown);
+                self.lanes.keep(route, Lane { is_known: false, ..lane });
+                items.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
+            }
+        }
+    }
+
+    /// The refusal is about the lane, or the shard.
+    fn handle_refusal(&mut self, Submission { route, lane, items }: Submission, refusal: Refusal) {
+        let now = self.now;
+        self.shard(route.shard).obstacle = Some(refusal);
+        let failure = match (refusal, route.own) {
+            (Refusal::Elsewhere(_) | Refusal::Moving, _) => {
+                if let Refusal::Elsewhere(home) = refusal {
+                    self.set_home(lane.next.payer, home.shard);
+                }
+                self.lanes.leave(route, lane);
+                return items.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
+            }
+            (Refusal::NotLeader(_) | Refusal::NoMajority | Refusal::CatchingUp, _) => None,
+            (Refusal::NoSuchAccount(_), Some(payer)) => Some(Failure::NoSuchAccount(payer)),
+            (Refusal::NotOwner(_), Some(payer)) => Some(Failure::NotOwner(payer)),
+            (Refusal::NoSuchAccount(_) | Refusal::NotOwner(_), None) => {
+                Some(Failure::BadLane(lane.next.payer))
+            }
+            _ => match refusal.retry_after() {
+                Some(wait) => {
+                    self.shard(route.shard).leader.note_overload(now, wait);
+                    self.counters.count(Event::BatchesOverloaded);
+                    None
+                }
+                None => Some(Failure::Refused(refusal)),
+            },
+        };
+        match failure {
+            Some(failure) => {
+                self.lanes.leave(route, lane);
+                items.into_iter().for_each(|id| self.calls.fail(id, failure));
+            }
+            None => {
+                self.lanes.keep(route, lane);
+                self.send_again(route, items);
+            }
+        }
+    }
+
+    fn handle_fate(&mut self, id: ItemId, shard: ShardId, fate: Fate) {
+        let Some(item) = self.calls.get(id) else { return };
+        let why = match fate {
+            Fate::Used { row, later } => return self.handle_executed(id, shard, row, &later),
+            Fate::Unused(why) => why,
+        };
+        item.in_doubt -= 1;
+        let failure = match why {
+            Unused::Repeated | Unused::Stale | Unused::Moved => {
+                if let (Unused::Stale, Some(clearance)) = (why, item.clearance) {
+                    self.shard(shard).ranking.demote(clearance.seat);
+                }
+                self.counters.count(Event::Skipped);
+                return self.retry(Topic::Lookup, id.into());
+            }
+            // A caller who is told of a refusal may take it that this call has had no effect.
+            _ if item.in_doubt > 0 => Failure::Unknown,
+            Unused::Busy => Failure::DestinationBusy,
+            Unused::NoSuchAccount(account) => Failure::NoSuchAccount(account),
+            Unused::NotAllowed(account) => Failure::NotOwner(account),
+            // No payment that `Task::pay` takes can end in any other way.
+            _ => Failure::Unknown,
+        };
+        self.calls.fail(id, failure);
+    }
+
+    fn note_no_effect(&mut self, items: &[ItemId]) {
+        for &id in items {
+            if let Some(item) = self.calls.get(id) {
+                item.in_doubt -= 1;
+            }
+        }
+    }
+
+    /// Their clearances still hold, so they need no new lookup.
+    fn send_again(&mut self, route: Route, items: Vec<ItemId>) {
+        let queue = &mut self.outboxes.0.entry(route).or_default().queue;
+        items.into_iter().rev().for_each(|id| queue.push_front(id));
+    }
+}

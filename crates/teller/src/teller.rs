@@ -1,0 +1,328 @@
+//! The machine that a driver runs: calls and responses in, questions and answers out.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use kedge_ledger::{
+    AccountId, BucketMap, Genesis, Input, LedgerId, NodeId, Requests, Seat, SecretKey, ShardId,
+    Signed,
+};
+use kedge_service::{Counters, Refusal, Reply, Request};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Answers, Call, CallId, Failure, Keyring, Task, Time,
+    calls::{Calls, End, ItemId},
+    follow::Unfinal,
+    inquiry::{Entry, Inquiries, InquiryId, Topic},
+    lanes::Lanes,
+    leader::Leader,
+    limits::Limit,
+    submit::{Outboxes, Submission},
+    task::Work,
+};
+
+/// How often timeouts are looked for.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What a teller starts from.
+pub struct Setup {
+    /// The ledger.
+    pub genesis: Arc<Genesis>,
+    /// A guess at where the buckets are.
+    pub map: BucketMap,
+    /// The keys that it signs with.
+    pub keyring: Keyring,
+    /// The operator's word that no key from before a restore will be sent again. Without it, a
+    /// restored ledger's teller refuses whatever names a key.
+    pub accepts_restore: bool,
+    /// Chooses lanes and members. Tellers that run together need different seeds.
+    pub seed: u64,
+}
+
+/// Matches a [`Response`] with its question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QuestionId(u64);
+
+/// What a node said, or `None` if it could not be reached or took too long.
+pub type Response = Option<Result<Reply, kedge_service::Failure>>;
+
+/// What the driver is to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Ask one node, once, and pass on its [`Response`].
+    Ask(QuestionId, NodeId, Question),
+    /// A call has ended.
+    Answer(CallId, Answers),
+}
+
+/// Something to ask a node.
+#[derive(Debug)]
+pub enum Question {
+    /// It changes nothing.
+    Read(Request),
+    /// A batch to sign and submit. Signing takes time, so the driver chooses where.
+    Submit(Box<Unsigned>),
+}
+
+/// A batch, and the key to sign it with.
+#[derive(Debug)]
+pub struct Unsigned {
+    pub(crate) ledger: LedgerId,
+    pub(crate) requests: Requests,
+    pub(crate) key: SecretKey,
+}
+
+impl Unsigned {
+    /// The input to submit.
+    pub fn sign(self) -> Input {
+        Signed::new(self.ledger, self.requests, &self.key).into()
+    }
+}
+
+/// What a teller counts.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Event {
+    /// A node was asked something.
+    NodeCalls,
+    /// A batch was signed and sent.
+    Batches,
+    /// A batch's outcome was lost.
+    BatchesUnknown,
+    /// A batch was refused for overload.
+    BatchesOverloaded,
+    /// Something else had taken a lane's nonce.
+    LanesLost,
+    /// A request was skipped, because its lookup was too old or its key had been used since.
+    Skipped,
+    /// Two members answered differently about a key.
+    Disagreements,
+    /// A key was looked up at an earlier home.
+    Retraced,
+    /// A write found its key used.
+    Replays,
+}
+
+/// A question that has not been answered.
+pub(crate) struct Asked {
+    pub(crate) shard: ShardId,
+    pub(crate) seat: Seat,
+    pub(crate) at: Time,
+    pub(crate) purpose: Purpose,
+}
+
+pub(crate) enum Purpose {
+    Inquiry(InquiryId),
+    /// Where the buckets of this silent shard are.
+    Map(ShardId),
+    Submission(Submission),
+    Finality,
+    Deliveries(Vec<Entry>),
+    /// Who leads.
+    Probe,
+}
+
+/// What is known of one shard.
+#[derive(Default)]
+pub(crate) struct ShardView {
+    pub(crate) leader: Leader,
+    pub(crate) ranking: crate::inquiry::Ranking,
+    pub(crate) unfinal: Unfinal,
+    /// Its last refusal, unless it has served since.
+    pub(crate) obstacle: Option<Refusal>,
+}
+
+/// The loop. After giving it calls or responses, or at its [deadline](Self::deadline), the driver
+/// calls [`advance`](Self::advance), and then [`poll`](Self::poll) until that gives nothing.
+pub struct Teller {
+    pub(crate) now: Time,
+    pub(crate) genesis: Arc<Genesis>,
+    /// Each bucket's shard. It is only a guess, which lookups correct.
+    pub(crate) homes: Vec<ShardId>,
+    pub(crate) shard_count: usize,
+    pub(crate) shards: BTreeMap<ShardId, ShardView>,
+    pub(crate) calls: Calls,
+    pub(crate) inquiries: Inquiries,
+    pub(crate) lanes: Lanes,
+    pub(crate) outboxes: Outboxes,
+    pub(crate) asked: BTreeMap<QuestionId, Asked>,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) counters: Counters<Event>,
+    refuses_keys: bool,
+    next_review: Time,
+    wake_at: Option<Time>,
+    questions: VecDeque<Output>,
+}
+
+impl Teller {
+    /// A teller with nothing to do.
+    pub fn new(Setup { genesis, map, keyring, accepts_restore, seed }: Setup) -> Self {
+        Self {
+            now: Time::ZERO,
+            refuses_keys: genesis.is_restored() && !accepts_restore,
+            genesis,
+            homes: map.lines().map(|(_, home)| home.shard).collect(),
+            shard_count: map.shards(),
+            shards: BTreeMap::new(),
+            calls: Calls::new(),
+            inquiries: Inquiries::default(),
+            lanes: Lanes::new(keyring),
+            outboxes: Outboxes::default(),
+            asked: BTreeMap::new(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            counters: Counters::default(),
+            next_review: Time::ZERO,
+            wake_at: None,
+            questions: VecDeque::new(),
+        }
+    }
+
+    /// Takes a call. Exactly one [`Output::Answer`] follows, by its timeout.
+    pub fn handle_call(&mut self, now: Time, Call { tasks, wait_for, timeout }: Call) -> CallId {
+        self.now = now;
+        let call = self.calls.begin(tasks.len(), now.saturating_add(timeout));
+        for Task(work) in tasks {
+            let (topic, shard) = match &work {
+                Work::Write(request) => (Topic::Lookup, self.home(request.id.scope)),
+                Work::ReadKey { id, .. } => (Topic::KeyRead, self.home(id.scope)),
+                Work::ReadRecord(recorded) => (Topic::Content, recorded.shard),
+                Work::ReadAccount(account) => (Topic::Accounts, self.home(*account)),
+            };
+            let is_refused = self.refuses_keys && work.key().is_some();
+            let is_shed = topic != Topic::Lookup && self.shard(shard).leader.is_overloaded(now);
+            let (id, room) = self.calls.add(call, work, wait_for, shard);
+            match room {
+                _ if is_refused => self.calls.fail(id, Failure::Restored),
+                _ if is_shed => self.calls.fail(id, Failure::Full(Limit::Reads)),
+                Err(limit) => self.calls.fail(id, Failure::Full(limit)),
+                Ok(()) => self.enqueue(topic, id.into()),
+            }
+        }
+        call
+    }
+
+    /// Takes the response to a question. One that never comes is given up after some seconds.
+    pub fn handle_response(&mut self, now: Time, id: QuestionId, response: Response) {
+        self.now = now;
+        if let Some(asked) = self.asked.remove(&id) {
+            self.conclude(asked, response);
+        }
+    }
+
+    /// Notes how many shards the ledger has, so that it can ask a new one about a silent one's buckets.
+    pub fn handle_shard_count(&mut self, count: usize) {
+        self.shard_count = self.shard_count.max(count);
+    }
+
+    /// Does whatever is due.
+    pub fn advance(&mut self, now: Time) {
+        (self.now, self.wake_at) = (now, None);
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_INTERVAL;
+            self.expire_calls();
+            self.review_inquiries();
+            self.review_leaders();
+        }
+        self.send_batches();
+        self.send_inquiries();
+        self.watch_finality();
+        if self.calls.weight() > 0 || !self.asked.is_empty() {
+            self.wake_by(self.next_review);
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        let answer = |(id, answers)| Output::Answer(id, answers);
+        self.questions.pop_front().or_else(|| self.calls.next_answered().map(answer))
+    }
+
+    /// When to [advance](Self::advance) it, if nothing happens before.
+    pub fn deadline(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    /// How much of [`MAX_OPEN`](crate::limits::MAX_OPEN) is in use.
+    pub fn open_tasks(&self) -> usize {
+        self.calls.weight()
+    }
+
+    /// How often things have happened since it started.
+    pub fn counters(&self) -> &Counters<Event> {
+        &self.counters
+    }
+
+    pub(crate) fn home(&self, account: AccountId) -> ShardId {
+        self.homes[account.bucket().index()]
+    }
+
+    pub(crate) fn set_home(&mut self, account: AccountId, shard: ShardId) {
+        self.homes[account.bucket().index()] = shard;
+    }
+
+    pub(crate) fn shard(&mut self, shard: ShardId) -> &mut ShardView {
+        self.shards.entry(shard).or_default()
+    }
+
+    pub(crate) fn wake_by(&mut self, time: Time) {
+        self.wake_at = Some(self.wake_at.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    pub(crate) fn ask(&mut self, shard: ShardId, seat: Seat, question: Question, purpose: Purpose) {
+        self.counters.count(Event::NodeCalls);
+        let id = QuestionId(self.counters.get(Event::NodeCalls));
+        self.asked.insert(id, Asked { shard, seat, at: self.now, purpose });
+        self.questions.push_back(Output::Ask(id, NodeId::Shard(shard, seat), question));
+    }
+
+    pub(crate) fn conclude(&mut self, asked: Asked, response: Response) {
+        let Asked { shard, seat, at, purpose } = asked;
+        let (now, took) = (self.now, self.now.saturating_sub(at));
+        if purpose.is_for_leader() {
+            let view = self.shard(shard);
+            view.leader.handle_response(now, seat, &response);
+            if response.is_none() {
+                view.ranking.demote(seat);
+            }
+        }
+        match purpose {
+            Purpose::Inquiry(id) => self.handle_answer(id, (shard, seat), took, response),
+            Purpose::Map(silent) => self.handle_map(silent, response),
+            Purpose::Submission(it) => self.handle_submitted(shard, it, took, response),
+            Purpose::Finality => self.handle_finality(shard, response),
+            Purpose::Deliveries(entries) => self.handle_deliveries(entries, response),
+            Purpose::Probe => self.shard(shard).leader.handle_probe(now, seat, &response),
+        }
+    }
+
+    fn expire_calls(&mut self) {
+        while let Some(ids) = self.calls.next_expired(self.now) {
+            ids.for_each(|id| self.expire(id));
+        }
+    }
+
+    fn expire(&mut self, id: ItemId) {
+        let Some(item) = self.calls.get(id) else { return };
+        let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
+        let end = match (&item.used, item.work.request()) {
+            (Some(used), Some(_)) if used.is_whole => End::Unfinished,
+            (Some(_), Some(_)) => End::Failed(Failure::Unknown),
+            _ if item.in_doubt > 0 => End::Failed(Failure::Unknown),
+            _ => End::Failed(Failure::Unavailable(obstacle)),
+        };
+        self.calls.end(id, end);
+    }
+}
+
+impl Purpose {
+    pub(crate) fn is_for_leader(&self) -> bool {
+        matches!(self, Self::Submission(_) | Self::Finality | Self::Deliveries(_))
+    }
+}

@@ -1,0 +1,285 @@
+//! The loop against scripted members. The simulator runs it against real ones.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kedge_ledger::{
+    testing::{self, account, shard},
+    *,
+};
+use kedge_service::*;
+
+use crate::{
+    Answer, Call, CallId, Custodian, Failure, Output, Payment, Payout, Question, Setup, Status,
+    Task, Teller, Time, WaitFor,
+    limits::{Limit, MAX_PAYER_BACKLOG},
+};
+
+/// What a node does with a question. `None` is silence.
+type Reaction = Option<Result<Reply, Refusal>>;
+
+/// A teller on two shards. Even accounts live on shard 0.
+struct Rig {
+    teller: Teller,
+    now: Time,
+    sent: Vec<(NodeId, Requests)>,
+    questions: usize,
+    answers: BTreeMap<CallId, Vec<Answer>>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        Self::on(testing::Setup::new(2, [100; 4]).build().genesis, false)
+    }
+
+    fn on(genesis: Genesis, accepts_restore: bool) -> Self {
+        let keyring = Custodian { key: SecretKey::from_seed([1; 32]), lanes: 1000..1100 }.into();
+        let (map, genesis) = (genesis.map(), Arc::new(genesis));
+        let teller = Teller::new(Setup { genesis, map, keyring, accepts_restore, seed: 1 });
+        Self { teller, now: Time::ZERO, sent: Vec::new(), questions: 0, answers: BTreeMap::new() }
+    }
+
+    fn call(&mut self, tasks: impl IntoIterator<Item = Task>, wait_for: WaitFor) -> CallId {
+        let (tasks, timeout) = (tasks.into_iter().collect(), Duration::from_secs(2));
+        self.teller.handle_call(self.now, Call { tasks, wait_for, timeout })
+    }
+
+    /// Lets so many milliseconds pass. Nodes that answer take one.
+    fn run(
+        &mut self,
+        milliseconds: u32,
+        mut read: impl FnMut(NodeId, &Request) -> Reaction,
+        mut execute: impl FnMut(NodeId, &Requests) -> Reaction,
+    ) {
+        for _ in 0..milliseconds {
+            self.teller.advance(self.now);
+            self.now += Duration::from_millis(1);
+            for output in Vec::from_iter(std::iter::from_fn(|| self.teller.poll())) {
+                let (id, reaction) = match output {
+                    Output::Answer(id, answers) => {
+                        self.answers.insert(id, answers.collect());
+                        continue;
+                    }
+                    Output::Ask(id, node, Question::Read(request)) => (id, read(node, &request)),
+                    Output::Ask(id, node, Question::Submit(batch)) => {
+                        self.sent.push((node, batch.requests.clone()));
+                        (id, execute(node, &batch.requests))
+                    }
+                };
+                self.questions += 1;
+                if let Some(result) = reaction {
+                    self.teller.handle_response(self.now, id, Some(result.map_err(Into::into)));
+                }
+            }
+        }
+    }
+
+    /// The status and `replayed` of a call's first answer.
+    fn outcome(&self, call: CallId) -> Result<(Status, bool), Failure> {
+        match &self.answers[&call][0] {
+            Answer::Transfer(transfer) => Ok((transfer.status, transfer.replayed)),
+            Answer::Failed(failure) => Err(*failure),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn pay(from: u64, key: usize, to: u64, amount: u64) -> Task {
+    let legs =
+        [Payout { to: account(to), amount: Amount(amount), reference: Reference::default() }];
+    let (from, key) = (account(from), Key::of(&key.to_le_bytes()));
+    Task::pay(Payment { from, key, legs, deadline: None, metadata: Vec::new() }).unwrap()
+}
+
+fn row_of(request: &KeyedRequest) -> KeyUse {
+    let Step::Pay(leg) = request.steps[0] else { unreachable!() };
+    let is_sent = leg.payee.get() % 2 != leg.payer.get() % 2;
+    let sent = is_sent.then(|| (shard(leg.payee.get() % 2), Sequence(0)));
+    KeyUse {
+        digest: request.digest,
+        outcome: Outcome::Done { records: 1 },
+        place: Place { height: Height(3), index: 1 },
+        first: Some(Debit { nonce: Nonce(0), sent }),
+    }
+}
+
+const UNUSED: KeyStatus = KeyStatus::Unused { epoch: Epoch(0), earlier: None };
+
+/// A member that has searched up to `height`, and says `status` of every key. All else is done at once.
+fn member(node: NodeId, request: &Request, height: u64, status: KeyStatus) -> Reaction {
+    let NodeId::Shard(shard, _) = node else { unreachable!() };
+    Some(Ok(match request {
+        Request::Keys(lookup) => Reply::Keys(KeyReport {
+            seen: Seen { shard, rebuilds: 0, height: Height(height) },
+            finality: Finality::default(),
+            keys: vec![status; lookup.keys.len()],
+        }),
+        Request::Bulk(Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. }) => {
+            let arrivals = vec![Arrival::Credited; tickets.len()];
+            Reply::Bulk(BulkReply::Progress { final_height: Height(9), arrivals })
+        }
+        _ => return None,
+    }))
+}
+
+fn honest(node: NodeId, request: &Request) -> Reaction {
+    member(node, request, 2, UNUSED)
+}
+
+fn execute(_: NodeId, batch: &Requests) -> Reaction {
+    let fates = batch.requests.iter().map(|it| Fate::Used { row: row_of(it), later: Vec::new() });
+    let ran = Some(Ran { time: Timestamp(0), fates: fates.collect() });
+    Some(Ok(Reply::Batch(BatchAnswer { next_nonce: batch.lane.nonce.next(), ran })))
+}
+
+#[test]
+fn a_retry_has_the_digest_that_earlier_versions_gave_it() {
+    let legs = [Payout { to: account(2), amount: Amount(250), reference: Reference([7; 16]) }];
+    let (key, deadline, metadata) = (Key::of(b"order-1041"), Some(Timestamp(5)), b"{}".to_vec());
+    let task = Task::pay(Payment { from: account(1), key, legs, deadline, metadata }).unwrap();
+    assert_eq!(hex::encode(key.0), "65f6ba6abde01e9ca8a1a0944a2b2f65");
+    assert_eq!(hex::encode(task.0.request().unwrap().digest.0), "15dfab23e4fdfd89");
+}
+
+#[test]
+fn thousands_of_payments_are_followed_to_their_credits_in_a_few_calls_to_nodes() {
+    let mut rig = Rig::new();
+    let calls =
+        Vec::from_iter((0..4000).map(|key| rig.call([pay(2, key, 1, 5)], WaitFor::Settled)));
+    rig.run(50, honest, execute);
+    assert!(calls.into_iter().all(|call| rig.outcome(call) == Ok((Status::Credited, false))));
+    assert!(rig.questions <= 8, "{} questions", rig.questions);
+}
+
+#[test]
+fn one_member_that_denies_a_used_key_cannot_have_it_signed() {
+    let task = pay(2, 1, 4, 5);
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for liar in Seat::ALL {
+        let mut rig = Rig::new();
+        let same = rig.call([task.clone()], WaitFor::Settled);
+        let other = rig.call([pay(2, 1, 4, 6)], WaitFor::Settled);
+        let status = |node: NodeId| if node.seat() == Some(liar) { UNUSED } else { used };
+        rig.run(1900, |node, request| member(node, request, 5, status(node)), execute);
+        assert_eq!(rig.sent, []);
+        assert_eq!(rig.outcome(same), Ok((Status::Credited, true)));
+        assert_eq!(rig.outcome(other), Err(Failure::KeyReused));
+    }
+}
+
+#[test]
+fn one_member_that_invents_an_outcome_or_a_height_is_not_believed() {
+    let task = pay(2, 1, 4, 5);
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for (liar, lie) in Seat::ALL.into_iter().flat_map(|seat| [(seat, used), (seat, UNUSED)]) {
+        let mut rig = Rig::new();
+        let call = rig.call([task.clone()], WaitFor::Settled);
+        let read = |node: NodeId, request: &Request| match node.seat() == Some(liar) {
+            true => member(node, request, 7, lie),
+            false => honest(node, request),
+        };
+        rig.run(1900, read, execute);
+        assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+        assert_eq!(rig.sent[0].1.seen.height, Height(2));
+    }
+}
+
+#[test]
+fn nothing_is_signed_until_the_earlier_home_has_answered() {
+    let task = pay(2, 1, 4, 5);
+    let earlier = Some(Home { shard: shard(1), epoch: Epoch(0) });
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for (there, outcome) in [
+        (KeyStatus::NotYet, Err(Failure::Unavailable(None))),
+        (used, Ok((Status::Credited, true))),
+        (UNUSED, Ok((Status::Credited, false))),
+    ] {
+        let mut rig = Rig::new();
+        let call = rig.call([task.clone()], WaitFor::Settled);
+        let read = |node, request: &Request| match node {
+            NodeId::Shard(at, _) if at == shard(1) => member(node, request, 8, there),
+            _ => member(node, request, 2, KeyStatus::Unused { epoch: Epoch(1), earlier }),
+        };
+        rig.run(2100, read, execute);
+        assert_eq!(rig.outcome(call), outcome);
+        let signed = rig.sent.iter().map(|(_, it)| (it.seen.height, it.requests[0].epoch));
+        assert!(signed.eq((there == UNUSED).then_some((Height(2), Epoch(1)))));
+    }
+}
+
+#[test]
+fn a_silent_leader_is_left_for_the_one_that_its_colleagues_name() {
+    let (mut rig, [old, _, _, new, _]) = (Rig::new(), Seat::ALL);
+    let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Acknowledged);
+    let read = |node: NodeId, request: &Request| match request {
+        _ if node.seat() == Some(old) => None,
+        Request::Bulk(_) if node.seat() != Some(new) => Some(Err(Refusal::NotLeader(new))),
+        _ => honest(node, request),
+    };
+    rig.run(450, read, |node, batch| execute(node, batch).filter(|_| node.seat() == Some(new)));
+    assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+}
+
+#[test]
+fn a_timeout_is_called_a_refusal_only_if_no_attempt_can_have_run() {
+    for (reaction, failure) in [
+        (None, Failure::Unknown),
+        (Some(Refusal::NoMajority), Failure::Unavailable(Some(Refusal::NoMajority))),
+    ] {
+        let mut rig = Rig::new();
+        let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Settled);
+        rig.run(2100, honest, |_, _| reaction.map(Err));
+        assert_eq!(rig.outcome(call), Err(failure));
+        let sent = rig.sent.len();
+        rig.run(6000, honest, execute);
+        assert_eq!((rig.sent.len(), rig.teller.deadline()), (sent, None));
+    }
+}
+
+#[test]
+fn one_payers_backlog_neither_delays_nor_crowds_out_another() {
+    let mut rig = Rig::new();
+    let flood =
+        rig.call((0..=MAX_PAYER_BACKLOG).map(|key| pay(2, key, 4, 5)), WaitFor::Acknowledged);
+    let modest = rig.call([pay(6, 0, 4, 5)], WaitFor::Acknowledged);
+    rig.run(100, honest, execute);
+    assert!(rig.sent[0].1.requests.iter().any(|request| request.id.scope == account(6)));
+    assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
+    let failed = rig.answers[&flood].iter().filter(|it| matches!(it, Answer::Failed(_)));
+    assert!(failed.eq([&Answer::Failed(Failure::Full(Limit::PayerBacklog))]));
+    assert_eq!(rig.teller.open_tasks(), 0);
+}
+
+#[test]
+fn an_overloaded_shards_status_checks_are_shed_and_its_payments_are_kept() {
+    let mut rig = Rig::new();
+    let retry_after = Duration::from_millis(50);
+    let overloaded = Refusal::Overloaded { cause: Overload::BlockFull, retry_after };
+    rig.call([pay(2, 1, 4, 5)], WaitFor::Settled);
+    rig.run(20, honest, |_, _| Some(Err(overloaded)));
+
+    let check =
+        |scope| Task::read_key(ScopedKey { scope: account(scope), key: Key([0; 16]) }, false);
+    let [here, elsewhere, payment] =
+        [check(2), check(1), pay(2, 2, 4, 5)].map(|task| rig.call([task], WaitFor::Settled));
+    rig.run(100, honest, execute);
+    assert_eq!(rig.outcome(here), Err(Failure::Full(Limit::Reads)));
+    assert_eq!(rig.outcome(elsewhere), Err(Failure::NotFound));
+    assert_eq!(rig.outcome(payment), Ok((Status::Credited, false)));
+}
+
+#[test]
+fn a_restored_ledger_takes_no_key_until_the_operator_accepts_it() {
+    let mut charter = Charter::clone(&testing::Setup::new(2, [100; 4]).build().genesis);
+    charter.salt[..8].copy_from_slice(&Charter::RESTORED);
+    let id = ScopedKey { scope: account(2), key: Key([0; 16]) };
+    let mut rig = Rig::on(Genesis::new(charter.clone()).unwrap(), false);
+    let call =
+        rig.call([pay(2, 1, 4, 5), Task::cancel(id), Task::read_key(id, false)], WaitFor::Final);
+    rig.run(50, honest, execute);
+    assert_eq!(rig.answers[&call], vec![Answer::Failed(Failure::Restored); 3]);
+
+    let mut rig = Rig::on(Genesis::new(charter).unwrap(), true);
+    let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Settled);
+    rig.run(50, honest, execute);
+    assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+}
