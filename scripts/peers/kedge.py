@@ -33,7 +33,7 @@ def run_signed(options, folder):
 
 
 def run_bulk(options, folder):
-    return run(options, folder, "bulk", options.bulk_rate, ["--custodial"])
+    return run(options, folder, "bulk", options.bulk_rate, ["--custodial", "--no-teller"])
 
 
 def run(options, folder, workload, rate, flags):

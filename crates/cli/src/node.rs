@@ -1,15 +1,11 @@
 //! `kedge node`
 
-use std::{
-    io::{self, IsTerminal},
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kedge_node::{Assignment, Config, Trial};
-use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::{dev::tether, output};
+use crate::{dev::tether, logging::Logging, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -28,38 +24,13 @@ pub(crate) struct Args {
     /// Write the process's id to this file, and keep it locked
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
-    /// What to log on stderr, such as `warn` or `info,kedge_node=debug`
-    #[arg(long, env = "KEDGE_LOG", default_value = "warn,kedge=info")]
-    log: Targets,
-    /// How to write it
-    #[arg(long, env = "KEDGE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    /// Lines for people
-    Text,
-    /// One JSON object on each line
-    Json,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     tether::follow_parent()?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    let lines = match args.log_format {
-        LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
-        LogFormat::Json => lines.json().flatten_event(true).boxed(),
-    };
-    tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
-
-    let result = start(&args);
-    if let (Err(error), LogFormat::Json) = (&result, args.log_format) {
-        // The last line matters most, so it must not be the one that a collector cannot read.
-        tracing::error!("{error:#}");
-        std::process::exit(1);
-    }
-    result
+    args.logging.around(|| start(&args))
 }
 
 fn start(args: &Args) -> Result<()> {

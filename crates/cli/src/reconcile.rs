@@ -25,10 +25,14 @@ pub(crate) struct Args {
     /// The outcomes file of every run, or part, since then
     #[arg(required = true)]
     outcomes: Vec<PathBuf>,
+    /// The runs were made with --keyed, whose declines take no nonce
+    #[arg(long)]
+    keyed: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let before = Standings::read(&args.before)?;
+    let before = if args.keyed { Expected::keyed(before) } else { Expected::new(before) };
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let cut = at_rest(&connection.client, connection.timeout).await?;
         let found = compare(&connection.client, &cut, before, &args.outcomes).await?;
@@ -48,10 +52,9 @@ pub(crate) async fn at_rest(client: &Client, patience: Duration) -> Result<Cut> 
 pub(crate) async fn compare(
     client: &Client,
     cut: &Cut,
-    before: Standings,
+    mut expected: Expected,
     outcomes: &[impl AsRef<Path>],
 ) -> Result<Reconciliation> {
-    let mut expected = Expected::new(before);
     for file in outcomes {
         Row::read(file.as_ref())?.try_for_each(|row| row.map(|row| expected.add(&row)))?;
     }

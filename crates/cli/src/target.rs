@@ -22,7 +22,7 @@ pub(crate) const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Target {
     /// The ledger's cluster file
     #[arg(long, value_name = "FILE", env = "KEDGE_CLUSTER", default_value = DEFAULT_CLUSTER)]
-    cluster: PathBuf,
+    pub(crate) cluster: PathBuf,
     /// How long to wait for each answer
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,

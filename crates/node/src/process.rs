@@ -27,8 +27,8 @@ pub(crate) fn abort_on_panic(index_folder: PathBuf) {
     }));
 }
 
-/// A main member of a large ledger has more connections than the customary 1,024 files.
-pub(crate) fn allow_many_files() {
+/// Raises the limit on open files. A server can have more connections than the customary 1,024.
+pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!("cannot raise the limit on open files: {error}");

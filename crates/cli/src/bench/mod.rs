@@ -1,5 +1,6 @@
 //! `kedge bench`, and `kedge bench-merge` for a run that was split.
 
+mod keyed;
 mod record;
 mod summary;
 
@@ -13,7 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster, Trial};
 use kedge_files::{OutputKind, starts_with};
 use kedge_load::{
-    Bench, Counts, Measurements, OUTCOMES, Options, Part, Plan, Recipe, Standings, Workload,
+    Bench, Counts, Expected, KeyedBench, Measurements, OUTCOMES, Options, Part, Plan, Recipe,
+    Standings, Workload,
 };
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -92,6 +94,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     histograms: Option<PathBuf>,
     #[command(flatten)]
+    keyed: keyed::Flags,
+    #[command(flatten)]
     settings: SettingsFile,
 }
 
@@ -119,7 +123,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     args.check_outputs()?;
     let settings = args.settings.read()?;
     let (plan, shards) = (args.plan()?, args.target.load()?.genesis.map().shards());
-    let workers = plan.workers(args.part.unwrap_or(Part::WHOLE), shards);
+    let workers =
+        plan.workers(args.part.unwrap_or(Part::WHOLE), shards).max(args.keyed.workers(&plan));
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {
@@ -128,6 +133,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
         let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
         let before = if args.check { Some(at_rest(&connection.client).await?) } else { None };
+        let before = before.map(if args.keyed.is_on() { Expected::keyed } else { Expected::new });
         let report = args.measure(&connection, plan, outcomes).await?.report();
         let check = match before.zip(outcomes) {
             Some((before, outcomes)) => Some(check(&connection.client, before, outcomes).await),
@@ -189,21 +195,34 @@ impl Args {
             drain: self.drain_seconds,
             step: Duration::from_millis(self.timeline_ms.into()),
         };
-        let bench = Bench::prepare(&to.client, trial(&to.cluster)?, plan, options).await?;
-        for shard in bench.shards_down() {
-            output::remark!(
-                "warning: shard {shard} does not answer; its payments are held until it does"
-            );
-        }
-        let histograms =
-            self.histograms.as_deref().map(|path| HISTOGRAMS.create(path)).transpose()?;
-        let outcomes: Box<dyn Write + Send> = match outcomes {
-            Some(path) => Box::new(OUTCOMES.create(path)?),
-            None => Box::new(io::sink()),
+        // No file is replaced until the plan has been found sound.
+        let begin = |payments| {
+            let histograms =
+                self.histograms.as_deref().map(|path| HISTOGRAMS.create(path)).transpose()?;
+            let outcomes: Box<dyn Write + Send> = match outcomes {
+                Some(path) => Box::new(OUTCOMES.create(path)?),
+                None => Box::new(io::sink()),
+            };
+            let bar = output::progress("payments have ended", payments);
+            anyhow::Ok((histograms, outcomes, move |it: &Counts| bar.set_position(it.offered)))
         };
-        let bar = output::progress("payments have ended", bench.payments());
-        let measured =
-            bench.run(outcomes, |counts: &Counts| bar.set_position(counts.offered)).await?;
+        let (client, trial) = (&to.client, trial(&to.cluster)?);
+        let (histograms, measured) = if let Some(keyed) =
+            self.keyed.read(&self.target.cluster, &plan)?
+        {
+            let bench = KeyedBench::prepare(client, trial, plan, options, keyed).await?;
+            let (histograms, outcomes, progress) = begin(bench.payments())?;
+            (histograms, bench.run(outcomes, progress).await?)
+        } else {
+            let bench = Bench::prepare(client, trial, plan, options).await?;
+            for shard in bench.shards_down() {
+                output::remark!(
+                    "warning: shard {shard} does not answer; its payments are held until it does"
+                );
+            }
+            let (histograms, outcomes, progress) = begin(bench.payments())?;
+            (histograms, bench.run(outcomes, progress).await?)
+        };
         if let Some(mut file) = histograms {
             file.write_all(&serde_json::to_vec(&measured)?)
                 .context("cannot write the histograms")?;
@@ -235,7 +254,7 @@ async fn at_rest(client: &Client) -> Result<Standings> {
     audit::standings(client, &reconcile::at_rest(client, QUIET_WITHIN).await?).await
 }
 
-async fn check(client: &Client, before: Standings, outcomes: &Path) -> Result<Check> {
+async fn check(client: &Client, before: Expected, outcomes: &Path) -> Result<Check> {
     let cut = reconcile::at_rest(client, QUIET_WITHIN).await?;
     let accounts = reconcile::compare(client, &cut, before, &[outcomes]).await?;
     let audit = audit::audit(client, &cut).await?;

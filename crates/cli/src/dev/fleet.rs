@@ -1,7 +1,8 @@
-//! The nodes' processes.
+//! The processes of the nodes and the teller.
 
 use std::{
     env,
+    fmt::Display,
     fs::{self, File},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -23,19 +24,22 @@ use crate::provision::Ledger;
 /// How long nodes are given to stop before they are killed.
 const STOP_PATIENCE: Duration = Duration::from_secs(3);
 const STOP_POLL: Duration = Duration::from_millis(20);
+/// Names the teller's log and pid file.
+const TELLER: &str = "teller";
 
 /// A ledger's running nodes. Dropping it stops them all, whoever started them.
 pub(super) struct Fleet {
     folder: PathBuf,
     nodes: Vec<NodeId>,
     children: Vec<(NodeId, Child)>,
+    teller: Option<Child>,
 }
 
 impl Fleet {
     /// Starts nothing yet, but stops any nodes that an earlier `kedge dev` could not.
     pub(super) fn new(folder: &Path, ledger: &Ledger) -> Self {
         let nodes = ledger.topology.nodes().map(|(node, _)| node).collect();
-        let mut fleet = Self { folder: folder.into(), nodes, children: Vec::new() };
+        let mut fleet = Self { folder: folder.into(), nodes, children: Vec::new(), teller: None };
         fleet.stop();
         fleet.nodes.clear();
         fleet
@@ -84,6 +88,20 @@ impl Fleet {
         Ok(write_file(&path, serde_json::to_vec_pretty(&listing)?, PUBLIC)?)
     }
 
+    /// Starts the teller, and gives its pid and the whole command that starts it again.
+    pub(super) fn start_teller(&mut self, mut argv: Vec<PathBuf>) -> Result<(u32, Vec<PathBuf>)> {
+        argv.extend(["--pid-file".into(), self.pid_file(TELLER)]);
+        let child = self.spawn(TELLER, &argv).context("cannot start the teller")?;
+        Ok((self.teller.insert(child).id(), argv))
+    }
+
+    /// What to say of the teller, if it has ended since the last call.
+    pub(super) fn reap_teller(&mut self) -> Option<String> {
+        let status = self.teller.as_mut()?.try_wait().ok()??;
+        self.teller = None;
+        Some(format!("the teller has ended ({status}); see {}", self.log_file(TELLER).display()))
+    }
+
     /// The nodes that have ended since the last call.
     pub(super) fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
         let mut ended = Vec::new();
@@ -95,16 +113,16 @@ impl Fleet {
         ended
     }
 
-    pub(super) fn log_file(&self, node: NodeId) -> PathBuf {
+    pub(super) fn log_file(&self, node: impl Display) -> PathBuf {
         self.folder.join(format!("logs/{node}.log"))
     }
 
-    fn pid_file(&self, node: NodeId) -> PathBuf {
+    fn pid_file(&self, node: impl Display) -> PathBuf {
         self.folder.join(format!("pids/{node}.pid"))
     }
 
     /// Each node has a process group of its own, so that Ctrl-C reaches only us.
-    fn spawn(&self, node: NodeId, argv: &[PathBuf]) -> Result<Child> {
+    fn spawn(&self, node: impl Display, argv: &[PathBuf]) -> Result<Child> {
         let log = File::options().create(true).append(true).open(self.log_file(node))?;
         let mut command = Command::new(&argv[0]);
         command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
@@ -115,9 +133,12 @@ impl Fleet {
         let began = Instant::now();
         loop {
             self.reap();
+            self.reap_teller();
+            let teller = self.teller.iter().map(Pid::from_child);
+            let teller = teller.chain(tether::holder(&self.pid_file(TELLER)));
             let children = self.children.iter().map(|(_, child)| Pid::from_child(child));
             let others = self.nodes.iter().filter_map(|&node| tether::holder(&self.pid_file(node)));
-            let living: Vec<_> = children.chain(others).collect();
+            let living: Vec<_> = teller.chain(children).chain(others).collect();
             if living.is_empty() {
                 return;
             }

@@ -7,6 +7,7 @@ mod fleet;
 pub(crate) mod grow;
 mod ports;
 mod share;
+mod teller;
 pub(crate) mod tether;
 mod welcome;
 
@@ -26,7 +27,7 @@ use kedge_node::{Assignment, StopSignals};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::{fleet::Fleet, ports::Claim, share::Sharing};
+use self::{fleet::Fleet, ports::Claim, share::Sharing, teller::Teller};
 use crate::{
     bootstrap, output,
     provision::{Address, Committee, Ledger, Topology, TrialAccounts},
@@ -76,6 +77,9 @@ pub(crate) struct Args {
     /// Change a setting of every node, for this run and later ones
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Assignment>,
+    /// Start no teller, and open no lanes for one
+    #[arg(long)]
+    no_teller: bool,
 }
 
 /// What is fixed when a ledger is made.
@@ -123,7 +127,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         tokio::select! {
             () = signals.received() => Ok(()),
             hangup = tether::hangup() => hangup,
-            Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment) => Err(error),
+            Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment, !args.no_teller) => Err(error),
         }
     })
 }
@@ -189,10 +193,13 @@ async fn supervise(
     ports: &mut Claim,
     fleet: &mut Fleet,
     with_payment: bool,
+    with_teller: bool,
 ) -> Result<Infallible> {
     let (mut deaths, mut growth) =
         (signal(SignalKind::child())?, signal(SignalKind::user_defined1())?);
     let ledger = Ledger::open(folder)?;
+    // An earlier run may have left one.
+    _ = fs::remove_file(teller::listing_file(folder));
     fleet.start(&ledger)?;
     let cluster = Cluster::load(&ledger.cluster_file())?;
     let client = Client::connect(&cluster)?;
@@ -214,7 +221,15 @@ async fn supervise(
         }
     }
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
-    tokio::spawn(welcome::greet(client, cluster, ledger.cluster_file(), proofs, with_payment));
+    let mut teller = None;
+    if with_teller {
+        match Teller::start(folder, &ledger, &client, fleet).await {
+            Ok(started) => teller = Some(started),
+            Err(error) => output::remark!("warning: the ledger runs without a teller: {error:#}"),
+        }
+    }
+    let file = ledger.cluster_file();
+    tokio::spawn(welcome::greet(client, cluster, file, proofs, teller, with_payment));
     loop {
         tokio::select! {
             _ = deaths.recv() => {}
@@ -225,6 +240,9 @@ async fn supervise(
                 });
                 started.unwrap_or_else(|error| output::remark!("cannot start the new nodes: {error:#}"));
             }
+        }
+        if let Some(death) = fleet.reap_teller() {
+            output::remark!("{death}");
         }
         for (node, status) in fleet.reap() {
             output::remark!("{node} has ended ({status}); see {}", fleet.log_file(node).display());

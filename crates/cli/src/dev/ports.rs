@@ -33,7 +33,7 @@ impl Claim {
 /// Claims the ports that `topology` has, unless one of them is taken.
 pub(super) fn reclaim(topology: &Topology) -> Option<Claim> {
     let markers = blocks(topology).into_iter().map(listen).collect::<Option<_>>()?;
-    ports(topology).all(is_free).then_some(Claim { markers })
+    ports(topology).chain([of_teller(topology)]).all(is_free).then_some(Claim { markers })
 }
 
 /// Moves each of `addresses` to newly claimed ports.
@@ -43,6 +43,7 @@ pub(super) fn claim<'a>(addresses: impl Iterator<Item = &'a mut Address>) -> Res
     let mut markers = Vec::new();
     let mut free = (blocks.into_iter())
         .filter(|&block| listen(block).map(|marker| markers.push(marker)).is_some())
+        .filter(|&block| is_free(block + 1))
         .flat_map(|block| (block + 2..block + BLOCK_PORTS).step_by(2))
         .map(Address::loopback)
         .filter(|address| address.ports().into_iter().all(is_free));
@@ -51,6 +52,12 @@ pub(super) fn claim<'a>(addresses: impl Iterator<Item = &'a mut Address>) -> Res
         *address = found;
     }
     Ok(Claim { markers })
+}
+
+/// The second port of the first node's block, which no node is given.
+pub(super) fn of_teller(topology: &Topology) -> u16 {
+    let port = ports(topology).next().expect("a ledger has nodes");
+    port - port % BLOCK_PORTS + 1
 }
 
 fn ports(topology: &Topology) -> impl Iterator<Item = u16> {

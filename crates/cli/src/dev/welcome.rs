@@ -10,6 +10,8 @@ use anyhow::{Context, Result};
 use kedge_client::{Client, Cluster, Grant, Scope, Stage, Token};
 use kedge_ledger::{AccountId, Amount, NodeId, Reference, Seat};
 
+use super::teller::Teller;
+
 /// The first payment waits this long, in case proofs are dear or the machine is busy.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Its id is the first that `kedge token` never draws.
@@ -21,6 +23,7 @@ pub(super) async fn greet(
     cluster: Cluster,
     file: PathBuf,
     proofs: String,
+    teller: Option<Teller>,
     with_payment: bool,
 ) {
     let greeting = async {
@@ -30,6 +33,9 @@ pub(super) async fn greet(
         writeln!(io::stdout(), "ready: {shards} shard{plural}, {nodes} nodes, {}", file.display())?;
         writeln!(io::stdout(), "console: {}", console_link(&cluster)?)?;
         writeln!(io::stdout(), "proofs: {proofs}")?;
+        if let Some(teller) = teller {
+            writeln!(io::stdout(), "pay through the teller:\n  {}", teller.curl())?;
+        }
         if with_payment {
             show_payment(&client, &cluster).await.context("the first payment failed")?;
             writeln!(io::stdout(), "{}", suggestions())?;

@@ -129,7 +129,7 @@ fn every_payment_completes_and_the_books_balance_at_every_height_also_after_a_re
 
 #[test]
 fn every_workload_runs_on_one_ledger_and_passes_its_own_check() {
-    let dev = Dev::start(&["--custodial", "--balance", "500"]);
+    let dev = Dev::start(&["--custodial", "--no-teller", "--balance", "500"]);
     for workload in ["scatter", "bulk", "hot-payer", "hot-merchant"] {
         let (report, _) =
             bench(&dev, &format!("--workload {workload} --rate 800 --seconds 0.5 --check"));

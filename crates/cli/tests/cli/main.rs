@@ -36,6 +36,7 @@ mod seats;
 mod side_by_side;
 mod strays;
 mod switched_off;
+mod tellers;
 mod treasury;
 mod upgrades;
 mod wallets;

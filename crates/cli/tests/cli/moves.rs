@@ -176,7 +176,7 @@ fn no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_com
 
 #[test]
 fn an_account_keeps_its_nonces_outcomes_statement_and_past_wherever_it_goes() {
-    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    let dev = Dev::start(&["--shards", "3", "--custodial", "--no-teller"]);
     Runtime::new().unwrap().block_on(async {
         let first = pay(&dev, &[(3, 0, 4), (6, 0, 3)]).await;
         refuse(&mut dev.kedge(&["move", "3", "--to", "3"]), "there is no shard 3");

@@ -11,6 +11,7 @@
 mod book;
 mod clock;
 mod driver;
+mod keyed;
 mod keys;
 mod nonces;
 mod payers;
@@ -32,6 +33,7 @@ use crate::{Counts, FileError, Measurements, Part, Row, Run, WorkloadError, sett
 use book::{Book, Rules};
 use clock::Clock;
 use driver::{Driver, LAST_WORDS};
+pub use keyed::{Keyed, KeyedBench, TellerAddress};
 pub use plan::Plan;
 use plan::Prepared;
 use sender::{Sender, Terms};
@@ -74,8 +76,11 @@ pub enum BenchError {
     #[error(transparent)]
     Ledger(#[from] kedge_client::Error),
     /// One signature cannot cover several accounts.
-    #[error("`bulk` needs a ledger that was made with `--custodial`")]
+    #[error("`bulk` and `--keyed` each need a ledger that was made with `--custodial`")]
     NotCustodial,
+    /// A teller cannot be reached, or turns the token away.
+    #[error("cannot use the teller at {0}")]
+    Teller(String, #[source] Box<dyn std::error::Error + Send + Sync>),
     /// The time to start is more than a drain ago.
     #[error("the time to start had passed {0:.1?} before all was ready; start later")]
     Late(Duration),

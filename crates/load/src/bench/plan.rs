@@ -30,6 +30,17 @@ pub enum Plan {
 pub(super) type Payments = Box<dyn Iterator<Item = Result<Payment, FileError>> + Send>;
 
 /// One part of a plan, which has been read through once and found sound.
+pub(super) struct Drawn {
+    pub(super) payments: Payments,
+    pub(super) count: u64,
+    pub(super) length_us: u64,
+    pub(super) map: BucketMap,
+    times_paid: Vec<u8>,
+    /// In the order of their second payments, which puts the busy ones first.
+    regulars: Vec<AccountId>,
+}
+
+/// A [`Drawn`] plan, with its payers' keys and nonces.
 pub(super) struct Prepared {
     pub(super) payments: Payments,
     pub(super) count: u64,
@@ -59,7 +70,8 @@ impl Plan {
         ((whole / part.siblings().count() as f64).ceil() as usize).clamp(1, cores)
     }
 
-    pub(super) fn is_bulk(&self) -> bool {
+    /// Whether it is the workload `bulk`.
+    pub fn is_bulk(&self) -> bool {
         self.recipe().is_some_and(|recipe| recipe.workload == Workload::Bulk)
     }
 
@@ -69,6 +81,20 @@ impl Plan {
         trial: Trial,
         part: Part,
     ) -> Result<Prepared, BenchError> {
+        let Drawn { payments, count, length_us, map, times_paid, regulars } =
+            self.draw(client, trial, part).await?;
+        let keys = spawn_blocking(move || Keys::derive(trial, &regulars));
+        let learning = payers::learn(client, &map, &times_paid).await?;
+        let keys = keys.await.expect("deriving keys does not panic");
+        Ok(Prepared { payments, count, length_us, learning, keys, map })
+    }
+
+    pub(super) async fn draw(
+        &self,
+        client: &Client,
+        trial: Trial,
+        part: Part,
+    ) -> Result<Drawn, BenchError> {
         let map = client.refresh_map().await;
         let shards = map.shards();
         let [survey, payments]: [Payments; 2] = match self {
@@ -85,7 +111,6 @@ impl Plan {
         let is_ours = move |it: &Payment| part.owns(it.payer, homes.shard_of(it.payer), shards);
 
         let mut times_paid = vec![0_u8; trial.accounts as usize + 1];
-        // In the order of their second payments, which puts the busy ones first.
         let mut regulars = Vec::new();
         let (mut count, mut last_due_us) = (0, 0);
         for payment in survey {
@@ -100,15 +125,14 @@ impl Plan {
                 count += 1;
             }
         }
-        let keys = spawn_blocking(move || Keys::derive(trial, &regulars));
-        Ok(Prepared {
+        Ok(Drawn {
             payments: drawn_ahead(Box::new(
                 payments.filter(move |it| it.as_ref().map_or(true, &is_ours)),
             )),
             count,
             length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
-            learning: payers::learn(client, &map, &times_paid).await?,
-            keys: keys.await.expect("deriving keys does not panic"),
+            times_paid,
+            regulars,
             map,
         })
     }

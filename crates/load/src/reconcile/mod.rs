@@ -20,6 +20,7 @@ pub struct Expected {
     doubts: BTreeMap<AccountId, Doubt>,
     /// Accounts that the outcomes say changed, and that did not exist.
     missing: Vec<AccountId>,
+    is_keyed: bool,
 }
 
 /// How far an account may be from what is certain.
@@ -46,7 +47,14 @@ pub struct Reconciliation {
 impl Expected {
     /// Starts from the ledger before the run, when nothing was unanchored or in flight.
     pub fn new(before: Standings) -> Self {
-        Self { standings: before, doubts: BTreeMap::new(), missing: Vec::new() }
+        Self { standings: before, doubts: BTreeMap::new(), missing: Vec::new(), is_keyed: false }
+    }
+
+    /// The same for payments that went through a teller. Their declines take no nonce, and each batch
+    /// takes one of a lane's. A lane is an account with no money, or else the treasury.
+    pub fn keyed(before: Standings) -> Self {
+        let lane = Doubt { nonces: u32::MAX.into(), ..Doubt::default() };
+        Self { is_keyed: true, doubts: [(AccountId::TREASURY, lane)].into(), ..Self::new(before) }
     }
 
     /// Takes in one payment.
@@ -54,6 +62,7 @@ impl Expected {
         let (payer, payee, amount) = (row.payment.payer, row.payment.payee, row.payment.amount.0);
         match row.outcome {
             Outcome::Refused => {}
+            Outcome::Declined if self.is_keyed => {}
             Outcome::Declined | Outcome::Busy | Outcome::Returned => self.change(payer, 0, 1),
             Outcome::Credited => {
                 self.change(payer, amount.wrapping_neg(), 1);
@@ -86,6 +95,8 @@ impl Expected {
             result.in_doubt += u64::from(doubt.loss > 0 || doubt.gain > 0);
             match after.get(account) {
                 Some(found) if doubt.allows(expected, found) => {}
+                Some(found) if self.is_keyed && [expected.balance.0, found.balance.0] == [0; 2] => {
+                }
                 Some(found) => result.mismatch(format_args!(
                     "account {account} has balance {} and nonce {}, and should have {} and {}",
                     found.balance, found.nonce, expected.balance, expected.nonce

@@ -1,0 +1,71 @@
+//! The flags that send a bench through tellers.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use kedge_load::{Keyed, Plan, TellerAddress};
+use kedge_teller_server::MAX_BATCH_TRANSFERS;
+
+use super::read_json;
+
+#[derive(clap::Args)]
+pub(super) struct Flags {
+    /// Send through tellers over HTTP, with a random idempotency key for each payment
+    #[arg(long)]
+    keyed: bool,
+    /// A teller's JSON file: its `url`, a `token`, and with https the `authority` to trust. Repeat it
+    /// for several [default: teller.json beside the cluster file]
+    #[arg(long, value_name = "FILE", requires = "keyed")]
+    teller: Vec<PathBuf>,
+    /// The most transfers in a call to a teller [default: 1000 for bulk, or else 1]
+    #[arg(long, value_name = "N", requires = "keyed")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_TRANSFERS as i64))]
+    batch: Option<u16>,
+    /// Call the tellers on this many connections of HTTP/1.1, and not over HTTP/2
+    #[arg(long, value_name = "N", requires = "keyed")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    connections: Option<u16>,
+    /// What each call to a teller waits for. Earlier stages are timed at the same answer
+    #[arg(long, value_name = "STAGE", requires = "keyed", default_value = "settled")]
+    #[arg(value_parser = ["acknowledged", "final", "credited", "settled"])]
+    wait_for: String,
+}
+
+impl Flags {
+    pub(super) fn is_on(&self) -> bool {
+        self.keyed
+    }
+
+    /// How many threads the calls to tellers need.
+    pub(super) fn workers(&self, plan: &Plan) -> usize {
+        const WORKER_CALLS_PER_S: f64 = 15_000.0;
+        let rate = plan.recipe().filter(|_| self.keyed).map_or(0.0, |recipe| recipe.rate);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        cores.min((rate / self.batch(plan) as f64 / WORKER_CALLS_PER_S).ceil() as usize)
+    }
+
+    fn batch(&self, plan: &Plan) -> usize {
+        self.batch.map_or(if plan.is_bulk() { MAX_BATCH_TRANSFERS } else { 1 }, usize::from)
+    }
+
+    /// Reads the tellers' files, if the run is a keyed one.
+    pub(super) fn read(&self, cluster_file: &Path, plan: &Plan) -> Result<Option<Keyed>> {
+        if !self.keyed {
+            return Ok(None);
+        }
+        let of_dev = [cluster_file.with_file_name("teller.json")];
+        let files = if self.teller.is_empty() { &of_dev[..] } else { &self.teller };
+        let read = |file: &PathBuf| {
+            let mut address: TellerAddress = read_json(file)?;
+            address.authority = address.authority.map(|name| file.with_file_name("").join(name));
+            anyhow::Ok(address)
+        };
+        let tellers = files.iter().map(read).collect::<Result<_>>();
+        Ok(Some(Keyed {
+            tellers: tellers.context("--keyed needs a teller; give its file with --teller")?,
+            batch: self.batch(plan),
+            connections: self.connections.map(usize::from),
+            wait_for: self.wait_for.clone(),
+        }))
+    }
+}

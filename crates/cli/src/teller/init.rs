@@ -1,0 +1,208 @@
+//! `kedge teller init`. It is safe to run again: it keeps every secret that the folder has.
+
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kedge_client::{
+    Client, Cluster, ClusterFile, Grant, Scope, Token, new_seed, read_seed, write_seed,
+};
+use kedge_files::{PUBLIC, SECRET, create_folder, write_file};
+use kedge_ledger::{AccountId, BUCKETS, Charter, Format, Opening, SecretKey};
+use kedge_service::Opened;
+use kedge_teller::Custodian;
+use kedge_teller_server::{ConfigFile, KeysFile, TlsFile};
+use serde_json::json;
+
+use crate::{
+    output::{self, grouped},
+    target::{Connection, LONG_TIMEOUT, Target, operator_key},
+};
+
+/// A row has one lane in each bucket, and so some on every shard.
+pub(crate) const ROW: u32 = BUCKETS as u32;
+const DEFAULT_ROWS: u32 = 4;
+/// It leaves four billion numbers below it for the operator's own accounts.
+const DEFAULT_FIRST_LANE: u64 = 1 << 32;
+const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7200);
+
+const CLUSTER: &str = "cluster.toml";
+const CUSTODIAN_KEY: &str = "custodian.key";
+pub(crate) const TOKEN_SECRET: &str = "tokens.secret";
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The folder to make, or to bring up to date
+    dir: PathBuf,
+    /// The custodian's secret key, from `kedge key new`. Tellers pay from the accounts that it owns
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Rows of 4,096 lanes to open: one for each teller that will run at once [default: 4]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    rows: Option<u32>,
+    /// The number of the first lane. Lanes are accounts, with consecutive numbers [default: 4294967296]
+    #[arg(long, value_name = "ACCOUNT")]
+    first_lane: Option<AccountId>,
+    /// A name or an IP address by which callers reach the tellers, for a new self-signed certificate
+    /// [default: localhost and 127.0.0.1]
+    #[arg(long, value_name = "NAME")]
+    host: Vec<String>,
+}
+
+pub(super) fn run(args: Args) -> Result<()> {
+    let (seed, path) = (read_seed(&args.key)?, args.dir.join(ConfigFile::NAME));
+    let config = args.config(&path, seed)?;
+    let KeysFile { first_lane, lanes, .. } = config.keys;
+    let last_lane = first_lane + u64::from(lanes) - 1;
+    let custodian = Custodian { key: SecretKey::from_seed(seed), lanes: first_lane..last_lane + 1 };
+    args.target.run_with_timeout(LONG_TIMEOUT, async |Connection { cluster, client, .. }| {
+        let operator = operator_key(&cluster)?;
+        ensure!(
+            operator.public() != custodian.key.public(),
+            "that is the operator's key, which must stay out of tellers; make one with `kedge key new`"
+        );
+        open_lanes(&client, operator, &custodian).await?;
+        args.write_folder(&config, seed, &cluster)
+    })?;
+
+    let (folder, owner) = (args.dir.display(), custodian.key.public().to_string());
+    let value = json!({ "config": path, "owner": owner, "first_lane": first_lane, "lanes": lanes });
+    output::print(args.target.json, &value, || {
+        format!(
+            "The {} lanes {first_lane} to {last_lane} are open. {folder} holds the custodian's key.\n\
+             Open its accounts:  kedge open ACCOUNT --owner {owner}\n\
+             Run any number:     kedge teller --config {folder}\n\
+             Let a caller in:    kedge teller token read,pay,cancel --config {folder}",
+            grouped(lanes),
+        )
+    })
+}
+
+impl Args {
+    /// The folder's settings if it has any, or else the defaults, with the flags applied.
+    fn config(&self, path: &Path, seed: [u8; 32]) -> Result<ConfigFile> {
+        let folder = self.dir.display();
+        let mut config = if path.exists() {
+            ConfigFile::load(path)?
+        } else {
+            let is_empty = fs::read_dir(&self.dir).map_or(true, |mut it| it.next().is_none());
+            ensure!(is_empty, "{folder} holds files, and is not a teller's; choose another folder");
+            let keys = KeysFile {
+                custodian: Some(CUSTODIAN_KEY.into()),
+                first_lane: DEFAULT_FIRST_LANE,
+                lanes: DEFAULT_ROWS * ROW,
+            };
+            let tls = Some(TlsFile { certificate: "teller.pem".into(), key: "tls.key".into() });
+            ConfigFile { tls, ..plain_config(DEFAULT_LISTEN, CLUSTER.into(), keys) }
+        };
+        let key = config.keys.custodian.as_ref().map(|name| self.dir.join(name));
+        let key =
+            key.with_context(|| format!("{folder} is that of `kedge dev`; choose another"))?;
+        ensure!(!key.exists() || read_seed(&key)? == seed, "{folder} is another custodian's");
+        if let Some(certificate) = config.tls.as_ref().map(|it| self.dir.join(&it.certificate)) {
+            let is_ignored = certificate.exists() && !self.host.is_empty();
+            ensure!(
+                !is_ignored,
+                "drop --host, or remove {} to get a new one",
+                certificate.display()
+            );
+        }
+        config.keys.first_lane = self.first_lane.map_or(config.keys.first_lane, AccountId::get);
+        config.keys.lanes = self.rows.map_or(config.keys.lanes.max(ROW), |rows| rows * ROW);
+        Ok(config)
+    }
+
+    /// The settings come first, so that a run that is interrupted can be repeated.
+    fn write_folder(&self, config: &ConfigFile, seed: [u8; 32], cluster: &Cluster) -> Result<()> {
+        let folder = &self.dir;
+        create_folder(folder, 0o700)?;
+        let path = folder.join(ConfigFile::NAME);
+        if ConfigFile::load(&path).ok().as_ref() != Some(config) {
+            write_file(&path, toml::to_string(config)?, PUBLIC)?;
+        }
+        if let Some(name) = &config.keys.custodian {
+            ensure_seed(&folder.join(name), seed)?;
+        }
+        ensure_seed(&folder.join(&config.token_secret), new_seed())?;
+        if let Some(tls) = config.tls.as_ref().filter(|it| !folder.join(&it.certificate).exists()) {
+            let local = || vec!["localhost".into(), "127.0.0.1".into()];
+            let hosts = Some(self.host.clone()).filter(|it| !it.is_empty()).unwrap_or_else(local);
+            let made = rcgen::generate_simple_self_signed(hosts).context("--host is not a name")?;
+            write_file(&folder.join(&tls.key), made.signing_key.serialize_pem(), SECRET)?;
+            write_file(&folder.join(&tls.certificate), made.cert.pem(), PUBLIC)?;
+        }
+        // One by another name is the operator's own choice, and may be the operator's own file.
+        if config.cluster == Path::new(CLUSTER) {
+            write_cluster(folder, cluster)?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn plain_config(listen: SocketAddr, cluster: PathBuf, keys: KeysFile) -> ConfigFile {
+    ConfigFile {
+        listen,
+        cluster,
+        token_secret: TOKEN_SECRET.into(),
+        revoked_tokens: Default::default(),
+        accepted_restore: None,
+        allow_plain_http: false,
+        keys,
+        tls: None,
+    }
+}
+
+pub(crate) fn ensure_seed(path: &Path, seed: [u8; 32]) -> Result<()> {
+    if !path.exists() {
+        write_seed(path, &seed)?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn open_lanes(
+    client: &Client,
+    operator: &SecretKey,
+    of: &Custodian,
+) -> Result<()> {
+    let owner = of.key.public();
+    let opening = |number| AccountId::new(number).map(|account| Opening { account, owner });
+    let openings: Vec<_> = of.lanes.clone().map(opening).collect::<Result<_, _>>()?;
+    let results = client.open_accounts(operator, &openings).await?;
+    if let Some(at) = results.iter().position(|&result| result == Opened::Taken) {
+        bail!(
+            "account {} belongs to someone else; choose another --first-lane",
+            openings[at].account
+        );
+    }
+    Ok(())
+}
+
+/// A cluster file that can pay and no more, with a token of its own.
+fn write_cluster(folder: &Path, cluster: &Cluster) -> Result<()> {
+    let (path, genesis) = (folder.join(CLUSTER), &cluster.genesis);
+    let grant = Grant { id: rand::random::<u32>().into(), scope: Scope::Pay };
+    let kept = ClusterFile::load(&path).ok().map(|file| file.token);
+    let token = match kept.filter(|token| token.check(genesis).is_ok()) {
+        Some(token) => token,
+        None => Token::issue(genesis.id(), operator_key(cluster)?, grant),
+    };
+    let file = ClusterFile {
+        genesis: "genesis.bin".into(),
+        authority: "authority.pem".into(),
+        token,
+        token_key: None,
+        edition: cluster.edition,
+        operator_key: None,
+        trial: None,
+        retired: cluster.retired.clone(),
+        nodes: cluster.nodes.clone(),
+    };
+    write_file(&folder.join(&file.genesis), Charter::encode(genesis), PUBLIC)?;
+    write_file(&folder.join(&file.authority), &cluster.authority, PUBLIC)?;
+    Ok(write_file(&path, toml::to_string(&file)?, SECRET)?)
+}

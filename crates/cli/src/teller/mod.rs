@@ -1,0 +1,133 @@
+//! `kedge teller`: running one, and setting up what tellers share.
+
+pub(crate) mod init;
+mod token;
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use kedge_files::{PUBLIC, write_file};
+use kedge_node::StopSignals;
+use kedge_teller_server::{Config, ConfigFile, Server};
+
+use crate::{dev::tether, logging::Logging, output};
+
+/// The folder that `kedge dev` makes in its default one.
+const DEFAULT_FOLDER: &str = ".kedge/dev/teller";
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    run: RunArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Open a custodian's lanes, and make the folder that its tellers run from, as the operator
+    Init(init::Args),
+    /// Make a token for a caller
+    Token(token::Args),
+    /// Let tellers take keys on a restored ledger, once no caller will send an old key again
+    AcceptRestore(Location),
+}
+
+#[derive(clap::Args)]
+struct Location {
+    /// The folder that `kedge teller init` made, or the teller.toml in it
+    #[arg(long, value_name = "DIR", env = "KEDGE_TELLER_CONFIG", default_value = DEFAULT_FOLDER)]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct RunArgs {
+    #[command(flatten)]
+    location: Location,
+    /// Where to serve, in place of the address in teller.toml
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// How many threads to serve on [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    /// Write the process's id to this file, and keep it locked
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub(crate) fn run(Args { action, run }: Args) -> Result<()> {
+    match action {
+        Some(Action::Init(args)) => init::run(args),
+        Some(Action::Token(args)) => token::run(args),
+        Some(Action::AcceptRestore(location)) => accept_restore(&location.file()?),
+        None => {
+            tether::follow_parent()?;
+            run.logging.around(|| serve(&run))
+        }
+    }
+}
+
+impl Location {
+    fn file(&self) -> Result<PathBuf> {
+        let Self { config } = self;
+        let file = if config.is_dir() { config.join(ConfigFile::NAME) } else { config.clone() };
+        ensure!(
+            file.is_file(),
+            "there is no file {}; give --config the folder that `kedge teller init` made",
+            file.display()
+        );
+        Ok(file)
+    }
+}
+
+fn serve(args: &RunArgs) -> Result<()> {
+    /// The loop runs on one thread, which about seven others keep busy.
+    const MAX_DEFAULT_THREADS: usize = 8;
+
+    let mut config = Config::load(&args.location.file()?)?;
+    config.file.listen = args.listen.unwrap_or(config.file.listen);
+    if config.cluster.genesis.is_restored() && !config.accepts_restore() {
+        tracing::warn!("{}", kedge_teller::Failure::Restored);
+    }
+    args.pid_file.as_deref().map(tether::claim).transpose()?;
+    kedge_node::allow_many_files();
+    // The ledger may be on this machine.
+    kedge_node::keep_off_provers()?;
+    let cores = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        builder.worker_threads(args.threads.map_or(cores, usize::from)).enable_all().build()?;
+    let served = runtime.block_on(async {
+        let mut signals = StopSignals::listen()?;
+        let server = Server::bind(config).await?;
+        tracing::info!("serves callers at {}", server.url()?);
+        server.serve(signals.received()).await;
+        tracing::info!("has stopped");
+        Ok(())
+    });
+    runtime.shutdown_background();
+    served
+}
+
+fn accept_restore(file: &Path) -> Result<()> {
+    let genesis = Config::load(file)?.cluster.genesis;
+    ensure!(
+        genesis.is_restored(),
+        "this ledger was not restored, so its tellers take keys already"
+    );
+    let mut document: toml_edit::DocumentMut = fs::read_to_string(file)?.parse()?;
+    document["accepted_restore"] = toml_edit::value(genesis.id().to_string());
+    write_file(file, document.to_string(), PUBLIC)?;
+    output::print_line(format!(
+        "Tellers that start from {} now take keys. A key that was paid before the backup will be \
+         paid again if it is sent again.",
+        file.display()
+    ))
+}

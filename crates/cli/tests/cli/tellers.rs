@@ -1,0 +1,190 @@
+//! Tellers as processes. `testing/web/test_teller.py` covers their API.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    path::Path,
+    process::{Command, Stdio},
+    thread,
+};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::common::{BALANCE, Dev, Lines, Process, eventually, kedge, money, refuse, succeed};
+
+struct Teller {
+    process: Process,
+    url: String,
+    token: String,
+}
+
+impl Teller {
+    fn start(folder: &Path) -> Self {
+        let mut command = kedge(["teller", "--listen", "127.0.0.1:0", "--config"]);
+        let mut process = Process(command.arg(folder).stderr(Stdio::piped()).spawn().unwrap());
+        let line = Lines::of(process.0.stderr.take().unwrap()).expect("serves callers at ");
+        let token = succeed(kedge(["teller", "token", "read,pay,metrics", "--config"]).arg(folder));
+        Self { process, url: line.rsplit(' ').next().unwrap().into(), token: token.trim().into() }
+    }
+
+    /// The body of the answer to a call over plain HTTP, if one comes.
+    fn call(&self, route: &str, key: &str, body: &str) -> Option<String> {
+        let mut socket = TcpStream::connect(self.url.trim_start_matches("http://")).ok()?;
+        let (token, length, mut answer) = (&self.token, body.len(), String::new());
+        let head = format!("Authorization: Bearer {token}\r\nIdempotency-Key: {key}");
+        write!(socket, "{route} HTTP/1.0\r\n{head}\r\nContent-Length: {length}\r\n\r\n{body}")
+            .ok()?;
+        socket.read_to_string(&mut answer).ok()?;
+        Some(answer.split_once("\r\n\r\n")?.1.into())
+    }
+
+    /// The id of a payment of 1 from account 1 to account 2, if the answer is that it is credited.
+    fn pay(&self, key: u64) -> Option<String> {
+        let body = r#"{"from": "1", "to": "2", "amount": "1", "timeout_ms": 50000}"#;
+        let answer = self.call("POST /v1/transfers", &key.to_string(), body)?;
+        let answer: Value = serde_json::from_str(&answer).ok()?;
+        assert!(answer["status"] == "credited" || answer["retry_after_ms"].is_u64(), "{answer}");
+        answer["id"].as_str().map(String::from)
+    }
+
+    fn has_open_tasks(&self) -> bool {
+        !self.call("GET /metrics", "", "").unwrap().contains("kedge_teller_open_tasks 0\n")
+    }
+}
+
+fn balance(dev: &Dev, account: u64) -> u64 {
+    money(&dev.ask(&format!("balance {account}"))["accounts"][0]["balance"])
+}
+
+fn kill_leader(dev: &Dev, shard: usize) {
+    let status = || {
+        serde_json::from_slice::<Value>(&dev.kedge(&["status", "--json"]).output().ok()?.stdout)
+            .ok()
+    };
+    let leader = eventually("the shard has a leader", || {
+        status()?["shards"][shard]["leader"].as_str().map(String::from)
+    });
+    dev.node(&leader).kill();
+}
+
+#[test]
+fn keys_sent_to_two_tellers_are_paid_once_through_a_move_and_the_deaths_of_a_leader_and_a_teller() {
+    const CALLERS: u64 = 8;
+    const ROUNDS: u64 = 12;
+    let dev = Dev::start(&["--custodial"]);
+    let tellers = &[(); 2].map(|()| Teller::start(&dev.path().join("teller")));
+    let insist = |key: u64, mut turn: usize| {
+        eventually("a key has its outcome", || {
+            turn += 1;
+            tellers[turn % 2].pay(key)
+        })
+    };
+    let mut ids = Vec::new();
+    for round in 0..ROUNDS {
+        thread::scope(|scope| {
+            let keys = round * CALLERS..(round + 1) * CALLERS;
+            let pairs = Vec::from_iter(
+                keys.map(|key| [0, 1].map(|turn| scope.spawn(move || insist(key, turn)))),
+            );
+            match round {
+                2 => kill_leader(&dev, 1),
+                5 => _ = succeed(&mut dev.command_line("move 1 --to 0")),
+                8 => tellers[0].process.signal(Signal::KILL),
+                _ => {}
+            }
+            for pair in pairs {
+                let [one, other] = pair.map(|caller| caller.join().unwrap());
+                assert_eq!(one, other);
+                ids.push(one);
+            }
+        });
+    }
+    assert_eq!(Vec::from_iter((0..ROUNDS * CALLERS).map(|key| insist(key, 0))), ids);
+    assert_eq!(balance(&dev, 2), BALANCE + ROUNDS * CALLERS);
+}
+
+#[test]
+fn a_keyed_bench_leaves_every_balance_right_though_a_leader_and_a_teller_die() {
+    let dev = Dev::start(&["--custodial"]);
+    let second = Teller::start(&dev.path().join("teller"));
+    let address = json!({ "url": second.url, "token": second.token });
+    fs::write(dev.path().join("second.json"), address.to_string()).unwrap();
+    let flags = "--workload bulk --rate 2000 --seconds 4 --teller teller.json --teller second.json";
+    let report = thread::scope(|scope| {
+        let bench = scope.spawn(|| dev.ask(&format!("bench --keyed --check {flags}")));
+        eventually("the bench has paid", || (balance(&dev, 1) != BALANCE).then_some(()));
+        second.process.signal(Signal::KILL);
+        kill_leader(&dev, 0);
+        bench.join().unwrap()
+    });
+    assert_eq!(report["credited"], report["offered"], "{report}");
+    assert_eq!((&report["check"]["ok"], &report["check"]["in_doubt"]), (&json!(true), &json!(0)));
+}
+
+#[test]
+fn a_teller_that_is_told_to_stop_first_answers_the_calls_that_it_has_taken() {
+    let dev = Dev::start(&[]);
+    let mut teller = Teller::start(&dev.path().join("teller"));
+    let main = Vec::from_iter(dev.nodes().into_iter().filter(|node| node.shard == "main"));
+    main.iter().for_each(|node| node.signal(Signal::STOP));
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| teller.pay(1));
+        eventually("the call is taken", || teller.has_open_tasks().then_some(()));
+        teller.process.signal(Signal::TERM);
+        eventually("it takes no more", || {
+            teller.call("GET /livez", "", "").is_none().then_some(())
+        });
+        main.iter().for_each(|node| node.signal(Signal::CONT));
+        assert!(caller.join().unwrap().is_some());
+    });
+    assert!(teller.process.wait().success());
+}
+
+#[test]
+fn the_line_that_dev_prints_pays_once_even_after_a_restart() {
+    let mut dev = Dev::empty();
+    let mut command = dev.command();
+    command.args(["--accounts", "10", "--proof-ms", "5"]);
+    for replayed in [false, true] {
+        let line = dev.run(&mut command).expect("curl ");
+        let answer: Value =
+            serde_json::from_str(&succeed(Command::new("sh").args(["-c", &line]))).unwrap();
+        assert_eq!(
+            (&answer["status"], &answer["replayed"]),
+            (&json!("credited"), &json!(replayed))
+        );
+        assert_eq!(balance(&dev, 2), BALANCE + 250);
+        dev.stop(Signal::TERM);
+    }
+}
+
+#[test]
+fn init_makes_a_folder_that_serves_tls_and_can_do_nothing_of_the_operators() {
+    let dev = Dev::start(&["--no-teller"]);
+    let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
+    let owner = succeed(kedge(["key", "new", "bank.key"]).current_dir(dev.path()));
+    refuse(&mut dev.command_line(&format!("{init} bank.key --first-lane 50")), "someone else");
+    refuse(&mut dev.command_line(&format!("{init} operator/operator.key")), "operator's key");
+    succeed(&mut dev.command_line(&format!("{init} bank.key")));
+    let teller = Teller::start(&folder);
+    succeed(&mut dev.command_line(&format!("{init} bank.key")));
+    refuse(kedge(["token", "pay", "--cluster"]).arg(folder.join("cluster.toml")), "operator_key");
+
+    succeed(&mut dev.command_line(&format!("open 5000 --owner {}", owner.trim())));
+    succeed(&mut dev.command_line("pay 0 5000 90"));
+    let later = Teller::start(&folder);
+    let pay = |from: &str| {
+        let body = json!({ "from": from, "to": "1", "amount": "40" }).to_string();
+        let mut curl = Command::new("curl");
+        curl.arg(format!("{}/v1/transfers", later.url))
+            .arg("--cacert")
+            .arg(folder.join("teller.pem"));
+        curl.args(["--oauth2-bearer", &teller.token, "-H", "Idempotency-Key: 1", "-d", &body]);
+        serde_json::from_str::<Value>(&succeed(&mut curl)).unwrap()
+    };
+    assert_eq!(pay("5000")["status"], "credited");
+    assert_eq!(pay("2")["reason"], "not_owner");
+    assert_eq!(balance(&dev, 5000), 50);
+}
