@@ -21,6 +21,7 @@ class Thawed(Ledger):
 
     def __init__(self, name, folder):
         super().__init__(KEDGE, folder)
+        self.has_hole = name.endswith("/holed")
         subprocess.run(["tar", "-xf", HERE / f"{name}.tar.xz", "-C", folder], check=True)
         self.record = json.loads((folder / "record.json").read_text())
 

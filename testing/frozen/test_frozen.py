@@ -29,6 +29,9 @@ def changes(ledger, *topics):
         assert ledger.record["answers"][topic]
         for it in ledger.record["answers"][topic]:
             question, new = it["question"], answer(ledger, it["question"])
+            if ledger.has_hole and question[0] == "history" and "gap" not in it["answer"]:
+                # Only the release's index knew which accounts had no line in the lost blocks.
+                new = [item for item in new if item != "gap"]
             found += differences(it["answer"], new, str(question), question[0] in MAY_QUOTE)
     return found
 

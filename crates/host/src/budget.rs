@@ -11,6 +11,8 @@ const ACCOUNT_BYTES: u64 = 130 + 60;
 const OPERATION_BYTES: u64 = 1500;
 /// The tables that have a line for each bucket.
 const TABLE_BYTES: u64 = 8 << 20;
+/// What the index's merges have read ahead, or have yet to write.
+const MERGE_BYTES: u64 = 8 << 20;
 /// Code, stacks, the buffers of connections, and the pages that each thread has begun to fill.
 const PROCESS_BYTES: u64 = 56 << 20;
 /// What the allocator may keep beyond what is in use.
@@ -28,14 +30,14 @@ pub fn host_budget(settings: &Settings, footprint: Footprint) -> u64 {
 
 /// The most that its process should have resident.
 pub fn process_budget(settings: &Settings, footprint: Footprint) -> u64 {
-    // One memtable fills while the last is being flushed.
+    // The index has two tables.
     let memtables = settings.store.index_memtable_bytes.saturating_mul(2);
-    let heap = sum([host_budget(settings, footprint), memtables, settings.store.index_cache_bytes]);
+    let heap = sum([host_budget(settings, footprint), memtables, MERGE_BYTES]);
     sum([heap, (heap / 100).saturating_mul(ALLOCATOR_PERCENT), PROCESS_BYTES])
 }
 
 /// What is added to that, once catching up has taken so much: log that a leader has kept for a
-/// follower, or a checkpoint that has been fetched.
+/// follower, or a checkpoint that has been fetched. The index's filters are added likewise, as they grow.
 pub(crate) fn catch_up_budget(bytes: u64) -> u64 {
     bytes.saturating_add((bytes / 100).saturating_mul(ALLOCATOR_PERCENT))
 }

@@ -10,7 +10,7 @@ use kedge_shard::{CheckedEntries, Hashed, Proved};
 use kedge_store::Result;
 
 use crate::{
-    archive::ArchiveOutcome,
+    archive::{ArchiveOutcome, Indexed},
     checkpoint::{CheckpointOutcome, Served},
     history::Stepped,
     key_lookups::LookedUp,
@@ -29,8 +29,10 @@ pub enum Lane {
     Prove,
     /// Verifying proofs. There are several of these.
     Verify(u8),
-    /// Writing the archive and its index.
+    /// Writing the archive.
     Archive,
+    /// Writing and merging the index's files, and indexing old blocks.
+    Index,
     /// Writing checkpoints.
     Checkpoint,
     /// Reading for colleagues who are catching up.
@@ -132,5 +134,11 @@ impl From<ArchiveOutcome> for Outcome {
 impl From<CheckpointOutcome> for Outcome {
     fn from(outcome: CheckpointOutcome) -> Self {
         DiskOutcome::Checkpoint(outcome).into()
+    }
+}
+
+impl From<Indexed> for Outcome {
+    fn from(indexed: Indexed) -> Self {
+        ArchiveOutcome::Indexed(indexed).into()
     }
 }

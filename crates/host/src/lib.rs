@@ -39,7 +39,7 @@ mod verifying;
 pub use budget::{host_budget, process_budget};
 pub use checkpoint::StateSource;
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
-pub use host::{Host, Identity, OpenError, Storage};
+pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
 pub use log_check::check_log;
 pub use settings::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};

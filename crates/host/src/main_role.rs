@@ -1,6 +1,6 @@
 //! Joins a main member to its replica.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
@@ -8,10 +8,11 @@ use kedge_ledger::{
     Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, Seat,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
+use kedge_store::Disk;
 use kedge_wire::{Message, ToShard};
 
 use crate::{
-    Identity, Now, OpenError, Settings, Storage, Vitals,
+    Identity, Now, OpenError, Settings, Vitals,
     checkpoint::Loader,
     effect::Outlet,
     history::{Queries, Search},
@@ -47,7 +48,7 @@ impl MainRole {
     pub(crate) fn open(
         Identity { genesis, node, generation, key }: Identity,
         settings: &Settings,
-        storage: Storage,
+        disk: Arc<dyn Disk>,
         boot: BootId,
         now: Now,
     ) -> Result<Self, OpenError> {
@@ -58,7 +59,7 @@ impl MainRole {
             seat,
             generation,
             settings,
-            storage,
+            disk,
             boot,
             now,
         )?;

@@ -5,24 +5,24 @@
 //! it, the earlier build still can.
 
 use std::{
-    env, io,
-    path::PathBuf,
+    fs, io,
     sync::Arc,
+    thread,
     time::{Instant, SystemTime},
 };
 
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Host, Identity, Now, StateSource, Storage};
+use kedge_host::{Host, Identity, Now, StateSource};
 use kedge_ledger::{Generation, NodeId, Timestamp};
-use kedge_store::{Disk, FORMAT_VERSION, FjallIndex, FolderDisk, OverlayDisk, migrate};
+use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate};
 
 use crate::{
     Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, pki::Tls,
     process, read_origin,
 };
 
-/// The index's own folder, within the data folder.
-pub(crate) const INDEX_FOLDER: &str = "index";
+/// Where folders of version 6 had their index, which nothing reads any more.
+const OLD_INDEX_FOLDER: &str = "index";
 
 /// What a trial start has found.
 #[derive(Clone, Copy, Debug)]
@@ -49,10 +49,7 @@ fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, Nod
     let disk = Arc::new(OverlayDisk::over(folder)?);
     migrate(&*disk, &owner(config))?;
     let log_entries = kedge_host::check_log(config.node, &*disk)?;
-    let index = env::temp_dir().join(format!("kedge-trial-{:016x}", rand::random::<u64>()));
-    let opened = Opener::on(config.clone(), disk, index.clone()).open().map(drop);
-    _ = std::fs::remove_dir_all(index);
-    opened?;
+    Opener::on(config.clone(), disk).open()?;
     Ok(Trial { format_version, would_migrate: format_version < FORMAT_VERSION, log_entries })
 }
 
@@ -70,7 +67,6 @@ pub(crate) struct Opener {
     pub(crate) config: Arc<Config>,
     /// It keeps the data folder locked from one host to the next.
     disk: Arc<dyn Disk>,
-    index: PathBuf,
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) epoch: Instant,
     pub(crate) limits: Limits,
@@ -88,13 +84,17 @@ impl Opener {
         }
         let level = migrate(&*folder, &owner)?;
         let level = NodeLevel::new(level, Some((folder.clone(), owner)));
-        let index = folder.pinned_path().join(INDEX_FOLDER);
-        Ok((Self::on(config, folder, index), level))
+        let old_index = folder.path().join(OLD_INDEX_FOLDER);
+        if old_index.is_dir() {
+            // It may be large, and what is left is removed at the next start.
+            drop(thread::Builder::new().spawn(|| fs::remove_dir_all(old_index)));
+        }
+        Ok((Self::on(config, folder), level))
     }
 
-    fn on(config: Arc<Config>, disk: Arc<dyn Disk>, index: PathBuf) -> Self {
+    fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Self {
         let checkers = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
-        Self { config, disk, index, checkers, epoch: Instant::now(), limits: Limits::read() }
+        Self { config, disk, checkers, epoch: Instant::now(), limits: Limits::read() }
     }
 
     /// A host with a boot id of its own.
@@ -108,7 +108,7 @@ impl Opener {
                 Host::open_verifier(identity, &settings, self.disk.clone(), self.now())?
             }
             NodeId::Main(_) => {
-                Host::open_main(identity, settings, self.storage()?, boot, self.now())?
+                Host::open_main(identity, settings, self.disk.clone(), boot, self.now())?
             }
             NodeId::Shard(..) => {
                 let path = folder.join(file::ACCOUNTS);
@@ -118,17 +118,9 @@ impl Opener {
                     })
                 });
                 let source = StateSource { origin, threads: self.checkers.clone() };
-                Host::open_shard(identity, settings, self.storage()?, source, boot, self.now())?
+                Host::open_shard(identity, settings, self.disk.clone(), source, boot, self.now())?
             }
         })
-    }
-
-    fn storage(&self) -> Result<Storage, NodeError> {
-        let index = FjallIndex::open(&self.index, &self.config.settings.host.store)?;
-        if let Some(reason) = index.wiped() {
-            tracing::warn!("the history index will be built again: {reason}");
-        }
-        Ok(Storage { disk: self.disk.clone(), index: Arc::new(index) })
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -1,13 +1,9 @@
 //! What a node asks of the operating system about itself.
 
-use std::{
-    fs, io, num::NonZeroUsize, os::unix::net::SocketAddr, panic, path::PathBuf, thread,
-    time::Duration,
-};
+use std::{fs, io, num::NonZeroUsize, os::unix::net::SocketAddr, panic, thread, time::Duration};
 
 pub(crate) use kedge_gateway::thread_cpu_time;
 use kedge_host::Lane;
-use kedge_store::FjallIndex;
 #[cfg(target_os = "linux")]
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::{
@@ -15,15 +11,12 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-/// A panic means a broken invariant, and no other thread may carry on from that. The index
-/// in `index_folder` is the exception: its library panics over damage, and it can be built again.
-pub(crate) fn abort_on_panic(index_folder: PathBuf) {
+/// A panic means a broken invariant, and no other thread may carry on from that.
+pub(crate) fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !FjallIndex::handle_panic(&index_folder) {
-            std::process::abort();
-        }
+        std::process::abort();
     }));
 }
 

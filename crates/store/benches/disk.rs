@@ -6,9 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use kedge_committee::{Entry, LogIndex, Position, Term, Write, WriteId};
-use kedge_store::{
-    Archive, Checkpoints, Disk, FjallIndex, FolderDisk, Index, Log, Result, Rows, Settings, Spot,
-};
+use kedge_store::{Archive, Checkpoints, Disk, FolderDisk, Log, Result, Settings, Spot};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -26,8 +24,7 @@ fn main() -> Result<()> {
     appends("+ checkpoints, synced once", &steps(1 << 30), true)?;
     appends("+ checkpoints, every 1 MiB", &steps(1 << 20), true)?;
     appends("+ checkpoints, every 256 KiB", &steps(256 << 10), true)?;
-    archive(&usual)?;
-    index(&usual)
+    archive(&usual)
 }
 
 fn new_disk() -> Result<(TempDir, Arc<dyn Disk>)> {
@@ -117,38 +114,5 @@ fn archive(settings: &Settings) -> Result<()> {
     heights().try_for_each(|height| archive.get(Spot::start_of(height)).map(drop))?;
     let get = start.elapsed() / RECORDS;
     println!("archive, 200 KB records: put and sync {put:.0?}, get {get:.0?}, open {open:.0?}");
-    Ok(())
-}
-
-fn index(settings: &Settings) -> Result<()> {
-    const BATCHES: u64 = 3000;
-    const BATCH_ROWS: u64 = 3000;
-    const SEEKS: u32 = 20_000;
-    let (folder, _) = new_disk()?;
-    let path = folder.path().join("index");
-    let index = FjallIndex::open(&path, settings)?;
-    let mut random = ChaCha8Rng::seed_from_u64(0);
-    let mut key = |height: u64| {
-        let mut key = [1; 17];
-        key[1..9].copy_from_slice(&random.random_range(0..625_000u64).to_be_bytes());
-        key[9..].copy_from_slice(&height.to_be_bytes());
-        key
-    };
-
-    let start = Instant::now();
-    for height in 0..BATCHES {
-        index
-            .insert(Rows::from_iter((0..BATCH_ROWS).map(|row| (key(height), row.to_be_bytes()))))?;
-    }
-    index.sync()?;
-    let rate = (BATCHES * BATCH_ROWS) as f64 / start.elapsed().as_secs_f64();
-    drop(index);
-    let start = Instant::now();
-    let index = FjallIndex::open(&path, settings)?;
-    let open = start.elapsed();
-    let start = Instant::now();
-    (0..SEEKS).try_for_each(|_| index.last_at_or_before(&key(BATCHES)).map(drop))?;
-    let seek = start.elapsed() / SEEKS;
-    println!("index, 9 million rows: {rate:.0} rows/s, seek {seek:.0?}, open {open:.0?}");
     Ok(())
 }

@@ -5,14 +5,13 @@
 //! | [`Log`] | the committee's entries since a checkpoint, and the ballot | it becomes an older log |
 //! | [`Checkpoints`] | the whole state at a log position | the read fails; use an older one or a peer's |
 //! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
-//! | [`Index`] | rows derived from the archive | it is wiped, and built again |
 //! | [`runs::Table`] | rows derived from the archive, in sorted files | that file becomes a gap, to be built again |
 //! | [notes](read_note) | small things that peers know too | it reads as missing |
 //!
 //! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
 //! mean is the caller's business.
 //!
-//! Every call is synchronous, and none reads a clock or draws randomness. All but the index
+//! Every call is synchronous, and none reads a clock or draws randomness. All
 //! share one [`Disk`], which is a [`FolderDisk`] in a node. With the `simulation` feature, the same
 //! code runs on a `MemoryDisk`, which loses power, fills up and flips bits as a seed dictates.
 //!
@@ -24,7 +23,6 @@ mod checkpoints;
 mod disk;
 mod error;
 mod frame;
-mod index;
 mod log;
 mod migration;
 mod note;
@@ -39,9 +37,6 @@ pub use checkpoints::{CheckpointDraft, Checkpoints, Chunk};
 pub use disk::MemoryDisk;
 pub use disk::{Disk, DiskFile, FileId, FolderDisk, OverlayDisk};
 pub use error::{Result, StoreError};
-#[cfg(any(test, feature = "simulation"))]
-pub use index::MemoryIndex;
-pub use index::{Direction, FjallIndex, Index, MAX_KEY_BYTES, Row, Rows};
 pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
 pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, migrate, raise};
 pub use note::{KeptNotes, mend_notes, read_note, write_note};

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::runs::Layout;
 use crate::{Result, StoreError};
 
 const KIB: u64 = 1 << 10;
@@ -30,10 +31,16 @@ pub struct Settings {
     pub archive_open_files: u64,
     /// The archive syncs by itself once this much is unsynced.
     pub archive_unsynced_bytes: u64,
-    /// The index's cache of blocks read.
+    /// The most memory for the filters that tell which index files have an account. Beyond it, a
+    /// statement reads one more page for each older file that it passes.
     pub index_cache_bytes: u64,
-    /// The index's buffer of new rows. An index that exists keeps its size.
+    /// The most memory for the filters of idempotency keys, at two bytes a key. Beyond it, lookups
+    /// are slower and still right.
+    pub index_key_cache_bytes: u64,
+    /// Each of the index's two tables writes a file early if it has this much of new rows in memory.
     pub index_memtable_bytes: u64,
+    /// How many heights the largest index files cover. It is rounded down to a power of two.
+    pub index_file_heights: u64,
 }
 
 impl Default for Settings {
@@ -46,8 +53,10 @@ impl Default for Settings {
             archive_segment_heights: 4096,
             archive_open_files: 16,
             archive_unsynced_bytes: MIB,
-            index_cache_bytes: 8 * MIB,
+            index_cache_bytes: 256 * MIB,
+            index_key_cache_bytes: 1280 * MIB,
             index_memtable_bytes: 16 * MIB,
+            index_file_heights: 16_384,
         }
     }
 }
@@ -64,7 +73,22 @@ impl Settings {
             archive_segment_heights: 4,
             archive_open_files: 2,
             archive_unsynced_bytes: 16 * KIB,
+            index_file_heights: 16,
             ..Self::default()
+        }
+    }
+
+    /// The layout of one of the index's tables. By default rows leave memory every 8 blocks, and are
+    /// merged into files of 128, 2,048 and 16,384.
+    pub fn index_layout(&self, filter_bytes: u64) -> Layout {
+        let power = self.index_file_heights.max(8).ilog2();
+        Layout {
+            flush_heights: 1 << (power / 4),
+            buffer_bytes: self.index_memtable_bytes,
+            fan_in: 1 << (power / 3),
+            full_heights: 1 << power,
+            filter_bytes,
+            ..Layout::default()
         }
     }
 
@@ -79,6 +103,8 @@ impl Settings {
             ("archive_open_files", self.archive_open_files, 1, 256),
             ("archive_unsynced_bytes", self.archive_unsynced_bytes, 0, 1024 * MIB),
             ("index_cache_bytes", self.index_cache_bytes, 0, 65_536 * MIB),
+            ("index_key_cache_bytes", self.index_key_cache_bytes, 0, 65_536 * MIB),
+            ("index_file_heights", self.index_file_heights, 8, 1 << 17),
             ("index_memtable_bytes", self.index_memtable_bytes, KIB, 1024 * MIB),
         ];
         match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {

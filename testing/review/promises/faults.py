@@ -128,7 +128,7 @@ class Faults(Stage):
         self.kill_two(members)
 
     def delete_from_two(
-        self, members, patterns=("archive-*", "checkpoint-*", "log-*", "index/**/*")
+        self, members, patterns=("archive-*", "checkpoint-*", "log-*", "index-*")
     ):
         with self.stopped(*members[:2]):
             self.damaged(*members[:2])

@@ -147,7 +147,8 @@ class Stories(Faults):
         with self.stopped(*nodes):
             self.damaged(*nodes)
             for it in nodes:
-                shutil.rmtree(self.ledger.data(it) / "index")
+                for file in self.ledger.data(it).glob("index-*"):
+                    file.unlink()
         self.goes_on("B20")
 
     @story("D35")

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kedge_host::Event;
 use kedge_ledger::NodeId;
 use kedge_service::Request;
-use kedge_store::{MemoryDisk, MemoryIndex};
+use kedge_store::MemoryDisk;
 
 pub(super) use self::faults::Fault;
 use self::steering::Steering;
@@ -56,7 +56,7 @@ pub(super) struct Nemesis {
     agenda: Agenda<Due>,
     ambushes: Vec<(Cue, Fault)>,
     /// Earlier copies of disks.
-    backups: BTreeMap<NodeId, Vec<(MemoryDisk, MemoryIndex)>>,
+    backups: BTreeMap<NodeId, Vec<MemoryDisk>>,
     steering: Option<Steering>,
     dice: Dice,
 }
@@ -198,7 +198,7 @@ impl Nemesis {
             Fault::FutileHandOver => self.hand_over_in_vain(world, node),
             Fault::Usurpation => self.usurp(world, node),
             Fault::LostIndex => {
-                world.machine(node).index = MemoryIndex::new();
+                world.machine(node).lose_index();
                 self.stop(world, &[node], Stop::Crash, length)?
             }
             Fault::BitFlip => self.flip_bits(world, node, length),
@@ -326,7 +326,7 @@ impl Nemesis {
 
     fn back_up(&mut self, world: &mut World, node: NodeId) {
         let machine = world.machine(node);
-        self.backups.entry(node).or_default().push((machine.disk.fork(), machine.index.fork()));
+        self.backups.entry(node).or_default().push(machine.disk.fork());
     }
 
     fn replace_disk(
@@ -342,9 +342,9 @@ impl Nemesis {
         let how = self.dice.pick(&[Stop::Crash, Stop::PowerLoss]);
         self.stop(world, &[node], how, length)?;
         let backups = self.backups.get(&node).filter(|_| fault == Fault::OldDisk);
-        let (disk, index) = backups.map(|all| self.dice.pick(all)).unwrap_or_default();
+        let disk = backups.map(|all| self.dice.pick(all)).unwrap_or_default();
         let machine = world.machine(node);
-        (machine.disk, machine.index) = (disk.fork(), index.fork());
+        machine.disk = disk.fork();
         machine.soundness = Soundness::Recovering;
         // Checkpoints and archives are asked for too seldom for a liar to come upon one by chance.
         let mut lying = vec![Fault::TamperingMember, Fault::ForgingMember];

@@ -1,28 +1,12 @@
-//! Damage to a node's index that makes its library panic costs that index, and not the node.
+//! Damage to a node's index costs those files, and neither the node nor an answer.
 
-use std::{fs, process::Stdio};
+use std::fs;
 
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Nonce, OrderId};
 use kedge_service::{Query, Readiness, Reply, Request};
 
-use crate::common::{Dev, Lines, Node, Process, eventually, succeed};
-
-/// A member that has been killed after a payment, and has a folder where its index expects none.
-fn damaged(dev: &Dev, stray_folder: &str) -> Node {
-    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
-    let node = dev.node("shard-0-1");
-    node.kill();
-    let keyspace = node.data_dir.join("index/tree/keyspaces/1");
-    fs::rename(&keyspace, node.data_dir.join("index/tree").join(stray_folder)).unwrap();
-    node
-}
-
-fn start(node: &Node) -> (Process, Lines) {
-    let mut process = Process(node.command().stderr(Stdio::piped()).spawn().unwrap());
-    let log = Lines::of(process.0.stderr.take().unwrap());
-    (process, log)
-}
+use crate::common::{Dev, Node, Process, eventually, succeed};
 
 fn assert_knows_the_payment(dev: &Dev, node: &Node) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -36,24 +20,16 @@ fn assert_knows_the_payment(dev: &Dev, node: &Node) {
 }
 
 #[test]
-fn a_node_survives_a_panic_of_its_index_and_builds_it_again() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let node = damaged(&dev, "9.jnl");
-    let (_process, log) = start(&node);
-    log.expect("panicked");
-    log.expect("the history index will be built again");
-    assert_knows_the_payment(&dev, &node);
-}
+fn a_node_builds_damaged_index_files_again() {
+    let dev = Dev::start(&["--shards", "1", "--set", "store.index_memtable_bytes=1024"]);
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+    let node = dev.node("shard-0-1");
+    let file = node.data_dir.join("index-lines-000000000001-000000000001");
+    let sound = eventually("the block's rows are written", || fs::read(&file).ok());
+    node.kill();
+    fs::write(&file, vec![7; sound.len()]).unwrap();
 
-#[test]
-fn a_panic_that_nothing_can_catch_ends_a_node_only_once() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let node = damaged(&dev, "keyspaces/q");
-    let (mut process, log) = start(&node);
-    log.expect("panicked");
-    assert!(!process.wait().success());
-
-    let (_process, log) = start(&node);
-    log.expect("the history index will be built again");
+    let _process = Process(node.command().spawn().unwrap());
     assert_knows_the_payment(&dev, &node);
+    eventually("the file is as it was", || fs::read(&file).ok().filter(|it| *it == sound));
 }

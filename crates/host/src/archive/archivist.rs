@@ -12,6 +12,7 @@ use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
 
 use super::{
     checker::Checker,
+    indexer::{Indexed, Indexer},
     offers::{self, Offer, Offers},
     refill::{RETRY, Records, Refill},
     retention::Retention,
@@ -34,8 +35,9 @@ pub(crate) enum ArchiveOutcome {
         left: Vec<Record>,
         result: Result<()>,
     },
-    /// With how many records were stored or indexed.
+    /// With how many records were stored.
     Mended(Result<u64>),
+    Indexed(Indexed),
     Upkeep(Result<Upkeep>),
     /// With how far the scrub has got.
     Scrubbed(Result<Spot>),
@@ -65,7 +67,7 @@ pub(crate) struct Upkeep {
     prunable: u64,
 }
 
-/// At most one of its jobs is under way at a time.
+/// At most one of its jobs is under way at a time, beside the indexer's.
 pub(crate) struct Archivist {
     kind: Kind,
     history: Arc<History>,
@@ -96,6 +98,8 @@ pub(crate) struct Archivist {
     paused_until: Moment,
     upkeep_at: Moment,
     scrub: Scrub,
+    /// The main shard has no index.
+    indexer: Option<Indexer>,
 }
 
 impl Archivist {
@@ -105,7 +109,9 @@ impl Archivist {
         settings: DiskSettings,
         top: u64,
     ) -> Self {
+        let indexer = |_| Indexer::new(history.clone(), disk.clone(), settings.reserve_bytes);
         Self {
+            indexer: kind.shard.map(indexer),
             scrub: Scrub::new(settings.scrub_pass(), history.heights()),
             kind,
             history,
@@ -181,7 +187,13 @@ impl Archivist {
         outlet: &mut Outlet,
         outcome: ArchiveOutcome,
     ) -> Option<ArchiveNews> {
+        match (&mut self.indexer, &outcome) {
+            (Some(indexer), ArchiveOutcome::Indexed(it)) => indexer.handle_indexed(outlet, it),
+            (Some(indexer), _) => indexer.wake(),
+            (None, _) => {}
+        }
         match outcome {
+            ArchiveOutcome::Indexed(_) => None,
             ArchiveOutcome::Archived { through, left, result } => {
                 outlet.unless_full(result);
                 self.handle_archived(outlet.now.moment, through, left);
@@ -227,9 +239,9 @@ impl Archivist {
         self.history.gap_from(from, self.top).filter(|gap| *gap.start() >= from)
     }
 
-    /// Whether every record that the disk had at the start has been read, and all are indexed.
+    /// Whether the newest records have been read since the start, and all are indexed.
     fn is_settled(&self) -> bool {
-        self.scrub.has_checked_all() && !self.history.can_index_more(self.top)
+        self.scrub.has_checked_newest() && self.history.last_unindexed(self.top).is_none()
     }
 
     fn wanted(&self) -> Option<RangeInclusive<u64>> {
@@ -264,7 +276,9 @@ impl Archivist {
             && let Some(missing) = self.shortage.handle_lack(now, wanted, (from, *slots.end()))
         {
             self.resume_at = missing.slots.end().saturating_add(1);
-            self.history.pass_over(missing.slots, missing.are_lost);
+            if missing.are_lost {
+                self.history.note_lost(missing.slots);
+            }
         }
     }
 
@@ -321,6 +335,9 @@ impl Archivist {
             }
             outlet.tell(to, request);
         }
+        if let Some(indexer) = &mut self.indexer {
+            indexer.advance(outlet, self.top);
+        }
         if self.is_busy {
             return;
         }
@@ -335,7 +352,7 @@ impl Archivist {
             // A full disk is tried again later.
         } else if !self.queue.is_empty() {
             self.start_archiving(outlet);
-        } else if self.fetched.is_some() || self.history.can_index_more(self.top) {
+        } else if self.fetched.is_some() {
             self.start_mending(outlet);
         } else if let Some(due) = self.scrub.overdue() {
             self.is_busy = true;
@@ -359,7 +376,7 @@ impl Archivist {
     }
 
     fn has_work(&self) -> bool {
-        !self.queue.is_empty() || self.fetched.is_some() || self.history.can_index_more(self.top)
+        !self.queue.is_empty() || self.fetched.is_some()
     }
 
     fn has_fetched(&self) -> bool {
@@ -372,7 +389,7 @@ impl Archivist {
         outlet.run(Lane::Archive, move |_| {
             let mut written = 0;
             let result = records.iter().try_for_each(|record| {
-                history.put(record)?;
+                history.append(record)?;
                 written += 1;
                 Ok(())
             });
@@ -381,7 +398,7 @@ impl Archivist {
         });
     }
 
-    /// Stores what a colleague sent, as far as it is genuine, and indexes what that has joined up.
+    /// Stores what a colleague sent, as far as it is genuine.
     fn start_mending(&mut self, outlet: &mut Outlet) {
         (self.is_busy, self.is_storing) = (true, self.fetched.is_some());
         let ((first, records), offers) = self.fetched.take().unwrap_or_default();
@@ -396,12 +413,12 @@ impl Archivist {
                 let records = chosen.iter().map(|it| vec![it.encode().into()]).collect();
                 mended = store(&history, &mut checker, first..=top, records, true)?;
             }
-            history.sync_archive()?;
+            history.sync()?;
             if checker.has_discarded {
                 // A colleague whose records count as progress would be asked again.
                 return Ok(0);
             }
-            Ok(history.index_more(top)?.saturating_add(mended))
+            Ok(mended)
         };
         outlet.run(Lane::Archive, move |_| ArchiveOutcome::Mended(mend()).into());
     }
@@ -410,7 +427,7 @@ impl Archivist {
         self.is_busy = true;
         let (history, disk, spares) =
             (self.history.clone(), self.disk.clone(), self.spares.clone());
-        self.scrub.pace(outlet.now.moment, history.heights());
+        self.scrub.pace(outlet.now, history.heights());
         let (cursor, due) = (self.scrub.cursor, self.scrub.overdue());
         let (given_up, released) = (self.pruned_everywhere(), self.released);
         let (cleared, reserve_bytes) = (self.retention.cleared(&history), self.reserve_bytes);

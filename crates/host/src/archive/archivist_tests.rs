@@ -7,7 +7,7 @@ use kedge_ledger::{
 };
 use kedge_proof::Cpu;
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Archive, Log, MemoryDisk, MemoryIndex, Settings};
+use kedge_store::{Log, MemoryDisk, Settings};
 use kedge_wire::Message;
 
 use super::*;
@@ -31,8 +31,7 @@ fn a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval() {
     let mut ledger = Setup::new(1, [100; 2]).build();
     let (disk, store, seat) = (MemoryDisk::new().shared(), Settings::tiny(), Seat::ALL[0]);
     let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) };
-    let archive = Archive::open(disk.clone(), &store).unwrap();
-    let history = Arc::new(History::open(&kind, archive, MemoryIndex::new().shared()).unwrap());
+    let history = Arc::new(History::open(&kind, &disk, &store).unwrap());
     let spares = Log::open(disk.clone(), &store, Default::default()).unwrap().0.spares();
     let stores = (history.clone(), disk, spares);
     let mut archivist = Archivist::new((kind, seat, BootId(1)), stores, DiskSettings::default(), 0);
@@ -46,6 +45,7 @@ fn a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval() {
     let mut outlet = Outlet::new(NodeId::Shard(shard(0), seat), now);
     for _ in 0..100 {
         archivist.advance(&mut outlet, false);
+        outlet.effects.retain(|it| !matches!(it, Effect::Job(job) if job.lane == Lane::Index));
         let Some(Effect::Job(job)) = outlet.effects.pop_front() else { panic!("there is no job") };
         let Done(Outcome::Disk(DiskOutcome::Archive(done))) = job.run(&mut Idle) else { break };
         let ArchiveOutcome::Upkeep(upkeep) = done else { break };
@@ -70,8 +70,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// The clock is the test's own.
 fn first_choice(kind: &Kind, manners: [Manner; 4]) -> (Duration, Vec<usize>) {
     let (disk, store, seat) = (MemoryDisk::new().shared(), Settings::tiny(), Seat::ALL[0]);
-    let archive = Archive::open(disk.clone(), &store).unwrap();
-    let history = Arc::new(History::open(kind, archive, MemoryIndex::new().shared()).unwrap());
+    let history = Arc::new(History::open(kind, &disk, &store).unwrap());
     let spares = Log::open(disk.clone(), &store, Default::default()).unwrap().0.spares();
     let stores = (history, disk, spares);
     let mut archivist =

@@ -4,6 +4,7 @@
 
 mod archivist;
 mod checker;
+mod indexer;
 mod offers;
 mod refill;
 mod retention;
@@ -11,4 +12,7 @@ mod scrub;
 mod serve;
 mod shortage;
 
-pub(crate) use self::archivist::{ArchiveNews, ArchiveOutcome, Archivist, Space};
+pub(crate) use self::{
+    archivist::{ArchiveNews, ArchiveOutcome, Archivist, Space},
+    indexer::Indexed,
+};

@@ -82,7 +82,7 @@ pub(super) fn kept(history: &History, expired: u64, slots: RangeInclusive<u64>) 
     let from = first.max(expired.saturating_add(1));
     let gap = history.gap_from(from, last).filter(|gap| *gap.start() >= from);
     let synced = gap.map_or(last, |gap| gap.start().saturating_sub(1));
-    history.sync_archive().ok()?;
+    history.sync().ok()?;
     // Pruning makes no gap, so what was pruned meanwhile must not pass for synced.
     Some(Kept { expired: expired.max(history.pruned().0).min(last), synced })
 }

@@ -28,7 +28,7 @@ impl Server {
                 let kept = retention::kept(history, self.expired, first..=last)?;
                 Some(CatchUp::Kept(asker, kept))
             }
-            CatchUp::WantSynced => history.sync_archive().ok().map(|()| CatchUp::Synced(self.top)),
+            CatchUp::WantSynced => history.sync().ok().map(|()| CatchUp::Synced(self.top)),
             CatchUp::WantArchive { first, skipped, last } => Some(self.parts(first, skipped, last)),
             _ => None,
         }

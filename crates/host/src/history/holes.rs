@@ -1,12 +1,10 @@
 //! Blocks that no colleague could supply, and how the rest of the past is answered without them.
 //!
-//! The index skips such a block, and notes that it did. Any account may have been in it, so a question
-//! whose answer depends on it is refused. If the block turns up after all, the index is built again.
+//! Any account may have been in such a block, so a question whose answer depends on it is refused.
 
 use std::{
     cell::Cell,
     ops::{Range, RangeInclusive},
-    sync::atomic::Ordering,
 };
 
 use kedge_anchor::{REPEAT_BLOCKS, cut_from_archive};
@@ -14,15 +12,11 @@ use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Cursor, Refusal};
 use kedge_store::Heights;
 
-use super::History;
+use super::{History, index::Miss};
 use crate::kind::slot_of;
 
 #[derive(Default)]
 pub(super) struct Holes {
-    /// The index may skip these.
-    pub(super) passed_over: Heights,
-    /// The index has skipped these.
-    pub(super) skipped: Heights,
     /// All four colleagues lacked these when they were last asked.
     lost: Heights,
     /// The next record to try again, of those that the device failed to read.
@@ -30,12 +24,7 @@ pub(super) struct Holes {
 }
 
 impl Holes {
-    pub(super) fn new(skipped: Heights) -> Self {
-        Self { skipped, ..Self::default() }
-    }
-
     pub(super) fn fill(&mut self, slots: Range<u64>) {
-        self.passed_over.remove(slots.clone());
         self.lost.remove(slots);
     }
 }
@@ -48,13 +37,10 @@ impl History {
         (unreadable > first).then(|| unreadable.saturating_sub(1).min(*gap.end()))
     }
 
-    /// No colleague has supplied these records. They `are_lost` if all four have said so.
-    pub(crate) fn pass_over(&self, slots: RangeInclusive<u64>, are_lost: bool) {
-        let own = self.lacks_through(*slots.start(), *slots.end());
-        let mut holes = self.holes.lock();
-        holes.passed_over.insert(*slots.start()..slots.end().saturating_add(1));
-        if let Some(last) = own.filter(|_| are_lost) {
-            holes.lost.insert(*slots.start()..last.saturating_add(1));
+    /// All four colleagues have said that they lack these records.
+    pub(crate) fn note_lost(&self, slots: RangeInclusive<u64>) {
+        if let Some(last) = self.lacks_through(*slots.start(), *slots.end()) {
+            self.holes.lock().lost.insert(*slots.start()..last.saturating_add(1));
         }
     }
 
@@ -78,16 +64,19 @@ impl History {
         is_false
     }
 
-    /// Reads again what the device failed to read, and looks for skipped blocks that have turned up.
+    /// Reads again what the device failed to read, and looks for lost files that have turned up.
     pub(crate) fn retry_holes(&self) {
         let from = self.holes.lock().retry_from;
         let retry_from = self.archive.retry_unreadable(from);
         let mut holes = self.holes.lock();
         holes.retry_from = retry_from;
         holes.fill(0..self.pruned().next().0);
-        holes.skipped.remove(0..self.pruned().next().0);
-        if holes.skipped.from(1).any(|slot| self.archive.contains(slot)) {
-            self.index_is_damaged.store(true, Ordering::Release);
+        let mut next = 0;
+        while let Some(lost) = holes.lost.first_from(next)
+            && let Some(found) = self.archive.first_from(lost)
+        {
+            next = found.saturating_add(1);
+            holes.fill(found..next);
         }
     }
 
@@ -109,6 +98,30 @@ impl History {
             }
             _ => Refusal::HistoryIncomplete,
         }
+    }
+
+    /// Why a lookup in the index has no answer.
+    pub(super) fn refusal_of(&self, miss: Miss) -> Refusal {
+        match miss {
+            Miss::Gap(height) => self.refusal_for(height),
+            Miss::Unreadable => Refusal::HistoryIncomplete,
+        }
+    }
+
+    /// Why something that may be in any of `gaps` cannot be found, unless there are none. It is gone
+    /// for good only if they all are.
+    pub(super) fn refusal_among(
+        &self,
+        gaps: impl IntoIterator<Item = RangeInclusive<Height>>,
+    ) -> Option<Refusal> {
+        let mut last = None;
+        for gap in gaps {
+            match self.refusal_for(*gap.start()) {
+                it @ Refusal::Pruned(next) if next.place.height > *gap.end() => last = Some(it),
+                _ => return Some(Refusal::HistoryIncomplete),
+            }
+        }
+        last
     }
 
     /// How far no member has the records from `first` on, if none has the first. A file that went

@@ -1,9 +1,9 @@
 //! Finding the record of an order or a receipt that has left memory for the archive.
 //!
-//! After a failover, clients ask about thousands from the same few blocks. So the blocks that were
-//! last read are kept, and only the first question about each needs the disk.
+//! The index has each record whole. But after a failover, clients resend thousands of orders from the
+//! same few blocks. So those blocks are read and kept, and only the first resend of each needs a job.
 
-use std::{cell::Cell, collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, ShardId, Stamp, Ticket};
 use kedge_service::{Answer, Recorded, Refusal, Reply};
@@ -11,7 +11,7 @@ use kedge_shard::{Recall, SealedBlock};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{History, search::Budget};
+use super::{History, index::Miss, search::Budget};
 
 /// The most blocks that are kept, and the most records in them together.
 const KEPT_BLOCKS: usize = 16;
@@ -46,7 +46,7 @@ impl History {
         archived: Height,
     ) -> Result<Option<Reply>, Refusal> {
         if let Recall::Orders(orders) = recall
-            && !self.answer_some(orders)
+            && !self.answer_some(orders, archived)
         {
             return Ok(None);
         }
@@ -62,7 +62,7 @@ impl History {
             match key.map(|key| self.find(key, archived)) {
                 Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
                 Some(Err(Refusal::Pruned(_))) => Err(Refusal::NotKept),
-                _ => reply(recall, |key| self.find(key, Height(0)).ok()?),
+                _ => reply(recall, |key| self.find(key, archived).ok()?),
             }
         });
         reply.map(Some)
@@ -70,15 +70,16 @@ impl History {
 
     /// Answers orders until one needs a block to be read or the step's budget is spent, and then all
     /// others whose blocks are at hand. Tells whether every order has an answer.
-    fn answer_some(&self, orders: &mut [(Order, Option<Answer>)]) -> bool {
-        let (budget, has_read) = (Budget::default(), Cell::new(false));
+    fn answer_some(&self, orders: &mut [(Order, Option<Answer>)], archived: Height) -> bool {
+        let (budget, mut has_read) = (Budget::default(), false);
         for (order, answer) in orders.iter_mut().filter(|(_, answer)| answer.is_none()) {
             let key = Key::Order(order.id());
-            *answer = if has_read.get() || budget.is_spent() {
+            *answer = if has_read || budget.is_spent() {
                 self.kept.find(key, self.pruned()).map(|it| Answer::to_repeat(order, it))
             } else {
                 budget.count_lookup();
-                let found = self.steadily(|| self.find_noting(key, Height(0), &has_read).ok()?);
+                let found = self.steadily(|| self.find(key, archived).ok()?);
+                has_read = found.is_some_and(|it| self.keep(it.place.height));
                 Some(found.map_or(Answer::Used, |it| Answer::to_repeat(order, it)))
             };
         }
@@ -101,52 +102,30 @@ impl History {
         self.find(Key::Order(id), through)
     }
 
+    /// A record that is not found may be in a block that is not indexed, so nothing is then denied.
     fn find(&self, key: Key, through: Height) -> Result<Option<Recorded>, Refusal> {
-        self.find_noting(key, through, &Cell::new(false))
-    }
-
-    /// Finds a record, and sets `has_read` if it went to the archive for a block.
-    fn find_noting(
-        &self,
-        key: Key,
-        through: Height,
-        has_read: &Cell<bool>,
-    ) -> Result<Option<Recorded>, Refusal> {
-        self.kept
-            .find(key, self.pruned())
-            .map_or_else(|| self.read(key, through, has_read), |found| Ok(Some(found)))
-    }
-
-    /// A record that is not found may be in a block that was skipped, so nothing is then denied.
-    fn read(
-        &self,
-        key: Key,
-        through: Height,
-        has_read: &Cell<bool>,
-    ) -> Result<Option<Recorded>, Refusal> {
-        let (height, skipped) = self.look_up(through, |index| {
-            let height = match key {
-                Key::Order(id) => index.block_of_order(id)?,
-                Key::Arrival(ticket) => index.block_of_arrival(ticket)?,
-            };
-            Ok((height, index.last_skipped_before(height.unwrap_or(Height(u64::MAX)))))
-        })?;
-        if let Some(height) = height {
-            // For a nonce that was used at another home, the index gives a block that lacks it.
-            let block = match self.kept.at(height) {
-                Some(block) => block,
-                None => {
-                    has_read.set(true);
-                    let block = Arc::new(KeptBlock::new(&self.block(height)?.into()));
-                    self.kept.add(block.clone());
-                    block
-                }
-            };
-            if let Some(found) = block.find(key) {
-                return Ok(Some(found));
-            }
+        if let Some(found) = self.kept.find(key, self.pruned()) {
+            return Ok(Some(found));
         }
-        if skipped > Height(0) { Err(self.refusal_for(skipped)) } else { Ok(None) }
+        let index = self.lookups(through);
+        let found = match key {
+            Key::Order(id) => index.order(id),
+            Key::Arrival(ticket) => index.arrival(ticket),
+        };
+        found.map_err(|miss| {
+            let Miss::Gap(last) = miss else { return Refusal::HistoryIncomplete };
+            let gaps = index.gaps_after(Height(0)).take_while(|gap| *gap.start() <= last);
+            self.refusal_among(gaps).unwrap_or(Refusal::HistoryIncomplete)
+        })
+    }
+
+    /// Keeps the block at `height` at hand, and tells whether it had to be read for that.
+    fn keep(&self, height: Height) -> bool {
+        let is_new = !self.kept.has(height);
+        if is_new && let Ok(anchored) = self.block(height) {
+            self.kept.add(Arc::new(KeptBlock::new(&anchored.into())));
+        }
+        is_new
     }
 }
 
@@ -175,8 +154,8 @@ impl Kept {
         self.0.lock().iter().filter(|block| block.height > pruned).find_map(|block| block.find(key))
     }
 
-    fn at(&self, height: Height) -> Option<Arc<KeptBlock>> {
-        self.0.lock().iter().find(|block| block.height == height).cloned()
+    fn has(&self, height: Height) -> bool {
+        self.0.lock().iter().any(|block| block.height == height)
     }
 
     /// The core thread takes this lock too, so the blocks that make way are freed outside it.

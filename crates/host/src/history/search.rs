@@ -9,7 +9,7 @@ use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Refusal, Reply};
 use kedge_shard::{Recall, View};
 
-use super::{History, query::Reading};
+use super::{Arrivals, History, query::Reading};
 
 /// The work of one step, in records read from the archive. Its last block may go beyond that.
 const STEP_RECORDS: usize = 16_384;
@@ -23,6 +23,7 @@ pub(crate) enum Search {
     Query(Box<Reading>),
     /// Records from up to this block.
     Recall(Recall, Height),
+    Arrivals(Arrivals),
     /// Of the main shard's archive. It takes one step, which reads about one record for each shard.
     Cut(MainHeight),
 }
@@ -41,6 +42,7 @@ impl Search {
         match self {
             Self::Query(reading) => view.map_or(Ok(None), |view| reading.step(history, view)),
             Self::Recall(recall, archived) => history.recall(recall, *archived),
+            Self::Arrivals(arrivals) => Ok(arrivals.step(history)),
             Self::Cut(height) => Ok(Some(Reply::Cut(history.cut(*height)?))),
         }
     }

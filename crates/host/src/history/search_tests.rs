@@ -1,21 +1,18 @@
 //! These count blocks and receipts, and never time.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
 use kedge_ledger::{testing::*, *};
 use kedge_proof::Cpu;
 use kedge_service::{Answer, Failure, MAX_PAGE, Query, RequestId};
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Archive, Direction, Index, MemoryDisk, MemoryIndex, Row, Rows};
+use kedge_store::{MemoryDisk, Settings};
 
 use super::*;
 use crate::{
     Done, Effect, Lane, Now,
     effect::Outlet,
-    history::{Queries, query::reading::REPLY_RECEIPTS, rows},
+    history::{Queries, query::reading::REPLY_RECEIPTS},
     job::Outcome,
     kind::{self, Kind},
 };
@@ -28,6 +25,7 @@ const HEAVY: u64 = STEP_RECORDS as u64 / 2;
 /// Shard 0, with all its blocks in the archive. In each, account 0 makes `orders` payments of 1.
 struct Shard {
     history: Arc<History>,
+    disk: MemoryDisk,
     view: View,
     origin: Summary,
     ledger: Fixture,
@@ -35,14 +33,10 @@ struct Shard {
 
 impl Shard {
     fn new(orders: u64, payee: impl Fn(u64) -> u64) -> Self {
-        Self::with_index(MemoryIndex::new().shared(), orders, payee)
-    }
-
-    fn with_index(index: Arc<dyn Index>, orders: u64, payee: impl Fn(u64) -> u64) -> Self {
         let mut ledger = Setup::new(2, [FUNDS; 256]).build();
         let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) };
-        let archive = Archive::open(MemoryDisk::new().shared(), &Default::default()).unwrap();
-        let history = History::open(&kind, archive, index).unwrap();
+        let disk = MemoryDisk::new();
+        let history = History::open(&kind, &disk.shared(), &Settings::tiny()).unwrap();
         let mut state = ledger.origin(shard(0));
         let origin = *state.summary();
         for first in (0..BLOCKS).map(|block| block * orders) {
@@ -52,7 +46,8 @@ impl Shard {
             let block = Block::clone(&ledger.block(&mut state, inputs).block);
             let anchor = ledger.anchor_one(block.header).into();
             let anchored = AnchoredBlock { anchor, block: block.into() };
-            history.put(&kind::Record::Shard(anchored)).unwrap();
+            history.append(&kind::Record::Shard(anchored)).unwrap();
+            while history.maintain_index(u64::MAX) {}
         }
         let view = View {
             archived: Height(BLOCKS),
@@ -65,7 +60,7 @@ impl Shard {
             open_map: ledger.genesis.map(),
             adopted: Vec::new(),
         };
-        Self { history: history.into(), view, origin, ledger }
+        Self { history: history.into(), disk, view, origin, ledger }
     }
 
     /// The reply, and how many blocks each step read.
@@ -94,7 +89,7 @@ fn search(query: Query) -> Search {
 }
 
 #[test]
-fn each_block_is_read_once_for_all_the_accounts_or_orders_of_a_request() {
+fn past_balances_read_no_block_and_resent_orders_read_each_once() {
     let shard = Shard::new(10, |nonce| 2 + 2 * nonce);
     // Neighbours in the request are in different blocks.
     let nonces = || (0..10).flat_map(|place| (0..BLOCKS).map(move |block| 10 * block + place));
@@ -102,7 +97,7 @@ fn each_block_is_read_once_for_all_the_accounts_or_orders_of_a_request() {
     let (reply, steps) = shard.run(search(Query::AccountsAt { height: Height(0), accounts }));
     let Reply::Standings(standings) = reply else { panic!("{reply:?}") };
     assert_eq!(standings, [Some(Standing { balance: Amount(FUNDS), nonce: Nonce(0) }); 120]);
-    assert_eq!(steps.iter().sum::<u64>(), BLOCKS);
+    assert_eq!(steps, [0]);
 
     let resent = nonces().map(|nonce| (Order::Pay(transfer(0, nonce, 2 + 2 * nonce, 1)), None));
     let (reply, steps) =
@@ -112,7 +107,6 @@ fn each_block_is_read_once_for_all_the_accounts_or_orders_of_a_request() {
     assert_eq!(steps, [1; BLOCKS as usize]);
 }
 
-/// As after a move and back, the index points to a later block, which does not have the order.
 #[test]
 fn resent_orders_that_are_not_here_share_their_steps_and_one_read() {
     let shard = Shard::new(250, |_| 2);
@@ -123,7 +117,7 @@ fn resent_orders_that_are_not_here_share_their_steps_and_one_read() {
     let Reply::Orders(answers) = reply else { panic!("{reply:?}") };
     assert!(answers[..1500].iter().all(|it| matches!(it, Answer::Used)));
     assert!(matches!(answers[1500..], [Answer::Replayed(_)]));
-    assert_eq!(steps.len(), 1 + 1499_usize.div_ceil(STEP_RECORDS / LOOKUP_RECORDS));
+    assert_eq!(steps.len(), 1501_usize.div_ceil(STEP_RECORDS / LOOKUP_RECORDS));
     assert_eq!(steps.iter().sum::<u64>(), 1);
 }
 
@@ -176,55 +170,9 @@ fn every_receipt_ever_sent_comes_in_replies_of_a_bounded_size() {
     assert!(sequences.into_iter().eq(0..BLOCKS * HEAVY));
 }
 
-/// An index on a device that can fail its reads. Clearing then empties it, but reports damage.
-#[derive(Default)]
-struct Unreadable {
-    index: MemoryIndex,
-    is_failing: AtomicBool,
-}
-
-impl Unreadable {
-    fn check(&self) -> kedge_store::Result<()> {
-        if self.is_failing.load(Ordering::Relaxed) { Err(rows::damaged("EIO")) } else { Ok(()) }
-    }
-}
-
-impl Index for Unreadable {
-    fn insert(&self, rows: Rows) -> kedge_store::Result<()> {
-        self.check().and_then(|()| self.index.insert(rows))
-    }
-
-    fn remove(&self, keys: &[Vec<u8>]) -> kedge_store::Result<()> {
-        self.check().and_then(|()| self.index.remove(keys))
-    }
-
-    fn get(&self, key: &[u8]) -> kedge_store::Result<Option<Vec<u8>>> {
-        self.check().and_then(|()| self.index.get(key))
-    }
-
-    fn scan(
-        &self,
-        low: &[u8],
-        high: &[u8],
-        way: Direction,
-        limit: usize,
-    ) -> kedge_store::Result<Vec<Row>> {
-        self.check().and_then(|()| self.index.scan(low, high, way, limit))
-    }
-
-    fn sync(&self) -> kedge_store::Result<()> {
-        self.check().and_then(|()| self.index.sync())
-    }
-
-    fn clear(&self) -> kedge_store::Result<()> {
-        self.index.clear().and_then(|()| self.check())
-    }
-}
-
 #[test]
 fn an_index_that_cannot_be_read_stops_nothing_and_is_built_again_once_it_can() {
-    let index = Arc::new(Unreadable::default());
-    let shard = Shard::with_index(index.clone(), 10, |_| 2);
+    let shard = Shard::new(1000, |_| 2);
     let history = &*shard.history;
     let ask = |nonce| {
         let recall = Recall::Order(transfer(0, nonce, 2, 1).id());
@@ -232,20 +180,20 @@ fn an_index_that_cannot_be_read_stops_nothing_and_is_built_again_once_it_can() {
     };
     history.prune(2).unwrap();
 
-    index.is_failing.store(true, Ordering::Relaxed);
+    shard.disk.fail_reads(0, u64::MAX);
     for _ in 0..3 {
-        assert!(matches!(ask(50), Err(Refusal::HistoryIncomplete)));
-        assert_eq!(history.index_more(BLOCKS).expect("the member goes on"), 0);
+        assert!(matches!(ask(5000), Err(Refusal::HistoryIncomplete)));
+        assert_eq!(history.index_more(BLOCKS), 0);
         history.sync().unwrap();
-        history.prune(2).unwrap();
     }
+    assert!(history.damage_found() > 0);
 
-    index.is_failing.store(false, Ordering::Relaxed);
-    assert!(matches!(ask(50), Err(Refusal::HistoryIncomplete)));
-    assert!(history.can_index_more(BLOCKS));
-    assert_eq!(history.index_more(BLOCKS).unwrap(), BLOCKS - 2);
-    assert_eq!(rows::extent(&*index).unwrap(), (2, BLOCKS));
-    assert!(matches!(ask(50), Ok(Some(Reply::Record(Some(_))))));
+    shard.disk.fail_reads(0, 0);
+    assert!(matches!(ask(5000), Err(Refusal::HistoryIncomplete)));
+    history.retry_holes();
+    assert!(history.index_more(BLOCKS) > 0);
+    assert_eq!(history.last_unindexed(BLOCKS), None);
+    assert!(matches!(ask(5000), Ok(Some(Reply::Record(Some(_))))));
     assert!(matches!(ask(5), Err(Refusal::NotKept)));
 }
 
@@ -324,5 +272,5 @@ fn readers_who_fill_their_queue_and_their_lane_do_not_keep_a_payer_from_its_outc
     lanes.queries.push(&mut lanes.outlet, payer, Search::Recall(resent, Height(BLOCKS)));
     lanes.round(Lane::Query, None);
     assert!(matches!(lanes.answers[..], [(id, Ok(Reply::Record(Some(_))))] if id == payer));
-    assert_eq!(lanes.shard.history.blocks_read(), 1);
+    assert_eq!(lanes.shard.history.blocks_read(), 0);
 }

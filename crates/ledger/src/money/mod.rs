@@ -2,6 +2,7 @@
 
 mod account;
 mod key;
+mod line;
 mod order;
 mod receipt;
 mod record;

@@ -240,20 +240,6 @@ impl Record {
         };
         postings.into_iter().flatten()
     }
-
-    /// Whether this is a line of `account`'s statement.
-    pub fn concerns(&self, account: AccountId) -> bool {
-        match self {
-            Self::Opened(opening) => opening.account == account,
-            Self::Cancelled(id) => id.payer == account,
-            Self::Declined(transfer, _) => transfer.payer == account,
-            Self::Changed(id) | Self::Issued(id, _) => *id == account,
-            Self::Paid(_) | Self::Sent(..) | Self::Received(..) => {
-                self.postings().any(|posting| posting.account == account)
-            }
-            Self::HandedOver(..) | Self::Adopted(..) | Self::Requested(_) => false,
-        }
-    }
 }
 
 /// Where a record is in its shard. It is fixed from the moment of acknowledgement.

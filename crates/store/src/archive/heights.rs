@@ -50,12 +50,17 @@ impl Heights {
         std::iter::successors(self.first_from(height), |&it| self.first_from(it + 1))
     }
 
+    /// The highest member that is not above `height`.
+    pub fn last_through(&self, height: u64) -> Option<u64> {
+        self.0.range(..=height).next_back().map(|(_, after)| height.min(after - 1))
+    }
+
     /// The highest member.
     pub fn last(&self) -> Option<u64> {
         self.0.last_key_value().map(|(_, after)| after - 1)
     }
 
-    pub(super) fn first_gap(&self, from: u64, through: u64) -> Option<RangeInclusive<u64>> {
+    pub(crate) fn first_gap(&self, from: u64, through: u64) -> Option<RangeInclusive<u64>> {
         let first = self.first_absent_from(from);
         let last = self.first_from(first).map_or(through, |next| through.min(next - 1));
         (first <= last).then_some(first..=last)

@@ -6,7 +6,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -89,13 +88,6 @@ impl FolderDisk {
         &self.path
     }
 
-    /// A path that leads to this very folder, even after it has been moved or covered. It is for
-    /// libraries that take no descriptor, and it is valid only in this process.
-    pub fn pinned_path(&self) -> PathBuf {
-        let pinned = PathBuf::from(format!("/proc/self/fd/{}", self.folder.as_raw_fd()));
-        if pinned.is_dir() { pinned } else { self.path.clone() }
-    }
-
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
         let mode = Mode::from_raw_mode(0o666);
         let open = || rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, mode);
@@ -144,7 +136,7 @@ impl FolderDisk {
 }
 
 /// Makes the folder if need be, and locks it for as long as the result is kept.
-pub(crate) fn lock_folder(path: &Path) -> Result<File> {
+fn lock_folder(path: &Path) -> Result<File> {
     let shown = path.display().to_string();
     let folder = create_folder(path).and_then(|()| File::open(path)).about(&shown)?;
     match folder.try_lock() {

@@ -28,13 +28,21 @@ use std::ops::RangeInclusive;
 pub use self::batch::Batch;
 pub use self::reader::{ReadError, Reader};
 pub use self::table::Table;
-pub use crate::index::Direction;
 use crate::{Result, StoreError};
 
 /// The longest value of a row.
 pub const MAX_VALUE_BYTES: usize = 255;
 /// The smallest page holds three of the longest rows, and a segment's length has 16 bits.
 const PAGE_BYTES: RangeInclusive<usize> = 1024..=32_768;
+
+/// The order of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Oldest row first.
+    Ascending,
+    /// Newest row first.
+    Descending,
+}
 
 /// Where a row comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -157,6 +157,13 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// The stretches of `heights` that no run has, lowest first.
+    pub fn gaps(&self, heights: RangeInclusive<u64>) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let (covered, last) = (&self.catalog.covered, *heights.end());
+        let first = covered.first_gap(half_open(heights).start, last);
+        std::iter::successors(first, move |gap| covered.first_gap(gap.end().checked_add(1)?, last))
+    }
+
     #[inline]
     fn may_have(&self, entry: &Entry, probe: &Probe) -> Result<bool, ReadError> {
         match &entry.filter {

@@ -14,7 +14,7 @@ use crate::disk::{is_damage, is_device_error, remove_if_present};
 use crate::error::About;
 use crate::{Disk, Result, StoreError};
 
-/// The runs of one kind of row. Share it by reference: writers take turns, and readers never wait.
+/// The runs of one kind of row. Share it by reference: neither reading nor adding waits for a write to the disk.
 pub struct Table {
     disk: Arc<dyn Disk>,
     name: &'static str,
@@ -22,7 +22,7 @@ pub struct Table {
     layout: Layout,
     /// Nobody holds this lock across a call to the disk.
     catalog: Mutex<Arc<Catalog>>,
-    /// The merge of files that is under way. Writers hold this lock.
+    /// The merge of files that is under way. Maintenance holds this lock.
     merge: Mutex<Option<Merge>>,
     damage_found: AtomicU64,
 }
@@ -74,6 +74,23 @@ impl Table {
         self.catalog.lock().covered.first_from(height)
     }
 
+    /// The highest height that has not been added, and is not above `height`, or else 0.
+    pub fn last_missing_through(&self, height: u64) -> u64 {
+        self.catalog.lock().covered.last_absent_through(height)
+    }
+
+    /// The size of the runs that are only in memory.
+    pub fn buffered_bytes(&self) -> u64 {
+        self.catalog().buffered_bytes()
+    }
+
+    /// The size of the filters that are in memory.
+    pub fn filter_bytes(&self) -> u64 {
+        let catalog = self.catalog();
+        let loaded = catalog.entries.iter().filter(|it| it.filter.is_some());
+        loaded.map(|it| it.run.filter_bytes()).sum()
+    }
+
     /// How many runs have turned out to be damaged since the table was opened.
     pub fn damage_found(&self) -> u64 {
         self.damage_found.load(Ordering::Relaxed)
@@ -81,20 +98,25 @@ impl Table {
 
     /// Whether memory has room for another batch. If not, [`maintain`](Self::maintain) makes some.
     pub fn has_room(&self) -> bool {
-        self.catalog().buffered_bytes() < self.layout.buffer_bytes
+        self.buffered_bytes() < self.layout.buffer_bytes
     }
 
     /// Makes a block's rows readable, unless its height is there already. It uses no disk. Heights may
     /// come in any order, and a block with no rows must be added too.
     pub fn add(&self, batch: Batch) {
-        let (_writer, height) = (self.merge.lock(), batch.height);
+        let height = batch.height;
         if self.first_missing_from(height) != height {
             return;
         }
         let label = Label::new(self.name, &self.owner, height..height + 1);
         let run = batch.into_run(label, self.layout.page_bytes).expect("memory does not fail");
         let filter = run.load_filter().expect("memory does not fail");
-        self.change(|it| it.insert(Entry { run: run.into(), filter: Some(filter.into()) }));
+        self.change(|catalog| {
+            // Another thread may have added it meanwhile.
+            if !catalog.covered.contains(height) {
+                catalog.insert(Entry { run: run.into(), filter: Some(filter.into()) });
+            }
+        });
     }
 
     /// Drops the runs that have no height above `through`, and expects no more heights up to there.

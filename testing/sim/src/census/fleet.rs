@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Effect, Event, Host, Identity, Job, Lane, Now, Settings, StateSource, Storage};
+use kedge_host::{Effect, Event, Host, Identity, Job, Lane, Now, Settings, StateSource};
 use kedge_ledger::{
     Checked, NodeId, Seat, ShardId, ThisThread, Threads, Timestamp, testing::Fixture,
 };
 use kedge_proof::Cpu;
 use kedge_service::{Readiness, Reply, Request, RequestId};
-use kedge_store::{MemoryDisk, MemoryIndex};
+use kedge_store::MemoryDisk;
 use kedge_wire::Message;
 
 use super::{report::Tally, stand_in::StandIn};
@@ -72,20 +72,19 @@ impl Fleet {
                 key,
                 generation: Default::default(),
             };
-            let storage =
-                Storage { disk: Arc::new(MemoryDisk::new()), index: MemoryIndex::new().shared() };
+            let disk = MemoryDisk::new().shared();
             let (settings, boot, now) =
                 (settings.clone(), BootId(dice.any().into()), Now::default());
             let host = match node {
                 NodeId::Main(seat) => {
-                    Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)?
+                    Host::open_main(identity(keys.main(seat)), settings, disk, boot, now)?
                 }
                 NodeId::Shard(shard, seat) if shard.index() < real => {
                     let (identity, state) =
                         (identity(keys.member(shard, seat)), ledger.origin(shard));
                     let origin = Arc::new(move || Ok(state.sealed().table()));
                     let source = StateSource { origin, threads: Arc::new(ThisThread) };
-                    Host::open_shard(identity, settings, storage, source, boot, now)?
+                    Host::open_shard(identity, settings, disk, source, boot, now)?
                 }
                 _ => continue,
             };

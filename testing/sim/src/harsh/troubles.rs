@@ -204,7 +204,7 @@ impl Run {
         self.world.stop(node, Stop::PowerLoss)?;
         self.nemesis.forget_backups(node);
         let machine = self.world.machine(node);
-        (machine.disk, machine.index) = Default::default();
+        machine.disk = Default::default();
         (machine.generation, machine.soundness) = (generation, Soundness::Recovering);
         Ok(())
     }

@@ -143,7 +143,7 @@ impl Run {
             {
                 self.world.stop(node, Stop::Crash)?;
                 let machine = self.world.machine(node);
-                (machine.disk, machine.index) = Default::default();
+                machine.disk = Default::default();
                 machine.soundness = Soundness::Recovering;
                 self.world.start(node)?;
             }

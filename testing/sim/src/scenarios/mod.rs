@@ -212,7 +212,7 @@ impl Run {
     fn restart_empty(&mut self, node: NodeId) -> Check {
         self.world.stop(node, Stop::Crash)?;
         let machine = self.world.machine(node);
-        (machine.disk, machine.index) = Default::default();
+        machine.disk = Default::default();
         machine.soundness = Soundness::Recovering;
         self.world.start(node)
     }

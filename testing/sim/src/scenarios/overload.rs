@@ -347,7 +347,7 @@ fn drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached(mode
     story.end()
 }
 
-fn many_questions_about_one_archived_block_read_it_once(mode: Mode) -> Check {
+fn questions_about_archived_orders_read_no_block(mode: Mode) -> Check {
     let mut story = Story::new(mode, 1, |_| ())?;
     story.load(seconds(2))?;
     story.run.run_for(seconds(5))?;
@@ -356,8 +356,8 @@ fn many_questions_about_one_archived_block_read_it_once(mode: Mode) -> Check {
         let order = OrderId { payer: account(0), nonce: Nonce(nonce) };
         story.run.call(leader, Request::Order(order))?;
     }
-    let blocks = story.run.world.oracle.final_height(story.shard).0;
-    assert!((1..=blocks).contains(&story.count(&[leader], Counter::Recalls)));
+    assert!(story.count(&[leader], Counter::Recalls) > 0);
+    assert_eq!(story.count(&[leader], Counter::BlocksRead), 0);
     story.end()
 }
 
@@ -475,7 +475,7 @@ in_both_modes!(
     slow_provers_sit_out_until_they_have_mended,
     a_prover_that_cannot_reach_the_verifiers_loses_its_block_and_sits_out_until_it_can,
     drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached,
-    many_questions_about_one_archived_block_read_it_once,
+    questions_about_archived_orders_read_no_block,
     a_leader_whose_majority_is_killed_refuses_at_once,
     a_full_channel_declines_only_payments_to_its_destination,
     a_flooded_shard_serves_its_own_payers_and_every_source,

@@ -8,7 +8,7 @@ use kedge_ledger::{
     testing::{account, shard},
 };
 use kedge_service::{Answer, Counter, Cursor, Query, Refusal, Reply, Request};
-use kedge_store::{Direction, Disk, Index};
+use kedge_store::Disk;
 use rayon::prelude::*;
 
 use super::{Check, Cue, Plan, Run, committee, refusal, ticket};
@@ -74,11 +74,11 @@ fn old_files_and_rows_go_and_a_pruned_nonce_is_not_applied_again() -> Check {
     assert_eq!(pruned, (run.world.oracle.final_height(shard(0)).0 - RETENTION_BLOCKS) / 4 * 4);
 
     let [kept, all] = [node, committee(0).members()[0]].map(|node| {
-        let machine = run.world.machine(node);
-        let files = machine.disk.list().unwrap().into_iter().filter(|it| it.starts_with("archive"));
-        (files.count(), machine.index.scan(b"s", b"t", Direction::Ascending, 999).unwrap().len())
+        let names = run.world.machine(node).disk.list().unwrap();
+        let files = |prefix| names.iter().filter(|it| it.starts_with(prefix)).count();
+        (files("archive"), files("index-lines-000000000001-") + files("index-keys-000000000001-"))
     });
-    assert!(kept.0 == all.0 - pruned as usize / 4 && kept.1 < all.1 - pruned as usize);
+    assert_eq!((kept, all.1), ((all.0 - pruned as usize / 4, 0), 2));
 
     let first = Cursor::at(Epoch(0), Height(pruned + 1));
     let last_gone = Place { height: Height(pruned), index: 0 };

@@ -27,7 +27,6 @@ impl Run {
         for (node, disk) in of.members().into_iter().zip(&mut disks) {
             let machine = self.world.machine(node);
             std::mem::swap(&mut machine.disk, disk);
-            machine.index = Default::default();
         }
         of.members().into_iter().try_for_each(|node| self.world.start(node))?;
         Ok(disks)

@@ -10,7 +10,7 @@ use kedge_host::{Done, Event, Host, Job, Lane, Now};
 use kedge_ledger::{Edition, Generation, Threads, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::Readiness;
-use kedge_store::{MemoryDisk, MemoryIndex};
+use kedge_store::{Disk, MemoryDisk};
 
 use super::tap::Tap;
 use crate::{
@@ -24,7 +24,6 @@ const EPOCH_US: u64 = 1_700_000_000_000_000;
 pub(crate) struct Machine {
     pub(crate) generation: Generation,
     pub(crate) disk: MemoryDisk,
-    pub(crate) index: MemoryIndex,
     pub(crate) clock: Clock,
     pub(crate) soundness: Soundness,
     /// How far it had applied, when it last asked for a checkpoint over a false entry.
@@ -114,7 +113,6 @@ impl Machine {
         Self {
             generation: Generation(0),
             disk: MemoryDisk::with_sector_bytes(dice.pick(&[64, 512])),
-            index: MemoryIndex::new(),
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },
             soundness: Soundness::Sound,
             diverged_at: None,
@@ -144,6 +142,14 @@ impl Machine {
     pub(crate) fn leave_free(&mut self, bytes: u64) {
         self.disk.set_capacity(Some(self.disk.used_bytes() + bytes));
         self.is_disk_failing = true;
+    }
+
+    /// Removes the files of its index.
+    pub(crate) fn lose_index(&self) {
+        let names = self.disk.list().unwrap_or_default();
+        for name in names.iter().filter(|name| name.starts_with("index-")) {
+            drop(self.disk.remove(name));
+        }
     }
 
     /// Notes that a bit of this file has been flipped.
@@ -210,6 +216,7 @@ impl Machine {
             Lane::Checkpoint => self.disk_time * 5 + self.disk_delay,
             Lane::Log
             | Lane::Archive
+            | Lane::Index
             | Lane::Serve
             | Lane::Query
             | Lane::ReaderQuery
@@ -245,7 +252,7 @@ impl Process {
     /// Ends it. Each job that was under way gets some way through its calls to the disk.
     pub(super) fn die(self, disk: &MemoryDisk, dice: &mut Dice) {
         for (lane, mut jobs) in self.lanes {
-            let writes = matches!(lane, Lane::Log | Lane::Archive | Lane::Checkpoint);
+            let writes = matches!(lane, Lane::Log | Lane::Archive | Lane::Index | Lane::Checkpoint);
             if let Some(job) = jobs.pop_front().filter(|_| writes) {
                 let most = dice.pick(&[3, 10, 60]);
                 disk.fail_after(dice.within(0..most));

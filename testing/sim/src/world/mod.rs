@@ -173,7 +173,12 @@ impl World {
                 if let Some((height, _)) = done.segment() {
                     self.oracle.burns.ended(self.now, node, height);
                 }
-                self.tell(node, Event::Done(done));
+                if lane == Lane::Index {
+                    // Nothing waits for the index, so its result waits for the next event.
+                    self.machine(node).running().inbox.push(Event::Done(done));
+                } else {
+                    self.tell(node, Event::Done(done));
+                }
                 if self.machine(node).finish_job(lane) {
                     self.begin_job(node, lane);
                 }
@@ -445,7 +450,16 @@ impl World {
     fn begin_job(&mut self, node: NodeId, lane: Lane) {
         let longest = self.machines[&node].job_time(lane);
         let start = self.machines[&node].job_start(self.now, lane);
-        self.agenda.add(start + self.dice.up_to(longest), Due::Work(node, lane));
+        let at = start + self.job_delay(lane, longest);
+        self.agenda.add(at, Due::Work(node, lane));
+    }
+
+    /// The index takes no draw from the dice, so how often it writes changes no seed's story.
+    fn job_delay(&mut self, lane: Lane, longest: Duration) -> Duration {
+        if lane == Lane::Index {
+            return longest * (self.digest % 100) as u32 / 100;
+        }
+        self.dice.up_to(longest)
     }
 
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
@@ -465,7 +479,7 @@ impl World {
             self.agenda
                 .add(self.now + took * (self.digest % 100) as u32 / 100, Due::MidProof(node));
         }
-        let at = self.now + took + self.dice.up_to(longest);
+        let at = self.now + took + self.job_delay(lane, longest);
         let end = self.agenda.add(at, Due::Finish(node, lane, done));
         if lane == Lane::Prove {
             self.machine(node).running().proof_end = Some(end);

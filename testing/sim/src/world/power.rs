@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::BootId;
-use kedge_host::{Halt, Host, Identity, OpenError, StateSource, Storage};
+use kedge_host::{Halt, Host, Identity, OpenError, StateSource};
 use kedge_ledger::{NodeId, ThisThread};
 use kedge_service::Readiness;
 use kedge_store::Checkpoints;
@@ -107,7 +107,8 @@ impl World {
         if how == Stop::PowerLoss {
             machine.has_power = false;
             machine.disk.power_loss(self.dice.any());
-            machine.index.power_loss(self.dice.any());
+            // The seeds that tests name were chosen with two draws here.
+            self.dice.any();
         }
         self.agenda.retain(|due| match *due {
             Due::Wake(at) | Due::Restart(at) => at != node,
@@ -192,8 +193,7 @@ impl World {
         let (keys, machine) = (self.fixture.keys, &self.machines[&node]);
         let generation = machine.generation;
         let identity = |key| Identity { genesis: self.genesis.clone(), node, generation, key };
-        let storage =
-            Storage { disk: machine.tap.on(&machine.disk), index: machine.index.shared() };
+        let disk = machine.tap.on(&machine.disk);
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
         let mut settings = self.settings.clone();
         settings.leadership.priority = self.machines[&node].priority;
@@ -202,17 +202,17 @@ impl World {
         }
         match node {
             NodeId::Main(seat) => {
-                Host::open_main(identity(keys.main(seat)), settings, storage, boot, now)
+                Host::open_main(identity(keys.main(seat)), settings, disk, boot, now)
             }
             NodeId::Verifier(id) => {
-                Host::open_verifier(identity(keys.verifier(id)), &settings, storage.disk, now)
+                Host::open_verifier(identity(keys.verifier(id)), &settings, disk, now)
             }
             NodeId::Shard(shard, seat) => {
                 let (identity, state) =
                     (identity(keys.member(shard, seat)), self.fixture.origin(shard));
                 let origin = Arc::new(move || Ok(state.sealed().table()));
                 let source = StateSource { origin, threads: Arc::new(ThisThread) };
-                Host::open_shard(identity, settings, storage, source, boot, now)
+                Host::open_shard(identity, settings, disk, source, boot, now)
             }
         }
     }

@@ -1,29 +1,29 @@
 //! Where buckets were, by this shard's own past. None of it reads the disk for one that has never
 //! moved.
 
+use std::ops::RangeInclusive;
+
 use kedge_ledger::{
     Account, AccountId, Accounts, BUCKETS, BucketId, Epoch, Height, Home, Parcel, ShardId, Shift,
 };
 use kedge_service::{Cursor, Refusal, Reply};
-use kedge_store::Heights;
 
 use super::{Past, Result};
 
 /// The time that a bucket spent on this shard in one epoch.
 pub(super) struct Stay {
-    /// The block that adopted it, or 0 if none did or that one is pruned. If it is lost, this is
+    /// The block that adopted it, or 0 if none did or that one is pruned. If it is in a gap, this is
     /// the last block that it can have been.
     pub(super) start: Height,
-    /// Whether `start` is such a guess. The stay may have begun earlier, so a statement must not begin
-    /// there, even if that block has turned up.
-    pub(super) is_start_lost: bool,
+    /// Why `start` is such a guess, if it is. The stay may have begun earlier, so a statement must not
+    /// begin there, even if that block has turned up.
+    pub(super) unknown_start: Option<Refusal>,
     /// The block that handed it over, and to whom.
     pub(super) end: Option<(Height, ShardId)>,
 }
 
-/// With the blocks that the index had skipped at that instant. It can be built again at any time, so
-/// a second look need not agree with the first.
-type Shifts = (Vec<(Height, Shift)>, Heights);
+/// With the gaps that the index had at that instant. A second look need not agree with the first.
+type Shifts = (Vec<(Height, Shift)>, Vec<RangeInclusive<Height>>);
 
 impl Past<'_> {
     pub(super) fn map(&self, height: Option<Height>) -> Result<Reply> {
@@ -37,33 +37,26 @@ impl Past<'_> {
 
     pub(super) fn stay(&self, bucket: BucketId, epoch: Epoch) -> Result<Stay> {
         let (here, now) = (Home { shard: self.shard(), epoch }, self.view.open_map.home(bucket));
-        let (shifts, skipped) = self.known_shifts(Some(bucket), Height(0))?;
-        let end = shifts.iter().find(|it| it.1.before == here);
-        let adoption = shifts.iter().find(|it| it.1.after == here);
-        let start = match adoption {
-            Some(&(height, _)) => height,
-            None if epoch == Epoch(0) => Height(0),
+        let (shifts, mut gaps) = self.known_shifts(Some(bucket), Height(0))?;
+        let end = match shifts.iter().find(|it| it.1.before == here) {
+            Some(&(height, shift)) => Some((height, shift.after.shard)),
+            None if now == here => None,
+            None if now.epoch < epoch => return Err(Refusal::Moving),
+            None if now.epoch == epoch => return Err(Refusal::Elsewhere(now)),
             None => {
-                let before = end.map_or(Height(u64::MAX), |it| it.0);
-                Height(skipped.from(1).take_while(|&it| it < before.0).last().unwrap_or(0))
+                return Err(match self.history.refusal_among(gaps) {
+                    Some(Refusal::HistoryIncomplete) => Refusal::HistoryIncomplete,
+                    None if self.history.pruned() == Height(0) => Refusal::Earlier,
+                    _ => Refusal::Pruned(Cursor::at(epoch.next(), Height(0))),
+                });
             }
         };
-        let skipped = skipped.last().map(Height);
-        let is_start_lost = adoption.is_none() && start > Height(0);
-        let until = |end| Stay { start, is_start_lost, end };
-        match end {
-            Some(&(height, shift)) => Ok(until(Some((height, shift.after.shard)))),
-            None if now == here => Ok(until(None)),
-            None if now.epoch < epoch => Err(Refusal::Moving),
-            None if now.epoch == epoch => Err(Refusal::Elsewhere(now)),
-            None if skipped.is_some_and(|it| !self.history.is_lost(it)) => {
-                Err(Refusal::HistoryIncomplete)
-            }
-            None if self.history.pruned() == Height(0) && skipped.is_none() => {
-                Err(Refusal::Earlier)
-            }
-            None => Err(Refusal::Pruned(Cursor::at(epoch.next(), Height(0)))),
+        if let Some(&(start, _)) = shifts.iter().find(|it| it.1.after == here) {
+            return Ok(Stay { start, unknown_start: None, end });
         }
+        gaps.retain(|gap| epoch > Epoch(0) && end.is_none_or(|(end, _)| *gap.end() < end));
+        let start = gaps.last().map_or(Height(0), |gap| *gap.end());
+        Ok(Stay { start, unknown_start: self.history.refusal_among(gaps), end })
     }
 
     /// The next block to hand `bucket` over, which must have been here after block `height`.
@@ -105,13 +98,13 @@ impl Past<'_> {
         bucket: Option<BucketId>,
         height: Height,
     ) -> Result<Vec<(Height, Shift)>> {
-        let (shifts, skipped) = self.known_shifts(bucket, height)?;
-        skipped.last().map_or(Ok(shifts), |last| Err(self.history.refusal_for(Height(last))))
+        let (shifts, gaps) = self.known_shifts(bucket, height)?;
+        self.history.refusal_among(gaps).map_or(Ok(shifts), Err)
     }
 
-    /// The same as far as it is known, and the blocks that were skipped and may have done more.
+    /// The same as far as it is known, and the blocks that are not indexed and may have done more.
     fn known_shifts(&self, bucket: Option<BucketId>, height: Height) -> Result<Shifts> {
-        let (view, archived) = (self.view, self.view.archived);
+        let view = self.view;
         let lines = match bucket {
             Some(bucket) => bucket.index()..bucket.index() + 1,
             None => 0..BUCKETS,
@@ -123,13 +116,8 @@ impl Past<'_> {
             return Ok(Shifts::default());
         };
 
-        let (mut shifts, mut skipped) = Shifts::default();
-        if height < archived {
-            (shifts, skipped) = self.history.look_up(archived, |index| {
-                Ok((index.shifts((first, last))?, index.skipped_after(height)))
-            })?;
-            shifts.retain(|&(at, _)| at <= archived);
-        }
+        let index = self.index();
+        let mut shifts = index.shifts(bucket, height).map_err(|it| self.history.refusal_of(it))?;
         for block in view.blocks.iter().map(|it| &it.block) {
             let own = block.shifts.iter().filter(|it| (first..=last).contains(&it.bucket));
             shifts.extend(own.map(|&shift| (block.header.height(), shift)));
@@ -140,7 +128,7 @@ impl Past<'_> {
         let in_open = moved.into_iter().map(in_open).filter(|shift| shift.before != shift.after);
         shifts.extend(in_open.map(|shift| (self.top().next(), shift)));
         shifts.retain(|&(at, _)| at > height);
-        Ok((shifts, skipped))
+        Ok((shifts, index.gaps_after(height).collect()))
     }
 }
 

@@ -6,10 +6,10 @@ use kedge_ledger::{
     AccountId, BucketId, Bundle, Evidence, Height, Place, SaltedBatch, Sequence, ShardId, Snapshot,
     Standing,
 };
-use kedge_service::{Cursor, Line, MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
+use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::View;
 
-use super::{Found, PAGE_BLOCKS, Past, Result, anchor};
+use super::{PAGE_BLOCKS, Past, Result, anchor};
 use crate::history::History;
 
 /// How many blocks back the evidence of a balance can be made. Each must be undone.
@@ -22,8 +22,7 @@ const EVIDENCE_RECEIPTS: usize = 16;
 /// A query that is under way. Only the field for its own kind is used.
 pub(crate) struct Reading {
     query: Query,
-    statement: Gathered<Line, Cursor>,
-    feed: Gathered<Recorded, Place>,
+    feed: Feed,
     standings: Standings,
     /// The state as far back as it has been undone.
     snapshot: Option<Snapshot>,
@@ -32,8 +31,8 @@ pub(crate) struct Reading {
 
 impl Reading {
     pub(crate) fn new(query: Query) -> Box<Self> {
-        let (statement, feed, standings, snapshot, in_flight) = Default::default();
-        Box::new(Self { query, statement, feed, standings, snapshot, in_flight })
+        let (feed, standings, snapshot, in_flight) = Default::default();
+        Box::new(Self { query, feed, standings, snapshot, in_flight })
     }
 
     pub(in crate::history) fn step(
@@ -44,14 +43,10 @@ impl Reading {
         let past = &Past::new(history, view);
         Ok(match self.query {
             Query::Statement { account, from, limit } => {
-                let read = |from, limit| past.statement_at_home(account, from, limit);
-                let is_same_home = |next: Cursor| next.epoch == from.epoch;
-                self.statement.step(past, (from, limit), read, is_same_home)?.map(Reply::Statement)
+                let page = history.steadily(|| past.statement_at_home(account, from, limit))?;
+                Some(Reply::Statement(page))
             }
-            Query::Feed { from, limit } => {
-                let read = |from, limit| past.feed(from, limit);
-                self.feed.step(past, (from, limit), read, |_| true)?.map(Reply::Feed)
-            }
+            Query::Feed { from, limit } => self.feed.step(past, from, limit)?.map(Reply::Feed),
             Query::AccountsAt { height, ref accounts } => {
                 self.standings.step(past, height, accounts)?.map(Reply::Standings)
             }
@@ -117,49 +112,32 @@ impl Reading {
     }
 }
 
-/// A page, which is put together from the shorter ones that single steps give.
-struct Gathered<T, C> {
-    items: Vec<T>,
-    next: Option<C>,
+/// A page of a feed, which is put together from the shorter ones that single steps give.
+#[derive(Default)]
+struct Feed {
+    items: Vec<Recorded>,
+    next: Option<Place>,
     blocks: usize,
 }
 
-impl<T, C> Default for Gathered<T, C> {
-    fn default() -> Self {
-        Self { items: Vec::new(), next: None, blocks: 0 }
-    }
-}
-
-impl<T, C: Copy> Gathered<T, C> {
-    fn step(
-        &mut self,
-        past: &Past,
-        (from, limit): (C, u32),
-        read: impl Fn(C, u32) -> Result<Page<T, C>>,
-        may_go_on: impl Fn(C) -> bool,
-    ) -> Result<Option<Page<T, C>>> {
+impl Feed {
+    fn step(&mut self, past: &Past, from: Place, limit: u32) -> Result<Option<Page<Recorded>>> {
         let limit = limit.clamp(1, MAX_PAGE) as usize;
         let wanted = (limit - self.items.len()) as u32;
         let Page { items, next, more } = past.history.steadily(|| {
             past.page_blocks.set(self.blocks);
-            read(self.next.unwrap_or(from), wanted)
+            past.feed(self.next.unwrap_or(from), wanted)
         })?;
         self.items.extend(items);
         (self.next, self.blocks) = (Some(next), past.page_blocks.get());
-        let goes_on =
-            more && may_go_on(next) && self.items.len() < limit && self.blocks < PAGE_BLOCKS;
+        let goes_on = more && self.items.len() < limit && self.blocks < PAGE_BLOCKS;
         Ok((!goes_on).then(|| Page { items: mem::take(&mut self.items), next, more }))
     }
 }
 
-/// Accounts at one height. All are looked up before any block is read, so each block is read once.
+/// Accounts at one height: one for each that has been looked up.
 #[derive(Default)]
-struct Standings {
-    /// One for each account that has been looked up.
-    found: Vec<Option<Standing>>,
-    /// The blocks that are yet to be read, each with the positions of the accounts that need it.
-    unread: BTreeMap<Height, Vec<usize>>,
-}
+struct Standings(Vec<Option<Standing>>);
 
 impl Standings {
     fn step(
@@ -172,25 +150,13 @@ impl Standings {
             return Err(Refusal::TooLarge);
         }
         past.sealed(height)?;
-        while !past.budget.is_spent() {
-            if let Some(&account) = accounts.get(self.found.len()) {
-                match past.history.steadily(|| past.find(account, past.sealed(height)?))? {
-                    Found::Standing(standing) => self.found.push(standing),
-                    Found::Before(block) => {
-                        self.unread.entry(block).or_default().push(self.found.len());
-                        self.found.push(None);
-                    }
-                }
-            } else if let Some((block, positions)) = self.unread.pop_first() {
-                let sealed = past.block(block)?;
-                for position in positions {
-                    self.found[position] = super::before(&sealed, accounts[position])?;
-                }
-            } else {
-                return Ok(Some(mem::take(&mut self.found)));
+        while let Some(&account) = accounts.get(self.0.len()) {
+            if past.budget.is_spent() {
+                return Ok(None);
             }
+            self.0.push(past.history.steadily(|| past.standing(account, past.sealed(height)?))?);
         }
-        Ok(None)
+        Ok(Some(mem::take(&mut self.0)))
     }
 }
 

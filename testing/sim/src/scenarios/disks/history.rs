@@ -288,7 +288,7 @@ fn a_member_that_loses_its_index_still_knows_how_far_it_has_pruned() -> Check {
     run.run_for(seconds(10))?;
     for node in [first, second] {
         run.world.stop(node, Stop::Crash)?;
-        run.world.machine(node).index = Default::default();
+        run.world.machine(node).lose_index();
         run.world.start(node)?;
     }
     for node in [first, second] {

@@ -2,7 +2,7 @@
 
 use kedge_ledger::{MAJORITY, NodeId};
 use kedge_service::{Reply, Request};
-use kedge_store::{Direction, Disk, Index};
+use kedge_store::Disk;
 
 use super::{Check, Plan, RETENTION_BLOCKS, Run, committee};
 use crate::{
@@ -98,12 +98,15 @@ fn a_colleagues_index_erases_nothing() -> Check {
     let [keeper, pruner, ..] = committee(0).members();
     let old = run.pay(1, 2)?.record.order().expect("it is a payment").id();
     run.age(0, 20)?;
-    let rows =
-        run.world.machine(pruner).index.scan(b"a", b"z", Direction::Ascending, 9999).unwrap();
+    let theirs = run.world.machine(pruner).disk.fork();
     run.world.stop(keeper, Stop::Crash)?;
-    let index = &run.world.machine(keeper).index;
-    index.clear().unwrap();
-    index.insert(rows.into_iter().collect()).unwrap();
+    let machine = run.world.machine(keeper);
+    machine.lose_index();
+    for (name, size_bytes) in theirs.sizes().into_iter().filter(|it| it.0.starts_with("index-")) {
+        let mut bytes = vec![0; size_bytes as usize];
+        theirs.open(&name).unwrap().read_at(0, &mut bytes).unwrap();
+        machine.disk.create(&name).unwrap().write_at(0, &bytes).unwrap();
+    }
     run.world.start(keeper)?;
     run.calm()?;
     assert_eq!(run.pruned(keeper), 0);

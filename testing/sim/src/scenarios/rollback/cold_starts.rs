@@ -287,7 +287,7 @@ fn four_old_disks_beside_a_member_that_was_cut_off_deny_no_final_payment() {
         for (node, disk) in committee(0).members().into_iter().zip(old).filter(|it| it.0 != hermit)
         {
             let machine = run.world.machine(node);
-            (machine.disk, machine.index) = (disk, Default::default());
+            machine.disk = disk;
         }
         run.world.network.heal();
         run.start_each(&four)?;

@@ -17,7 +17,7 @@ impl Run {
         self.world.oracle.forget_elections();
         for &node in nodes {
             let (machine, seat) = (self.world.machine(node), node.seat().map_or(0, Seat::index));
-            (machine.disk, machine.index) = (disks[seat].fork(), Default::default());
+            machine.disk = disks[seat].fork();
         }
     }
 

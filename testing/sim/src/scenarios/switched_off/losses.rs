@@ -62,7 +62,7 @@ impl Run {
         of.members().into_iter().try_for_each(|node| self.world.stop(node, Stop::Crash))?;
         for (node, disk) in of.members().into_iter().zip(disks) {
             let machine = self.world.machine(node);
-            (machine.disk, machine.index) = (disk, Default::default());
+            machine.disk = disk;
         }
         self.start_all(&of.members())
     }
@@ -163,7 +163,7 @@ fn a_halted_shard_does_not_overwrite_the_last_copy_of_a_final_payment() -> Check
     run.cut_power(&[holder, b, c])?;
     for (node, disk) in old {
         let machine = run.world.machine(node);
-        (machine.disk, machine.index) = (disk, Default::default());
+        machine.disk = disk;
     }
     run.start_all(&others)?;
     run.run_for(seconds(1))?;
@@ -208,7 +208,7 @@ fn a_restarted_member_of_a_shard_keeps_the_entries_that_it_has_noted_as_checked(
     run.cut_power(&run.world.nodes())?;
     for (node, disk) in old {
         let machine = run.world.machine(node);
-        (machine.disk, machine.index) = (disk, Default::default());
+        machine.disk = disk;
     }
     run.start_all(&others)?;
     run.run_for(seconds(1))?;
@@ -244,7 +244,7 @@ fn a_member_of_any_committee_keeps_its_committed_entries_from_a_later_checkpoint
         run.cut_power(&of.members())?;
         for (node, disk) in old {
             let machine = run.world.machine(node);
-            (machine.disk, machine.index) = (disk, Default::default());
+            machine.disk = disk;
         }
         for _ in 0..2 {
             run.cut_power(&others)?;

@@ -16,7 +16,7 @@ fn lose_files(run: &mut Run, members: &[NodeId], nths: &[usize]) -> Check {
         let machine = run.world.machine(node);
         let names = archive_files(&machine.disk);
         nths.iter().for_each(|&nth| machine.disk.remove(&names[nth]).unwrap());
-        machine.index = Default::default();
+        machine.lose_index();
     }
     members.iter().try_for_each(|&node| run.world.start(node))
 }

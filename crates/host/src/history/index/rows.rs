@@ -1,0 +1,99 @@
+//! The rows that a final block gives.
+//!
+//! | group | a row for each | value |
+//! |---|---|---|
+//! | an account | line of its statement | [`LineRow`] |
+//! | the unowned | arrival that is in no statement | [`LineRow`] |
+//! | a source shard | arrival from there | [`ArrivalRow`] |
+//! | a bucket, and also the whole map | change to a line of the map | `Shift` |
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    AccountId, BucketId, MainHeight, Record, Sequence, ShardId, Stamp, Standing, Timestamp,
+};
+use kedge_shard::AnchoredBlock;
+use kedge_store::runs::Batch;
+use rustc_hash::FxHashMap;
+
+use super::packing::{MAX_PLAIN_BYTES, pack};
+
+/// Raising it has every member build its index again.
+pub(super) const VERSION: u8 = 1;
+
+/// Whose rows lie together.
+#[derive(Clone, Copy)]
+pub(super) enum Group {
+    Account(AccountId),
+    Unowned,
+    Source(ShardId),
+    Bucket(BucketId),
+    Map,
+}
+
+impl Group {
+    /// An account's number has 44 bits, so the top byte is free for the kind.
+    pub(super) fn number(self) -> u64 {
+        let (kind, number): (u64, _) = match self {
+            Self::Account(account) => (0, account.get()),
+            Self::Unowned => (1, 0),
+            Self::Source(shard) => (2, shard.get()),
+            Self::Bucket(bucket) => (3, bucket.get()),
+            Self::Map => (4, 0),
+        };
+        kind << 56 | number
+    }
+}
+
+/// A whole line of a statement, so that no block need be read.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct LineRow {
+    /// How the account stood just before, if it was open.
+    pub(super) before: Option<Standing>,
+    pub(super) time: Timestamp,
+    pub(super) anchored: MainHeight,
+    pub(super) record: Record,
+}
+
+const _: () = assert!(size_of::<LineRow>() <= MAX_PLAIN_BYTES, "a record must fit in a row");
+
+/// Points to the line at the same place, in the statement of `account` or among the unowned.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ArrivalRow {
+    pub(super) sequence: Sequence,
+    pub(super) account: Option<AccountId>,
+}
+
+/// A block's rows in the table of lines.
+pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
+    let (mut batch, buffer) = (Batch::new(block.header.height().0), &mut [0; 256]);
+    for shift in &block.shifts {
+        for group in [Group::Map, Group::Bucket(shift.bucket)] {
+            batch.push(group.number(), 0, pack(shift, buffer));
+        }
+    }
+    let mut standings = FxHashMap::from_iter(block.changes.iter().map(|it| (it.id, it.before)));
+    let anchored = anchor.main_height();
+    for (index, &record) in (0..).zip(&block.records) {
+        let time = Stamp::time_of(&block.stamps, index);
+        let line = |before| LineRow { before, time, anchored, record };
+        let mut owner = None;
+        for account in record.accounts() {
+            let standing = standings.entry(account).or_default();
+            batch.push(Group::Account(account).number(), index, pack(&line(*standing), buffer));
+            *standing = Some(record.leaves(account, standing.unwrap_or_default()));
+            owner = Some(account);
+        }
+        if let Some(ticket) = record.arrival() {
+            let row = ArrivalRow { sequence: ticket.sequence, account: owner };
+            batch.push(Group::Source(ticket.source).number(), index, pack(&row, buffer));
+            if owner.is_none() {
+                batch.push(Group::Unowned.number(), index, pack(&line(None), buffer));
+            }
+        }
+    }
+    debug_assert!(
+        block.changes.iter().all(|it| standings[&it.id] == Some(it.after)) || !block.matches_past(),
+        "a balance or a nonce changed, and no line of a statement shows it"
+    );
+    batch
+}

@@ -1,0 +1,105 @@
+//! A lookup that overlooks a used key pays twice.
+
+use std::sync::Arc;
+
+use kedge_ledger::{
+    Block, Digest, Key, Outcome, Place, Record, Requested,
+    testing::{Setup, account, shard, transfer},
+};
+use kedge_shard::AnchoredBlock;
+use kedge_store::{Disk, MemoryDisk, Settings};
+
+use super::*;
+use crate::kind::{self, Kind};
+
+const BLOCKS: u64 = 37;
+const ALL: RangeInclusive<Height> = Height(1)..=Height(BLOCKS);
+
+fn key(scope: u64, number: u64) -> ScopedKey {
+    ScopedKey { scope: account(scope), key: Key::of(&number.to_le_bytes()) }
+}
+
+/// Each block pays once from account 0, with its height as the key. The last uses key 1 again.
+fn keyed(settings: &Settings) -> (Kind, MemoryDisk, History) {
+    let (mut ledger, disk) = (Setup::new(1, [1000; 2]).build(), MemoryDisk::new());
+    let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) };
+    let history = History::open(&kind, &disk.shared(), settings).unwrap();
+    let mut state = ledger.origin(shard(0));
+    for nonce in 0..BLOCKS {
+        let payment = ledger.pay(transfer(0, nonce, 1, 1));
+        let mut block = Block::clone(&ledger.block(&mut state, [payment]).block);
+        block.records.push(Record::Requested(Requested {
+            id: key(0, nonce % (BLOCKS - 1) + 1),
+            second_key: None,
+            digest: Digest::of(&nonce.to_le_bytes()),
+            outcome: Outcome::Done { records: 1 },
+        }));
+        let anchor = ledger.anchor_one(block.header).into();
+        history
+            .append(&kind::Record::Shard(AnchoredBlock { anchor, block: block.into() }))
+            .unwrap();
+        while history.maintain_index(u64::MAX) {}
+    }
+    history.sync().unwrap();
+    (kind, disk, history)
+}
+
+fn assert_finds_all(history: &History) {
+    let keys = Vec::from_iter((1..BLOCKS).flat_map(|it| [key(0, it), key(1, it)]));
+    let found = history.find_keys(&keys, ALL).unwrap();
+    for (number, pair) in (1..).zip(found.chunks(2)) {
+        let height = if number == 1 { BLOCKS } else { number };
+        let used = pair[0].expect("the key is used");
+        assert_eq!(used.place, Place { height: Height(height), index: 1 });
+        assert_eq!(used.digest, Digest::of(&(height - 1).to_le_bytes()));
+        assert_eq!(used.first.unwrap().nonce.0, height - 1);
+        assert_eq!(pair[1], None, "another scope has not used it");
+    }
+}
+
+#[test]
+fn a_key_gives_its_newest_use_with_no_block_read_whatever_the_memory_for_filters() {
+    for index_key_cache_bytes in [0, 1 << 20] {
+        let (_, _, history) = keyed(&Settings { index_key_cache_bytes, ..Settings::tiny() });
+        assert_finds_all(&history);
+        assert_eq!(history.find_keys(&[key(0, 5)], Height(6)..=Height(BLOCKS)), Ok(vec![None]));
+        assert_eq!(history.blocks_read(), 0);
+    }
+}
+
+#[test]
+fn whichever_file_of_keys_is_lost_or_damaged_lookups_are_refused_until_it_is_built_again() {
+    let (kind, disk, _) = keyed(&Settings::tiny());
+    let files = disk.list().unwrap().into_iter().filter(|it| it.starts_with("index-keys"));
+    let cases = Vec::from_iter(files.flat_map(|it| [(it.clone(), true), (it, false)]));
+    assert!(cases.len() >= 6);
+    for (name, is_lost) in cases {
+        let disk = disk.fork();
+        if is_lost {
+            disk.remove(&name).unwrap();
+        } else {
+            // That is in the filter.
+            disk.flip_bit_at(&name, 8 * 40);
+        }
+        let history = History::open(&kind, &disk.shared(), &Settings::tiny()).unwrap();
+        let unused = history.find_keys(&[key(0, 99)], Height(1)..=Height(BLOCKS - 1));
+        assert_eq!(unused, Err(Refusal::HistoryIncomplete), "{name}");
+        while history.index_more(BLOCKS) > 0 {}
+        assert_finds_all(&history);
+    }
+}
+
+#[test]
+fn blocks_are_archived_while_the_index_cannot_write_and_are_indexed_afterwards() {
+    let settings = Settings { index_memtable_bytes: 8192, ..Settings::tiny() };
+    let (kind, _, source) = keyed(&settings);
+    let history = History::open(&kind, &MemoryDisk::new().shared(), &settings).unwrap();
+    for height in 1..=BLOCKS {
+        history.append(&kind::Record::Shard(source.block(Height(height)).unwrap())).unwrap();
+        assert!(!history.maintain_index(0));
+    }
+    assert_eq!(history.gap_from(1, BLOCKS), None);
+    assert_eq!(history.find_keys(&[key(0, 30)], ALL), Err(Refusal::HistoryIncomplete));
+    while history.maintain_index(u64::MAX) || history.index_more(BLOCKS) > 0 {}
+    assert_finds_all(&history);
+}
