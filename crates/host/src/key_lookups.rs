@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use kedge_ledger::BucketMap;
 use kedge_service::{Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
 use kedge_shard::Chain;
 
@@ -24,6 +25,7 @@ const LEAST_KEYS: usize = 16;
 
 pub(crate) struct KeyLookups {
     history: Arc<History>,
+    first_homes: BucketMap,
     window_blocks: u64,
     waiting_keys: usize,
 }
@@ -36,8 +38,8 @@ pub(crate) struct LookedUp {
 }
 
 impl KeyLookups {
-    pub(crate) fn new(history: Arc<History>, window_blocks: u64) -> Self {
-        Self { history, window_blocks, waiting_keys: 0 }
+    pub(crate) fn new(history: Arc<History>, first_homes: BucketMap, window_blocks: u64) -> Self {
+        Self { history, first_homes, window_blocks, waiting_keys: 0 }
     }
 
     /// The last block that no lookup needs any more.
@@ -64,8 +66,13 @@ impl KeyLookups {
         self.waiting_keys += weight;
         let (search, history) =
             (chain.search_keys(lookup, self.window_blocks), self.history.clone());
+        let first_homes = self.first_homes.clone();
         outlet.run(Lane::Keys, move |_| {
-            Outcome::LookedUp(LookedUp { id, weight, report: search.finish(&*history) })
+            Outcome::LookedUp(LookedUp {
+                id,
+                weight,
+                report: search.finish(&*history, &first_homes),
+            })
         });
     }
 

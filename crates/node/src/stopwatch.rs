@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Decline, Height, Place, Record};
-use kedge_service::{Answer, Counter, Status, Waits};
+use kedge_ledger::{Decline, Height, Place, Record, Unused};
+use kedge_service::{Answer, BatchAnswer, Counter, Fate, Status, Waits};
 
 /// Orders of one block that arrive this close together share one entry until they are final.
 const GRAIN: Duration = Duration::from_millis(5);
@@ -16,6 +16,8 @@ pub(crate) struct Stopwatch {
     /// The limits on unanchored work bound it.
     unanchored: VecDeque<Group>,
     declined_busy: u64,
+    repeated: u64,
+    stale: u64,
 }
 
 struct Group {
@@ -25,28 +27,49 @@ struct Group {
 }
 
 impl Stopwatch {
-    /// Orders are acknowledged in the order of their places, so one that goes back is a repeat.
     pub(crate) fn acknowledge(&mut self, arrived: Moment, now: Moment, answers: &[Answer]) {
         let mut orders = 0;
         for answer in answers {
             let Answer::Recorded(recorded) = answer else { continue };
-            if recorded.anchored.is_some() || recorded.place <= self.newest {
-                continue;
-            }
-            self.newest = recorded.place;
-            orders += 1;
-            if let Record::Declined(_, Decline::DestinationBusy) = recorded.record {
-                self.declined_busy += 1;
-            }
-            let height = recorded.place.height;
-            match self.unanchored.back_mut() {
-                Some(last) if last.height == height && arrived < last.arrived + GRAIN => {
-                    last.orders += 1;
+            if recorded.anchored.is_none() && self.start(arrived, recorded.place) {
+                orders += 1;
+                if let Record::Declined(_, Decline::DestinationBusy) = recorded.record {
+                    self.declined_busy += 1;
                 }
-                _ => self.unanchored.push_back(Group { height, arrived, orders: 1 }),
             }
         }
         self.waits.acknowledged.record(now.since(arrived), orders);
+    }
+
+    /// A keyed request counts as one order, however many legs it has.
+    pub(crate) fn acknowledge_batch(&mut self, arrived: Moment, now: Moment, answer: &BatchAnswer) {
+        let mut requests = 0;
+        for fate in answer.ran.iter().flat_map(|ran| &ran.fates) {
+            match fate {
+                Fate::Used { row, .. } => requests += u64::from(self.start(arrived, row.place)),
+                Fate::Unused(Unused::Busy) => self.declined_busy += 1,
+                Fate::Unused(Unused::Repeated) => self.repeated += 1,
+                Fate::Unused(Unused::Stale) => self.stale += 1,
+                Fate::Unused(_) => {}
+            }
+        }
+        self.waits.acknowledged.record(now.since(arrived), requests);
+    }
+
+    /// Begins the wait for finality, and tells whether the record at `place` is new. Records are
+    /// acknowledged in the order of their places, so one that goes back is a repeat.
+    fn start(&mut self, arrived: Moment, place: Place) -> bool {
+        if place <= self.newest {
+            return false;
+        }
+        self.newest = place;
+        match self.unanchored.back_mut() {
+            Some(last) if last.height == place.height && arrived < last.arrived + GRAIN => {
+                last.orders += 1;
+            }
+            _ => self.unanchored.push_back(Group { height: place.height, arrived, orders: 1 }),
+        }
+        true
     }
 
     pub(crate) fn finalize(&mut self, height: Height, now: Moment) {
@@ -58,5 +81,7 @@ impl Stopwatch {
     pub(crate) fn report(&self, status: &mut Status) {
         status.waits = self.waits;
         status.counters.add(Counter::DeclinedBusy, self.declined_busy);
+        status.counters.add(Counter::RequestsRepeated, self.repeated);
+        status.counters.add(Counter::RequestsStale, self.stale);
     }
 }

@@ -2,37 +2,45 @@
 //!
 //! Every step but the first lies between a seal and finality, beside the proof's own cost. Blocks
 //! follow one another on one state, as in a member, and the median of each step is shown.
+//! An argument, such as `uniform-keyed`, runs only that row.
 
 use std::time::{Duration, Instant};
 
 use kedge_ledger::{
-    AccountId, Checked, Format, Input, Order, Orders, Piece, State, ThisThread,
-    testing::{Fixture, Setup, shard, transfer},
+    AccountId, Checked, Format, Height, Input, Key, KeyedRequest, Order, Orders, Piece, Requests,
+    ScopedKey, Seen, State, ThisThread,
+    testing::{Fixture, Setup, leg, request, shard, transfer},
 };
 use kedge_proof::{Proof, Segment, verify};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 
 const ACCOUNTS: u64 = 625_000;
+const LANE: u64 = ACCOUNTS;
 const BLOCKS: usize = 15;
 const PIECES: usize = 100;
 const PIECE_TRANSFERS: usize = 1900;
 const STEPS: [&str; 6] = ["execute", "close", "hash", "encode", "decode", "verify"];
 
 fn main() {
-    println!("{:<10}{}", "", STEPS.map(|step| format!("{step:>10}")).concat());
-    for (exponent, traffic) in [(0.99, "zipf"), (0.0, "uniform")] {
-        let mut times = run(exponent);
+    println!("{:<14}{}", "", STEPS.map(|step| format!("{step:>10}")).concat());
+    let only = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let rows = [("zipf", 0.99), ("zipf-keyed", 0.99), ("uniform", 0.0), ("uniform-keyed", 0.0)];
+    for (traffic, exponent) in rows {
+        if only.as_ref().is_some_and(|only| only != traffic) {
+            continue;
+        }
+        let mut times = run(exponent, traffic.ends_with("keyed"));
         let median = |step| {
             times.sort_by_key(|it: &Vec<Duration>| it[step]);
             format!("{:>10.0?}", times[BLOCKS / 2][step])
         };
-        println!("{traffic:<10}{}", (0..STEPS.len()).map(median).collect::<String>());
+        println!("{traffic:<14}{}", (0..STEPS.len()).map(median).collect::<String>());
     }
 }
 
 /// The time of each step, for each block.
-fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
+fn run(zipf_exponent: f64, is_keyed: bool) -> Vec<Vec<Duration>> {
     let ledger = Setup::new(1, [ACCOUNTS << 30]).build();
     let (mut executor, mut trees) = custodial_state(&ledger).split();
     let (genesis, key) = (&ledger.genesis, ledger.keys.operator());
@@ -44,9 +52,15 @@ fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
         nonces[payer as usize] += 1;
         Order::Pay(transfer(payer, nonces[payer as usize] - 1, payee, 1))
     };
+    let mut lanes = (0..).map(|nonce| transfer(LANE, nonce, 0, 0).id());
     let mut piece = |_| -> Piece<Checked> {
         let orders = Orders((0..PIECE_TRANSFERS).map(&mut pay).collect());
-        ledger.piece([Input::Orders(ledger.sign(orders, &key))])
+        if !is_keyed {
+            return ledger.piece([Input::Orders(ledger.sign(orders, &key))]);
+        }
+        let (lane, requests) = (lanes.next().unwrap(), orders.0.iter().map(keyed).collect());
+        let seen = Seen { shard: shard(0), rebuilds: 0, height: Height(0) };
+        ledger.piece([ledger.sign(Requests { lane, seen, requests }, &key).into()])
     };
     let block = |_| {
         let pieces: Vec<_> = (0..PIECES).map(&mut piece).collect();
@@ -76,8 +90,15 @@ fn run(zipf_exponent: f64) -> Vec<Vec<Duration>> {
 
 /// The supply, shared evenly among accounts that all belong to the operator.
 fn custodial_state(ledger: &Fixture) -> State {
-    let balance = kedge_ledger::Amount(ledger.genesis.supply.0 / ACCOUNTS);
+    let balance = kedge_ledger::Amount(ledger.genesis.supply.0 / (LANE + 1));
     let account = kedge_ledger::Account::new(ledger.keys.operator().public(), balance);
-    let accounts = AccountId::first(ACCOUNTS as usize).map(|id| (id, account));
+    let accounts = AccountId::first(LANE as usize + 1).map(|id| (id, account));
     State::origin(shard(0), ledger.genesis.map(), accounts).unwrap()
+}
+
+/// The same payment, under a key of its own.
+fn keyed(order: &Order) -> KeyedRequest {
+    let Order::Pay(it) = order else { unreachable!("the benchmark only pays") };
+    let id = ScopedKey { scope: it.payer, key: Key(u128::from(it.nonce.0).to_le_bytes()) };
+    request(id, [leg(it.payer.get(), it.payee.get(), it.amount.0)])
 }

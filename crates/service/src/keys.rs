@@ -58,7 +58,8 @@ pub enum KeyStatus {
     },
     /// The bucket does not live here, as far as this member knows.
     Elsewhere(Home),
-    /// This member has not applied the hand-over that ended the epoch which was asked about.
+    /// This member cannot tell yet. It has not applied the hand-over that ended the epoch which was
+    /// asked about, or it lacks blocks of the window that may say where the bucket came from.
     NotYet,
 }
 
@@ -77,6 +78,9 @@ pub struct BatchAnswer {
 pub struct Ran {
     /// When it ran, by the leader's clock.
     pub time: Timestamp,
+    /// Whether the shard had this very batch already. Two signers with one key can sign the same
+    /// batch, and only one submission is told `false`.
+    pub replayed: bool,
     /// One for each request, in order.
     #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
     pub fates: Vec<Fate>,

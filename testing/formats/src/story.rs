@@ -1,5 +1,7 @@
 //! A few blocks of an honest ledger, which leave behind a genuine value of each of its formats.
 
+mod requests;
+
 use std::sync::LazyLock;
 
 use kedge_ledger::{
@@ -62,6 +64,7 @@ impl Story {
         story.prove_in_segments(near.clone());
         story.keep_the_rest(&near);
         story.amend();
+        story.make_requests(near.clone());
         Self { state: near, ..story }
     }
 

@@ -16,6 +16,7 @@ mod grpc;
 mod index;
 mod interruptions;
 mod intruders;
+mod keys;
 mod leaders;
 mod levels;
 mod liars;

@@ -194,7 +194,10 @@ async fn a_reader_can_take_no_place_among_those_who_wait_for_payments() {
     let ticket = Ticket { source: shard(1), destination: shard(0), sequence: Sequence(0) };
     let question = proto::Question::try_from(&Request::AwaitDelivery(ticket)).unwrap();
     let wait = node.ask(showing(&token, question)).await.map(drop);
-    for result in [exchange, relay, wait] {
+    let lookup = Request::Keys(kedge_service::KeyLookup { keys: Vec::new(), fresh: false });
+    let question = proto::Question::try_from(&lookup).unwrap();
+    let lookup = node.ask(showing(&token, question)).await.map(drop);
+    for result in [exchange, relay, wait, lookup] {
         assert_eq!(Error::in_status(&result.unwrap_err()), Some(Error::Forbidden(Scope::Pay)));
     }
 }

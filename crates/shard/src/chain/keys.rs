@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use kedge_ledger::{BucketId, Epoch, Height, Home, KeyUse, Place, ScopedKey, ShardId};
+use kedge_ledger::{BucketId, BucketMap, Epoch, Height, Home, KeyUse, Place, ScopedKey, ShardId};
 use kedge_service::{KeyLookup, KeyReport, KeyStatus, Refusal};
 
 use super::Chain;
@@ -83,7 +83,12 @@ impl Chain {
 
 impl KeySearch {
     /// Searches the archive for the keys that were not in memory, and for their buckets' adoptions.
-    pub fn finish(self, archive: &impl KeyArchive) -> Result<KeyReport, Refusal> {
+    /// `first_homes` is the map of the genesis.
+    pub fn finish(
+        self,
+        archive: &impl KeyArchive,
+        first_homes: &BucketMap,
+    ) -> Result<KeyReport, Refusal> {
         let Self { keys, mut report, mut adoptions, window, keyed } = self;
         let all = keys.into_iter().map(|(key, _)| key).zip(&mut report.keys);
         let (keys, statuses): (Vec<_>, Vec<_>) =
@@ -98,19 +103,30 @@ impl KeySearch {
         let has_moved = |(status, row): (&&mut KeyStatus, &Option<KeyUse>)| {
             row.is_none() && !matches!(status, KeyStatus::Unused { epoch: Epoch(0), .. })
         };
+        let mut knows_all_adoptions = true;
         if !window.is_empty() && statuses.iter().zip(&rows).any(has_moved) {
-            adoptions.extend(archive.adoptions(window)?);
+            match archive.adoptions(window) {
+                Ok(archived) => adoptions.extend(archived),
+                Err(_) => knows_all_adoptions = false,
+            }
         }
 
         let source_of = |(bucket, epoch, source)| ((bucket, epoch), source);
         let sources = BTreeMap::from_iter(adoptions.into_iter().map(source_of));
+        let unused = |bucket, epoch: Epoch| {
+            let source = match sources.get(&(bucket, epoch)) {
+                Some(&source) => Some(source),
+                None if knows_all_adoptions || epoch == Epoch(0) => None,
+                // It may have come in a block that is pruned. Only its first home is known without.
+                None if epoch == Epoch(1) => Some(first_homes.home(bucket).shard),
+                None => return KeyStatus::NotYet,
+            };
+            let earlier = source.map(|shard| Home { shard, epoch: Epoch(epoch.since(Epoch(1))) });
+            KeyStatus::Unused { epoch, earlier }
+        };
         for ((key, status), row) in keys.iter().zip(statuses).zip(rows) {
-            if let Some(row) = row {
-                *status = KeyStatus::Used(row);
-            } else if let KeyStatus::Unused { epoch, earlier } = status
-                && let Some(&shard) = sources.get(&(key.scope.bucket(), *epoch))
-            {
-                *earlier = Some(Home { shard, epoch: Epoch(epoch.0.saturating_sub(1)) });
+            if let KeyStatus::Unused { epoch, .. } = *status {
+                *status = row.map_or_else(|| unused(key.scope.bucket(), epoch), KeyStatus::Used);
             }
         }
         Ok(report)

@@ -158,7 +158,7 @@ fn a_block_that_is_archived_during_a_lookup_is_not_missed() {
     let lookup = KeyLookup { keys: vec![(key(PAYER, "a"), None)], fresh: false };
     let search = rig.chain.search_keys(lookup, WINDOW_BLOCKS);
     rig.finish_block();
-    let found = search.finish(&Archive::default()).unwrap().keys[0];
+    let found = search.finish(&Archive::default(), &rig.ledger.genesis.map()).unwrap().keys[0];
     assert!(matches!(found, KeyStatus::Used(_)));
     assert_eq!(rig.look_up(key(PAYER, "a"), None), Ok(found));
 }
@@ -187,8 +187,23 @@ fn a_key_is_traced_back_through_every_home_of_the_window() {
     assert_eq!(third.look_up(id, None), unused(2, None));
 
     assert_eq!(third.send(third.chain.seen(), payment("a")), Some(Unused::Moved));
-    second.archive.0.remove(&Height(1));
-    assert_eq!(second.look_up(id, Some(1)), Err(Refusal::HistoryIncomplete));
+}
+
+#[test]
+fn a_pruned_adoption_hides_no_earlier_home_and_holds_up_no_other_bucket() {
+    let [mut first, mut second, mut third] = [0, 1, 2].map(Rig::new);
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    second.archive.0.clear();
+    assert_eq!(second.look_up(key(PAYER, "a"), None), unused(1, Some(0)));
+
+    second.hand_payer_to(&mut third);
+    third.finish_block();
+    third.archive.0.clear();
+    assert_eq!(third.look_up(key(PAYER, "a"), None), Ok(KeyStatus::NotYet));
+    assert_eq!(third.look_up(key(2, "a"), None), unused(0, None));
+    third.finish_blocks(WINDOW_BLOCKS);
+    assert_eq!(third.look_up(key(PAYER, "a"), None), unused(2, None));
 }
 
 #[test]

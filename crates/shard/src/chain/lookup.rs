@@ -109,7 +109,7 @@ impl Chain {
             None => used.next().expect("every other request has left a record"),
         };
         let fates = (0..signed.body.requests.len()).map(fate).collect();
-        Some(Ran { time: Stamp::time_of(block.stamps, lane_record), fates })
+        Some(Ran { time: Stamp::time_of(block.stamps, lane_record), replayed: true, fates })
     }
 
     /// The blocks after the archived ones, newest first.

@@ -164,7 +164,11 @@ impl Rig {
 
     pub(crate) fn look_up(&self, key: ScopedKey, stay: Option<u64>) -> Result<KeyStatus, Refusal> {
         let lookup = KeyLookup { keys: vec![(key, stay.map(Epoch))], fresh: false };
-        Ok(self.chain.search_keys(lookup, WINDOW_BLOCKS).finish(&self.archive)?.keys[0])
+        Ok(self
+            .chain
+            .search_keys(lookup, WINDOW_BLOCKS)
+            .finish(&self.archive, &self.ledger.genesis.map())?
+            .keys[0])
     }
 
     pub(crate) fn has_used(&self, text: &str) -> bool {

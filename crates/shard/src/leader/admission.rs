@@ -447,7 +447,8 @@ impl Waiter {
             Asked::Orders(orders, it) => answer_orders(chain, self.id, orders, &it.repeats),
             Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
             Asked::Requests { signed, .. } => {
-                let answer = batches::answer(chain, &signed).map(Reply::Batch);
+                let answer =
+                    batches::answer(chain, &signed, !self.reserved.is_empty()).map(Reply::Batch);
                 Some(Action::Answer(self.id, answer.map_err(Failure::from)))
             }
         };

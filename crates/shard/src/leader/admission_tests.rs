@@ -99,8 +99,8 @@ fn a_batch_is_not_told_of_another_that_took_its_nonce_and_a_resent_one_gets_its_
     assert_eq!(leader.batch_answer(early), BatchAnswer { next_nonce: Nonce(0), ran: None });
     assert_eq!(leader.commit(), 1);
 
-    assert!(leader.batch_answer(first).ran.is_some());
-    assert_eq!(leader.batch_answer(resent), leader.batch_answer(first));
+    let [first, resent] = [first, resent].map(|id| leader.batch_answer(id).ran.unwrap());
+    assert_eq!((first.replayed, resent.replayed, first.fates), (false, true, resent.fates));
     assert_eq!(leader.batch_answer(rival), BatchAnswer { next_nonce: Nonce(1), ran: None });
 }
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use kedge_ledger::{AccountId, Batch, Currency, Input, Orders, PublicKey, Requests, Signed, Step};
-use kedge_service::{BatchAnswer, Refusal};
+use kedge_service::{BatchAnswer, Ran, Refusal};
 
 use crate::Chain;
 
@@ -91,8 +91,13 @@ pub(super) fn is_supported(batch: &Batch) -> bool {
 }
 
 /// Answers from the state alone. The batch has been applied by now, or will never be proposed.
-pub(super) fn answer(chain: &Chain, signed: &Signed<Requests>) -> Result<BatchAnswer, Refusal> {
-    let (lane, ran) = (signed.body.lane, chain.batch(signed));
+pub(super) fn answer(
+    chain: &Chain,
+    signed: &Signed<Requests>,
+    is_proposer: bool,
+) -> Result<BatchAnswer, Refusal> {
+    let lane = signed.body.lane;
+    let ran = chain.batch(signed).map(|ran| Ran { replayed: !is_proposer, ..ran });
     let next_nonce = match chain.account(lane.payer) {
         Err(_) if ran.is_some() => lane.nonce.next(),
         account => account?.ok_or(Refusal::NoSuchAccount(lane.payer))?.nonce,

@@ -1,0 +1,91 @@
+//! The part of the story that has keyed requests, with every kind of step and of terms.
+
+use kedge_ledger::{
+    AccountName, Accounts, Amount, Appointment, Appointments, BUCKETS, Batch, Clause, Currency,
+    Digest, Height, Input, Issue, Key, KeyedRequest, Leg, Opening, Requests, Rights, Screened,
+    Seen, State, Step, Timestamp,
+    testing::{account, key, leg, request, shard, transfer},
+};
+
+use super::Story;
+
+/// Accounts in the treasury's bucket, by slot.
+const fn at(slot: u64) -> u64 {
+    slot * BUCKETS as u64
+}
+const OFFICER: u64 = at(3);
+const ISSUER: u64 = at(4);
+const CUSTOMER: u64 = at(5);
+const HOLD: u64 = at(6);
+const EUROS: Currency = Currency(1);
+
+impl Story {
+    /// The treasury's owner gets an officer and a second currency, and takes on a customer.
+    pub(super) fn make_requests(&mut self, mut state: State) {
+        let (mut ledger, keys) = (self.ledger.clone(), self.ledger.keys);
+        let custodian = keys.owner(account(0));
+        let opening = |number| Opening { account: account(number), owner: custodian.public() };
+        let (code, issuer) = (*b"EUR\0\0\0\0\0", opening(ISSUER));
+        ledger.amend(Clause::Currency(Issue { currency: EUROS, code, decimals: 2, issuer }));
+        let issue = ledger.roster().of_edition().expect("it has been amended");
+        let officer = |number| Appointment::Open {
+            opening: opening(number),
+            currency: Currency::FIRST,
+            name: None,
+            rights: Rights { open: true, freeze: true, recover: false },
+        };
+        let all = vec![officer(OFFICER), officer(at(9)), Appointment::Dismiss(account(at(9)))];
+        let appointments = ledger.sign(Appointments(all), &keys.operator());
+        self.block(
+            &mut state,
+            vec![Input::Amended(issue.into()), Input::Appointments(appointments)],
+        );
+
+        let seen = Seen { shard: shard(0), rebuilds: 1, height: Height(2) };
+        for (nonce, requests) in (0..).zip(batches(opening(CUSTOMER))) {
+            let body = Requests { lane: transfer(OFFICER, nonce, 0, 0).id(), seen, requests };
+            let slots = vec![(0, account(CUSTOMER).slot()), (1, account(HOLD).slot())];
+            let mut batch = Batch { slots, ..ledger.sign(body, &custodian).into() };
+            batch.screened[2] = [Screened::Repeated, Screened::Stale][nonce as usize];
+            self.block(&mut state, vec![Input::Requests(batch)]);
+        }
+        for number in [OFFICER, ISSUER, CUSTOMER, HOLD] {
+            self.keep(&state.account(account(number)).expect("it was opened"));
+        }
+    }
+}
+
+/// The third request of each is to be skipped.
+fn batches(Opening { account: customer, owner }: Opening) -> [Vec<KeyedRequest>; 2] {
+    let euros = |payer, payee, amount| Leg { currency: EUROS, ..leg(payer, payee, amount) };
+    let of = |text, steps: &[Step]| {
+        KeyedRequest::new(key(OFFICER, text), Digest::of(b"content"), steps.iter().copied())
+    };
+    let open = Step::Open { owner, currency: EUROS, name: Some(AccountName([7; 16])) };
+    let limit = Step::Limit { account: customer, till: account(ISSUER), limit: Amount(50) };
+    let hold = Step::Hold { leg: euros(CUSTOMER, 1, 20), expires: Timestamp(1 << 51) };
+    let split = KeyedRequest {
+        second_key: Some(Key::of(b"second")),
+        deadline: Some(Timestamp(1 << 51)),
+        metadata: b"order 42".into(),
+        ..request(key(0, "split"), [leg(0, 1, 3), leg(0, OFFICER, 4)])
+    };
+    let late = KeyedRequest { deadline: Some(Timestamp(1)), ..of("late", &[]) };
+
+    let release = Step::Release(transfer(HOLD, 0, 0, 0).id());
+    let Leg { payer, payee, currency, reference, .. } = euros(CUSTOMER, 1, 0);
+    let sweep = Step::Sweep { payer, payee, currency, reference };
+    let controls =
+        [Step::Rekey(customer, owner), Step::Freeze(customer, true), Step::Close(customer, true)];
+    [
+        vec![of("open", &[open, limit]), of("hold", &[hold]), of("skipped", &[]), late, split],
+        vec![
+            of("sweep", &[release, Step::Pay(euros(ISSUER, CUSTOMER, 9)), sweep]),
+            of("controls", &controls),
+            of("skipped", &[]),
+            of("released", &[release]),
+            of("frozen", &[sweep]),
+            of("no euros", &[Step::Pay(euros(0, 1, 1))]),
+        ],
+    ]
+}
