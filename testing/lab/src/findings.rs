@@ -27,6 +27,13 @@ impl Findings for kedge_sim::census::Census {
     }
 }
 
+/// A drill that breaks a promise gives an error, and no timings.
+impl Findings for kedge_sim::drill::Timings {
+    fn passed(&self) -> bool {
+        true
+    }
+}
+
 /// Prints `findings`, and gives the exit code that goes with them.
 pub fn publish(findings: &impl Findings, json: bool) -> anyhow::Result<ExitCode> {
     let text = if json { serde_json::to_string(findings)? } else { findings.to_string() };

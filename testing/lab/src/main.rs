@@ -23,6 +23,8 @@ enum Tool {
     Sim(sim::Options),
     /// Count the bytes and messages that pass between nodes for each payment, in simulated time.
     Traffic(sim::census::Options),
+    /// Time the payments of a ledger in three regions through one trouble, in simulated time.
+    Regions(sim::drill::Options),
     /// Crowd a real main shard with the proofs of many played shards.
     Crowd(crowd::Options),
     /// Attack the verifier with tampered blocks.
@@ -45,6 +47,7 @@ fn main() -> anyhow::Result<ExitCode> {
             publish(&sim::run(&options, &progress), json)
         }
         Tool::Traffic(options) => publish(&sim::census::run(options)?, json),
+        Tool::Regions(options) => publish(&sim::drill::run(&options)?, json),
         Tool::Scenario(options) => publish(&scenario::run(&options)?, json),
         Tool::Crowd(options) => crowd::main(options, json),
         Tool::Tamper(options) => {

@@ -15,6 +15,7 @@
 //! | `oracle` | the promises, checked as things happen and again over the whole history |
 //! | `run` | a storm, then a calm in which everything must complete, then an audit |
 //! | `census` | apart from all that: a ledger at full load with no faults, whose traffic is counted |
+//! | `drill` | a ledger in three regions, whose payments are timed through one trouble |
 //!
 //! A seed replays exactly, so `--trace` shows all that led to a failure. Schedules that are too
 //! deep for chance are written out in `scenarios`, and judged by the same oracle.
@@ -25,6 +26,7 @@ pub mod census;
 mod clients;
 mod coverage;
 mod dice;
+pub mod drill;
 mod harsh;
 mod hostile;
 mod liars;
@@ -79,6 +81,11 @@ pub struct Options {
     // journal/bugs/si1-a-leader-that-commits-nothing.md.
     #[arg(long, conflicts_with = "hostile")]
     pub harsh: bool,
+    /// Put the seats in three distant regions, and have the leaders prefer the first.
+    // Off by default, because it changes what each seed plays. Turn it on for a further run after any
+    // change to leadership or to timeouts. See journal/decisions/062-regions.md.
+    #[arg(long, conflicts_with_all = ["hostile", "harsh"])]
+    pub regions: bool,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -91,6 +98,7 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     let (play, flag): (fn(u64, bool) -> Outcome, _) = match options {
         Options { hostile: true, .. } => (play_hostile, " --hostile"),
         Options { harsh: true, .. } => (play_harsh, " --harsh"),
+        Options { regions: true, .. } => (play_in_regions, " --regions"),
         _ => (play_storm, ""),
     };
     let (sender, outcomes) = mpsc::channel();
@@ -123,6 +131,10 @@ pub fn fuzz(script: &[u8]) {
 
 fn play_storm(seed: u64, trace: bool) -> Outcome {
     Run::new(Plan::draw(seed), trace).play()
+}
+
+fn play_in_regions(seed: u64, trace: bool) -> Outcome {
+    Run::new(Plan::draw(seed).in_regions(), trace).play()
 }
 
 fn play_harsh(seed: u64, trace: bool) -> Outcome {

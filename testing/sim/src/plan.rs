@@ -12,7 +12,7 @@ use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
 use strum::VariantArray;
 
-use super::{agenda::millis, dice::Dice, harsh::Harshness, nemesis::Fault};
+use super::{agenda::millis, dice::Dice, harsh::Harshness, nemesis::Fault, world::PRIORITIES};
 
 /// Room for a checkpoint and its draft, most of which is the bucket map.
 pub(super) const RESERVE_BYTES: u64 = 100 << 10;
@@ -26,6 +26,8 @@ pub(super) struct Plan {
     /// The longest that a message, and a job on the disk, take while nothing is wrong.
     pub(super) latency: Duration,
     pub(super) disk_time: Duration,
+    /// What the round trips between [regions](crate::world::Region) add to that.
+    pub(super) round_trips: [Duration; 3],
     /// How often, in a hundred, a node is told of a connection that has really closed.
     pub(super) hint_percent: u64,
     pub(super) load: Load,
@@ -69,7 +71,6 @@ pub(super) struct Load {
 
 impl Plan {
     /// A ledger with roomy limits, in which nothing happens unless a script says so.
-    #[cfg(test)]
     pub(super) fn quiet(shards: usize) -> Self {
         let settings = Settings {
             block: BlockSettings { interval_ms: 200, ..BlockSettings::default() },
@@ -91,6 +92,7 @@ impl Plan {
             keepers: SEATS,
             latency: millis(1),
             disk_time: millis(2),
+            round_trips: [Duration::ZERO; 3],
             hint_percent: 100,
             load,
             storm: Duration::ZERO,
@@ -142,6 +144,7 @@ impl Plan {
             keepers: SEATS,
             latency: Duration::from_micros(dice.pick(&[200, 1000, 1000, 10_000])),
             disk_time: Duration::from_micros(dice.pick(&[200, 2000, 2000, 15_000])),
+            round_trips: [Duration::ZERO; 3],
             hint_percent: dice.pick(&[0, 60, 100, 100]),
             load,
             storm: dice.millis(2000..7000),
@@ -157,6 +160,12 @@ impl Plan {
             harshness: None,
         };
         plan.with_placement(&mut Dice::new(seed.rotate_right(7)))
+    }
+
+    pub(super) fn in_regions(self) -> Self {
+        // A member with a false entry must not come to lead, as it could by its priority.
+        let round_trips = [20, 60, 70].map(millis);
+        Self { round_trips, priorities: PRIORITIES, divergence: false, ..self }
     }
 
     fn with_placement(mut self, dice: &mut Dice) -> Self {

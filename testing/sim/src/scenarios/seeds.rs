@@ -13,8 +13,14 @@ use crate::{
 
 #[test]
 fn every_promise_holds_in_a_few_dozen_storms() {
-    let options =
-        Options { seeds: 0..36, trace: false, hostile: false, harsh: false, threads: None };
+    let options = Options {
+        seeds: 0..36,
+        trace: false,
+        hostile: false,
+        harsh: false,
+        regions: false,
+        threads: None,
+    };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
     assert!(report.paths.contains_key("leads_passed_for_placement"), "{report}");
@@ -30,8 +36,14 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn every_promise_holds_in_a_dozen_harsh_storms() {
-    let options =
-        Options { seeds: 0..12, trace: false, hostile: false, harsh: true, threads: None };
+    let options = Options {
+        seeds: 0..12,
+        trace: false,
+        hostile: false,
+        harsh: true,
+        regions: false,
+        threads: None,
+    };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (12, &[][..]), "{report}");
     assert!(report.faults.keys().any(|it| it.starts_with("decay_")), "{report}");
@@ -57,8 +69,14 @@ fn a_stopped_shard_stops_no_other_after_a_storm_that_repeats_old_messages() {
 
 #[test]
 fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
-    let options =
-        Options { seeds: 0..36, trace: false, hostile: true, harsh: false, threads: None };
+    let options = Options {
+        seeds: 0..36,
+        trace: false,
+        hostile: true,
+        harsh: false,
+        regions: false,
+        threads: None,
+    };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
     let requests = hostile::NAMES.split_whitespace().map(|it| format!("hostile_{it}"));

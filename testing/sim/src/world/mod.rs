@@ -11,6 +11,7 @@ mod machine;
 mod meddling;
 mod network;
 mod power;
+mod regions;
 #[cfg(test)]
 mod replacing;
 mod tap;
@@ -28,6 +29,7 @@ use kedge_service::{Counters, Failure, Readiness, Reply, Request, RequestId, Sta
 use kedge_wire::{CatchUp, Message};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::regions::Region;
 #[cfg(test)]
 pub(super) use self::replacing::Frozen;
 pub(super) use self::{
@@ -36,6 +38,7 @@ pub(super) use self::{
     machine::{Machine, Soundness},
     network::{Network, Weather},
     power::Stop,
+    regions::PRIORITIES,
 };
 use super::{
     agenda::{Agenda, Time},

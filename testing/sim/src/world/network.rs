@@ -7,6 +7,7 @@ use kedge_ledger::{NodeId, SEATS, Seat, encoded_length};
 use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 
+use super::regions::WideLinks;
 use crate::{agenda::Time, coverage::Injected, dice::Dice, plan::Plan};
 
 /// From whom, and to whom.
@@ -17,6 +18,7 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Network {
     pub(crate) weather: Weather,
+    pub(crate) wide: WideLinks,
     /// How much longer than usual a message takes on each link.
     pub(crate) distances: BTreeMap<Link, Duration>,
     /// How many bytes of bulk traffic a link carries in a second, if that is limited.
@@ -54,6 +56,7 @@ impl Network {
     pub(super) fn new(plan: &Plan, dice: Dice) -> Self {
         Self {
             weather: Weather::default(),
+            wide: WideLinks::new(plan.round_trips),
             cut_until: BTreeMap::new(),
             distances: BTreeMap::new(),
             bulk_rates: BTreeMap::new(),
@@ -82,6 +85,7 @@ impl Network {
 
     pub(crate) fn heal(&mut self) {
         self.weather = Weather::default();
+        (self.wide.rate, self.wide.loss) = (None, None);
         self.cut_until.clear();
         self.distances.clear();
         self.bulk_rates.clear();
@@ -110,7 +114,9 @@ impl Network {
         }
         let transit = self.transit() + self.distances.get(&link).copied().unwrap_or_default();
         let transit = transit + self.sending_time(now, link, message);
-        let is_lost = self.packet_loss.get(&link.0).is_some_and(|&it| self.dice.percent(it));
+        let transit = transit + self.wide.carry(now, link, message);
+        let loss = self.packet_loss.get(&link.0).copied().or(self.wide.loss_percent(link));
+        let is_lost = loss.is_some_and(|it| self.dice.percent(it));
         let mut at = now + transit;
         if self.dice.percent(self.weather.delay_percent) {
             faults.count(Injected::MessageDelayed);

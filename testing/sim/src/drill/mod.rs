@@ -1,0 +1,209 @@
+//! Times the payments of a ledger in three regions, in calm, through one trouble, and after it.
+//!
+//! Time is simulated, so the figures are exact, and show what the protocol costs. They leave out
+//! what processors cost: a job takes a few milliseconds whatever its size. Clients stand beside the
+//! leaders, and find a new one within [`TICK`](load::TICK). The oracle watches, as in any run.
+
+mod load;
+mod report;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use kedge_ledger::{
+    MAX_SHARDS, NodeId,
+    testing::{Setup, shard},
+};
+use kedge_service::Counter;
+use serde::Serialize;
+
+pub use self::report::Timings;
+use self::{load::Load, report::Stretch};
+pub use crate::world::Region;
+use crate::{
+    agenda::{Time, millis, seconds},
+    oracle::Check,
+    plan::Plan,
+    run::Run,
+    world::{Committee, PRIORITIES, Stop},
+};
+
+/// Real proofs take 1,030 to 1,060 ms for each second of CPU.
+const PROOF_PERCENT: u32 = 105;
+const ACCOUNTS_PER_SHARD: usize = 256;
+const WARM_UP: Duration = seconds(4);
+/// The first part of a trouble, which is timed apart from the rest.
+const ONSET: Duration = seconds(10);
+
+/// What to time.
+#[derive(Clone, Debug, clap::Parser, Serialize)]
+pub struct Options {
+    /// What goes wrong.
+    #[arg(value_enum, default_value = "none")]
+    pub trouble: Trouble,
+    /// Where it goes wrong.
+    #[arg(long, value_enum, default_value = "a")]
+    pub region: Region,
+    /// How many shards the ledger has.
+    #[arg(long, default_value_t = 2)]
+    pub shards: usize,
+    /// How many verifiers it has besides the main shard's five.
+    #[arg(long, default_value_t = 0)]
+    pub verifiers: usize,
+    /// Payments a second, for each shard. All go to other shards.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The round trips between a and b, a and c, and b and c.
+    #[arg(long, value_delimiter = ',', default_value = "20,60,70")]
+    pub round_trips_ms: Vec<u64>,
+    /// What passes each way between two regions while they are congested.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub congested_kbit: u32,
+    /// How long a member may be silent before it is excused [default: as a node's].
+    #[arg(long)]
+    pub excuse_silent_ms: Option<u64>,
+    /// Simulated seconds of calm, of trouble beyond its first ten, and twice as many after it.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
+    pub seconds: u16,
+    /// Chooses the keys, and every delay.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// What befalls a region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+pub enum Trouble {
+    /// Nothing.
+    None,
+    /// It hears nobody else, and nobody hears it.
+    CutOff,
+    /// Its machines lose power, and are started again.
+    PowerLoss,
+    /// A fifth of the packets that enter or leave it are lost.
+    Lossy,
+    /// The other two reach it, but not each other.
+    Between,
+    /// Every wide link is narrow.
+    Congested,
+    /// It is cut off, and ten seconds later a follower of shard 0 elsewhere crashes, and is restarted.
+    SecondFault,
+}
+
+/// Runs the drill.
+pub fn run(options: &Options) -> Result<Timings> {
+    ensure!((2..=MAX_SHARDS).contains(&options.shards), "there must be 2 to {MAX_SHARDS} shards");
+    let round_trips = <[u64; 3]>::try_from(&options.round_trips_ms[..]);
+    let round_trips = round_trips.map_err(|_| anyhow!("give three round trips, as in 20,60,70"))?;
+    let mut plan = Plan::quiet(options.shards);
+    (plan.round_trips, plan.priorities) = (round_trips.map(millis), PRIORITIES);
+    plan.settings = Default::default();
+    plan.settings.disk.reserve_bytes = 0;
+    let timing = &mut plan.settings.committee;
+    timing.excuse_silent_ms = options.excuse_silent_ms.unwrap_or(timing.excuse_silent_ms);
+    plan.setup = Setup::new(options.shards, vec![1 << 36; ACCOUNTS_PER_SHARD * options.shards]);
+    (plan.setup.seed, plan.setup.extra_verifiers) = (options.seed, options.verifiers);
+    let drill =
+        Drill { run: Run::new(plan, false), load: Load::new(options), stretches: Vec::new() };
+    drill.play(options).map_err(|violation| anyhow!("{violation}"))
+}
+
+struct Drill {
+    run: Run,
+    load: Load,
+    stretches: Vec<Stretch>,
+}
+
+impl Drill {
+    fn play(mut self, options: &Options) -> Check<Timings> {
+        for node in self.run.world.nodes() {
+            self.run.world.machine(node).proof_percent = PROOF_PERCENT;
+        }
+        for committee in self.committees() {
+            let is_home =
+                |run: &Run| run.world.leader(committee).map(Region::of) == Some(Region::A);
+            self.run.wait_for(|run| (!is_home(run)).then(|| "a lead is not at home".into()))?;
+        }
+        self.load.go_on(&mut self.run, WARM_UP)?;
+        let length = seconds(options.seconds.into());
+        self.time("calm", length)?;
+        if options.trouble != Trouble::None {
+            self.begin(options)?;
+            self.time("onset", ONSET)?;
+            if options.trouble == Trouble::SecondFault {
+                self.restart_a_survivor(options.region)?;
+            }
+            self.time("trouble", length)?;
+            self.run.world.network.heal();
+            for node in self.run.world.nodes() {
+                self.run.world.start(node)?;
+            }
+            self.time("after", 2 * length)?;
+        }
+        let payments = self.load.finish(&mut self.run)?;
+        Ok(Timings::new(options.clone(), &self.stretches, &payments))
+    }
+
+    fn begin(&mut self, options: &Options) -> Check {
+        let world = &mut self.run.world;
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            world.nodes().into_iter().partition(|&it| Region::of(it) == options.region);
+        match options.trouble {
+            Trouble::None => {}
+            Trouble::CutOff | Trouble::SecondFault => {
+                world.network.separate(&inside, &outside, Time::MAX);
+            }
+            Trouble::PowerLoss => {
+                inside.into_iter().try_for_each(|node| world.stop(node, Stop::PowerLoss))?;
+            }
+            Trouble::Lossy => world.network.wide.loss = Some((options.region, 20)),
+            Trouble::Between => {
+                let (some, others): (Vec<NodeId>, Vec<_>) =
+                    outside.iter().partition(|&&it| Region::of(it) == Region::of(outside[0]));
+                world.network.separate(&some, &others, Time::MAX);
+            }
+            Trouble::Congested => {
+                world.network.wide.rate = Some(u64::from(options.congested_kbit) * 125);
+            }
+        }
+        Ok(())
+    }
+
+    fn restart_a_survivor(&mut self, lost: Region) -> Check {
+        let (world, committee) = (&mut self.run.world, Committee::Shard(shard(0)));
+        let leader = world.leader(committee);
+        let follows = |&it: &NodeId| Region::of(it) != lost && Some(it) != leader;
+        let node = committee.members().into_iter().find(follows).expect("three members survive");
+        world.stop(node, Stop::Crash)?;
+        world.start(node)
+    }
+
+    fn time(&mut self, name: &'static str, length: Duration) -> Check {
+        let (start, before) = (self.run.world.now, self.elections());
+        self.run.world.network.wide.crossed.clear();
+        self.load.go_on(&mut self.run, length)?;
+        let moves = self.elections().into_iter().zip(before).map(|(now, then)| {
+            now.into_iter().zip(then).map(|(now, then)| now.saturating_sub(then)).sum()
+        });
+        self.stretches.push(Stretch {
+            name,
+            span: start..self.run.world.now,
+            most_moves: moves.max().unwrap_or_default(),
+            crossed: std::mem::take(&mut self.run.world.network.wide.crossed),
+        });
+        Ok(())
+    }
+
+    fn committees(&self) -> Vec<Committee> {
+        let shards = self.run.world.shards().into_iter().map(Committee::Shard);
+        shards.chain([Committee::Main]).collect()
+    }
+
+    /// How many elections each running member of each committee has won.
+    fn elections(&self) -> Vec<[u64; 5]> {
+        let won =
+            |node| self.run.world.status(node).map_or(0, |it| it.counters.get(Counter::Elections));
+        self.committees().into_iter().map(|it| it.members().map(won)).collect()
+    }
+}
