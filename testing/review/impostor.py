@@ -31,7 +31,7 @@ REPLICATION = KINDS[:2]
 #: In a frame for a shard, the next byte is the index of one of these.
 SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
-    "receipts", "nudge", "moving", "segment", "pass over", "want logged", "detour",
+    "receipts", "nudge", "moving", "segment", "want logged", "detour",
     "endorsed", "want main block",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.

@@ -91,6 +91,13 @@ impl Done {
         matches!(&self.0, Outcome::Proved(proved) if proved.is_cancelled())
     }
 
+    /// For the same simulator: has the host see that a proof has burnt only this part of its cost so far.
+    pub fn show_progress(&self, part: f64) {
+        if let Outcome::Proved(proved) = &self.0 {
+            proved.show_progress(part);
+        }
+    }
+
     /// The block and the encoded segment, if it is a proof. A simulator accounts for CPU time by this.
     pub fn segment(&self) -> Option<(Height, &[u8])> {
         let Outcome::Proved(proved) = &self.0 else { return None };

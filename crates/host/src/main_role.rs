@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
-    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, Seat,
+    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_store::Disk;
-use kedge_wire::{Message, ToShard};
+use kedge_wire::Message;
 
 use crate::{
     Identity, Now, OpenError, Settings, Vitals,
@@ -18,12 +18,11 @@ use crate::{
     history::{Queries, Search},
     host::Role,
     job::Outcome,
-    kind::{Checkpoint, Kind, Loaded, Record},
+    kind::{Checkpoint, Kind, Loaded, Record, slot_of},
+    leadership::Progress,
     replica::{Applied, Landmark, Notice, Presence, Reads, Rebuild, Replica},
 };
 
-/// How often a member whose machine is slow asks provers to pass it over as a verifier.
-const PASS_OVER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a leader tries to gather signatures that are overdue, before it makes way for a member that has them.
 const GATHERING_TIME: Duration = Duration::from_secs(5);
 
@@ -38,7 +37,6 @@ pub(crate) struct MainRole {
     member: Member,
     reads: Reads<Read>,
     queries: Queries,
-    next_pass_over: Moment,
     retention_blocks: u64,
     /// The main block whose overdue signatures it is gathering as the leader, and since when.
     gathering: Option<(MainHeight, Moment)>,
@@ -72,7 +70,6 @@ impl MainRole {
             replica,
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
-            next_pass_over: Moment::default(),
             retention_blocks: settings.disk.retention_blocks,
             gathering: None,
         })
@@ -108,29 +105,6 @@ impl MainRole {
         }
     }
 
-    fn ask_to_be_passed_over(&mut self, outlet: &mut Outlet) {
-        let now = outlet.now.moment;
-        if self.replica.leadership().is_slow(now) && now >= self.next_pass_over {
-            self.next_pass_over = now + PASS_OVER_INTERVAL;
-            for shard in self.replica.roster().shards() {
-                for seat in Seat::ALL {
-                    outlet.send(NodeId::Shard(shard, seat), ToShard::PassOver);
-                }
-            }
-        }
-    }
-
-    /// No client waits for a main leader's entries, so it has nothing to finish first.
-    fn transfer_if_due(&mut self, now: Moment) {
-        let heirs = self.replica.leadership().heirs(now, self.replica.committee());
-        let committee = self.replica.committee_mut();
-        if let Some(heirs) = heirs
-            && !committee.is_handing_over()
-        {
-            committee.hand_over_among(now, &heirs);
-        }
-    }
-
     /// Signatures are in the log only once, so a member whose copy was false would stand still for ever.
     /// But unless three others have them, it would get no checkpoint, and its committee needs it.
     fn rebuild_if_overdue(&mut self, outlet: &mut Outlet) {
@@ -142,18 +116,17 @@ impl MainRole {
     }
 
     /// Only a leader that lacks signatures gathers them again, and only members that lack them sign again.
-    /// If those are too few, it can certify nothing. A successor that has archived the block can.
-    fn make_way_if_overdue(&mut self, now: Moment) {
+    /// If those are too few, it can certify nothing. A successor that has certified the block can.
+    fn progress(&mut self, now: Moment) -> Progress {
         let overdue = self.member.overdue().filter(|_| self.member.is_leading());
         self.gathering.take_if(|it| Some(it.0) != overdue);
-        let Some(height) = overdue else { return };
-        let (_, since) = *self.gathering.get_or_insert((height, now));
-        if now.since(since) >= GATHERING_TIME
-            && !self.replica.committee().is_handing_over()
-            && self.replica.make_way(now, height.next().0)
-        {
-            tracing::warn!("it lacks the signatures of main block {height}, and makes way");
-            self.gathering = None;
+        self.gathering = self.gathering.or(overdue.map(|height| (height, now)));
+        let stuck = self.gathering.filter(|(_, since)| now.since(*since) >= GATHERING_TIME);
+        Progress {
+            executed: self.member.chain().certified().map_or(0, slot_of),
+            outrun_at: stuck.map(|(height, _)| slot_of(height)),
+            // No client waits for a main leader's entries.
+            is_drained: true,
         }
     }
 
@@ -161,7 +134,7 @@ impl MainRole {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
-            Action::Doubt(node) => self.replica.doubt(outlet.now.moment, node),
+            Action::Doubt(node) => self.replica.doubt(node),
             Action::Archive(round) => self.replica.archive(Record::Main(round)),
             Action::Diverged(MainHeight(height)) => {
                 let at_least = self.member.chain().first_uncertified_index();
@@ -234,7 +207,6 @@ impl Role for MainRole {
             }
         }
         self.member.set_may_lead(self.replica.is_serving());
-        self.transfer_if_due(outlet.now.moment);
         self.member.advance(self.replica.committee_mut());
         while let Some(action) = self.member.poll() {
             self.perform(outlet, action);
@@ -246,10 +218,9 @@ impl Role for MainRole {
         if outlet.successor.is_some() {
             return true;
         }
-        self.make_way_if_overdue(outlet.now.moment);
         self.queries.advance(outlet, || None);
-        self.ask_to_be_passed_over(outlet);
-        self.replica.advance(outlet, self.member.chain())
+        let progress = self.progress(outlet.now.moment);
+        self.replica.advance(outlet, self.member.chain(), progress)
     }
 
     fn is_serving(&self) -> bool {
@@ -277,10 +248,9 @@ impl Role for MainRole {
     }
 
     /// Proofs that it is verifying need no care: their provers ask another verifier at once.
-    fn wind_down(&mut self, now: Moment) -> bool {
-        self.replica.wind_down(now);
-        self.transfer_if_due(now);
-        self.replica.committee().is_handing_over() || self.replica.committee().must_delay_stop()
+    fn wind_down(&mut self, _now: Moment) -> bool {
+        self.replica.wind_down();
+        self.replica.leadership().is_yielding() || self.replica.committee().must_delay_stop()
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

@@ -10,7 +10,7 @@ use kedge_ledger::{EditionEvidence, Enrolment, Genesis, NodeId, Roster, Seat, Se
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
 
-use crate::{Action, Settings};
+use crate::{Action, Distances, Settings};
 
 /// Who this member is, what time it is, and the way out.
 pub(crate) struct Context {
@@ -31,8 +31,9 @@ pub(crate) struct Context {
     pub(crate) stopping: bool,
     /// Whether it is relieved of proving, by the operator or because its machine is slow.
     pub(crate) is_spared: bool,
-    /// The followers to choose from, while the lead is to be transferred.
-    pub(crate) heirs: Option<Vec<Seat>>,
+    pub(crate) distances: Arc<Distances>,
+    /// Whether the lead is about to be transferred.
+    pub(crate) is_yielding: bool,
     /// The shards whose leaders do not answer this one. It is empty in a follower.
     pub(crate) bypasses: BTreeMap<ShardId, Bypass>,
     /// When each shard last sent word by way of this member that it is short of disk.

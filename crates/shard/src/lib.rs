@@ -44,6 +44,7 @@ mod chain;
 mod checkpoint;
 mod context;
 mod departed;
+mod distances;
 mod endorsements;
 mod entry;
 mod flawless;
@@ -58,7 +59,6 @@ mod pulses;
 mod recent_keys;
 mod sealing;
 mod settings;
-mod succession;
 mod view;
 mod warrant;
 mod watches;
@@ -69,6 +69,7 @@ pub use chain::{Adoption, Chain, Footprint, KeyArchive, KeySearch};
 pub use checkpoint::{
     Checkpoint, CheckpointError, CheckpointPlan, CheckpointReader, Layer, Origin, Parent,
 };
+pub use distances::{Distances, VerifierLink};
 pub use entry::Entry;
 pub use flawless::Flawless;
 pub use hearing::{Experience, Hearing};

@@ -57,12 +57,14 @@ impl Pulses {
     }
 
     /// Sends `pulse` at once if it or the leader has changed, and otherwise now and then.
-    pub(crate) fn send(&mut self, context: &mut Context, pulse: Pulse, leader: Option<Seat>) {
+    pub(crate) fn send(&mut self, context: &mut Context, mut pulse: Pulse, leader: Option<Seat>) {
         let (now, (sent_at, last, last_leader)) = (context.now, &self.sent);
         self.leaderless_since = leader.is_none().then(|| self.leaderless_since.unwrap_or(now));
         let is_due = (self.is_busy() || leader.is_none()) && now.since(*sent_at) >= INTERVAL;
+        // A forecast changes all the time, so it is no reason to send.
+        let forecast = pulse.forecast.take();
         if is_due || (last, *last_leader) != (&pulse, leader) {
-            let message = ToShard::Pulse(pulse.clone());
+            let message = ToShard::Pulse(Pulse { forecast, ..pulse.clone() });
             match leader {
                 Some(leader) => context.tell(leader, message),
                 None => context.tell_all(&message),

@@ -64,8 +64,6 @@ pub enum ToShard {
         #[debug("{} bytes", bytes.len())]
         bytes: Bytes,
     },
-    /// From a verifier: its machine is slow, so others should be asked first for the next few seconds.
-    PassOver,
     /// From a main member: the operator waits until a shard has this edition of the roster in its log.
     WantLogged(Edition),
     /// From another shard's leader to a follower, and then from that follower to its own leader.
@@ -152,6 +150,19 @@ pub struct Pulse {
     pub submitted: Vec<Height>,
     /// Whether it wants no more turns: it is about to stop, is drained or slow, or has yet to replay its log.
     pub declines_turns: bool,
+    /// How the task that it is at work on is going.
+    pub forecast: Option<Forecast>,
+}
+
+/// How long a prover expects a task to take, going by the share of a processor that it has had so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Forecast {
+    /// The block.
+    pub height: Height,
+    /// The pieces that it is proving.
+    pub span: Span,
+    /// From the start of the work to its end.
+    pub takes_ms: u32,
 }
 
 /// Asks for anchored receipts. If there are none, the answer is held back for a while. A leader may

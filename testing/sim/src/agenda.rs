@@ -40,6 +40,10 @@ impl<T> Agenda<T> {
         slot
     }
 
+    pub(super) fn get(&self, slot: Slot) -> Option<&T> {
+        self.items.get(&slot)
+    }
+
     pub(super) fn cancel(&mut self, slot: Slot) {
         self.items.remove(&slot);
     }

@@ -49,6 +49,9 @@ pub(super) enum Lie {
     /// It says of each task both that it is at work on it, and that it has finished.
     #[cfg(test)]
     Pulse,
+    /// It does not say how long its tasks will take.
+    #[cfg(test)]
+    NoForecast,
     Forged(Forgery),
 }
 
@@ -91,11 +94,12 @@ impl Liars {
 
     #[cfg(test)]
     fn claim_tasks(&self, from: NodeId, message: &mut Message) {
-        if let Message::Shard(ToShard::Pulse(pulse)) = message
-            && self.lies.contains(&(from, Lie::Pulse))
-        {
+        let Message::Shard(ToShard::Pulse(pulse)) = message else { return };
+        let claims = self.lies.contains(&(from, Lie::Pulse));
+        if claims {
             pulse.proved.clone_from(&pulse.proving);
         }
+        pulse.forecast.take_if(|_| claims || self.lies.contains(&(from, Lie::NoForecast)));
     }
 
     /// What goes out in place of `message`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kedge_ledger::Seat;
 
-use crate::harness::{ALL, Cluster, Ending, Letter, among, any, ms};
+use crate::harness::{ALL, ChoosesHeir, Cluster, Ending, Letter, among, any, ms};
 
 const SEEDS: u64 = 100;
 

@@ -5,7 +5,7 @@ use kedge_committee::MessageKind::{Append, HandOver, PreVote};
 use kedge_committee::{Position, Standing};
 use kedge_ledger::Seat;
 
-use crate::harness::{ALL, Cluster, Disk, Ending, Letter, among, any, ms};
+use crate::harness::{ALL, ChoosesHeir, Cluster, Disk, Ending, Letter, among, any, ms};
 
 const ABC: &[usize] = &[0, 1, 2];
 const ADE: &[usize] = &[0, 3, 4];

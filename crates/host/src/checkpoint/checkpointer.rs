@@ -243,11 +243,6 @@ impl Checkpointer {
         self.synced_by.iter().filter(|&&through| through >= slot).count() >= MAJORITY
     }
 
-    /// Whether `seat` has said, since colleagues were last asked, that its archive reaches `slot`.
-    pub(super) fn has_archived(&self, seat: Seat, slot: u64) -> bool {
-        self.synced_by[seat.index()] >= slot
-    }
-
     fn poll(&mut self, outlet: &mut Outlet, leader: Option<Seat>) {
         let (now, own) = (outlet.now.moment, outlet.node.seat());
         if now < self.poll_at {

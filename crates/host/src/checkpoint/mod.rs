@@ -99,11 +99,6 @@ impl Checkpointing {
         self.checkpointer.can_others_make_one(outlet, slot)
     }
 
-    /// Whether `seat` has said, since colleagues were last asked, that its archive reaches `slot`.
-    pub(crate) fn has_archived(&self, seat: Seat, slot: u64) -> bool {
-        self.checkpointer.has_archived(seat, slot)
-    }
-
     /// Takes a checkpoint to write.
     pub(crate) fn push(&mut self, now: Moment, committee: &Committee, checkpoint: Checkpoint) {
         self.checkpointer.take(checkpoint, self.lineage.note(committee.lineage()), now);

@@ -3,7 +3,8 @@
 //! Every member measures the same three things, whether it leads or not, so that they compare:
 //!
 //! - **The round trip to a majority.** Probes share the consensus links and the main loop with the
-//!   log, so a starved processor shows as well as a slow network.
+//!   log, so a starved processor shows as well as a slow network. A process that is stopped and run in
+//!   turns has its replies before it is stopped again, so timers that fire late count too.
 //! - **The time that its log takes to sync.**
 //! - **The share of its packets that are lost.** On a busy connection TCP repairs a loss within a
 //!   round trip, so probes hardly notice what costs a quiet client's connection a timeout.
@@ -28,6 +29,10 @@ const STUTTER_WINDOW: Duration = Duration::from_millis(1500);
 /// What losing every packet would count as, in proportion. So 5% counts as 100 ms, which is about
 /// what it adds to the slowest acknowledgements.
 const LOSS_COST: Duration = Duration::from_secs(2);
+/// A timer that is no later than this is on time.
+const TIMER_SLACK: Duration = Duration::from_millis(5);
+/// A link is lost once this many probes in a row have gone unanswered, for at least this long.
+const LOST_AFTER: (u32, Duration) = (4, Duration::from_millis(700));
 /// The most samples in a window. Older ones are dropped.
 const MAX_SAMPLES: usize = 64;
 
@@ -73,6 +78,8 @@ pub(super) struct Meter {
     links: [Link; SEATS],
     /// How long syncs were taking at each round.
     disk_waits: Window<Duration>,
+    /// How late its timers have been.
+    stalls: Window<Duration>,
     last_syncs: [Duration; SLOW_SYNCS],
     /// The recent ones, slowest first.
     slowest_syncs: Vec<(Moment, Duration)>,
@@ -84,6 +91,9 @@ struct Link {
     round_trips: Window<Duration>,
     /// When the first probe was sent that no reply of any kind has followed.
     unanswered_since: Option<Moment>,
+    /// The number of probes since then.
+    unanswered: u32,
+    is_up: bool,
 }
 
 /// Recent samples. The newest is kept however old it is.
@@ -92,7 +102,25 @@ struct Window<T>(VecDeque<(Moment, T)>);
 
 impl Meter {
     pub(super) fn note_probe(&mut self, now: Moment, seat: Seat) {
-        self.links[seat.index()].unanswered_since.get_or_insert(now);
+        let link = &mut self.links[seat.index()];
+        let silence = now.since(*link.unanswered_since.get_or_insert(now));
+        link.is_up &= link.unanswered < LOST_AFTER.0 || silence < LOST_AFTER.1;
+        link.unanswered = link.unanswered.saturating_add(1);
+    }
+
+    /// Whether `seat` answers probes, which shows that the link works both ways.
+    pub(super) fn is_linked(&self, seat: Seat) -> bool {
+        self.links[seat.index()].is_up
+    }
+
+    /// The shortest recent round trip to `seat`, which leaves out queues and lost packets.
+    pub(super) fn distance(&self, seat: Seat) -> Duration {
+        self.links[seat.index()].round_trips.0.iter().map(|it| it.1).min().unwrap_or_default()
+    }
+
+    /// Whether a link that still counts as working has left its last probe unanswered.
+    pub(super) fn doubts_a_link(&self) -> bool {
+        self.links.iter().any(|link| link.is_up && link.unanswered > 0)
     }
 
     pub(super) fn note_reply(&mut self, now: Moment, seat: Seat, sent_at: Moment) {
@@ -100,7 +128,13 @@ impl Meter {
         if sent_at <= now {
             let link = &mut self.links[seat.index()];
             link.round_trips.push(now, now.since(sent_at), WINDOW);
-            link.unanswered_since = None;
+            (link.unanswered_since, link.unanswered, link.is_up) = (None, 0, true);
+        }
+    }
+
+    pub(super) fn note_stall(&mut self, now: Moment, length: Duration) {
+        if length > TIMER_SLACK {
+            self.stalls.push(now, length.min(WINDOW), WINDOW);
         }
     }
 
@@ -157,12 +191,19 @@ impl Meter {
         let mut round_trips: Vec<_> = self.links.iter().filter_map(round_trip).collect();
         round_trips.sort();
         // The member itself is one of the majority.
-        let round_trip = *round_trips.get(MAJORITY - 2)?;
+        let round_trip = self.stall_cost(now).max(*round_trips.get(MAJORITY - 2)?);
         Some(Cost {
             round_trip,
             sync: self.disk_waits.mean()?,
             loss: self.loss().unwrap_or_default(),
         })
+    }
+
+    /// A message meets a stall in proportion to its length, and waits for half of it. An
+    /// acknowledgement takes two messages.
+    fn stall_cost(&self, now: Moment) -> Duration {
+        let recent = self.stalls.0.iter().filter(|(at, _)| now.since(*at) <= WINDOW);
+        recent.map(|(_, length)| length.mul_f64(length.div_duration_f64(WINDOW))).sum()
     }
 
     /// The worst link is left out, so that one colleague's trouble is not taken for this

@@ -1,44 +1,129 @@
 //! Keeping the lead on the member that serves the committee best.
+//!
+//! Members measure themselves ([`meter`], [`speed`], [`reach`]) and send each other a [`Report`] with
+//! every probe. The [`policy`] ranks those reports, and [`handover`] acts on the ranking. Nothing
+//! else transfers the lead.
 
-mod ailment;
-mod lifeline;
-mod lookout;
+mod colleagues;
+mod handover;
 mod meter;
-mod succession;
-mod transfer;
+mod policy;
+mod probation;
+mod reach;
+mod speed;
+mod verifiers;
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_committee::{Committee, Moment};
-use kedge_ledger::{NodeId, Roster, Seat};
+use kedge_committee::{Committee, LogIndex, Moment, Rivals};
+use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::{Counter, Status};
-use kedge_wire::Message;
+use kedge_shard::Distances;
+use kedge_wire::{CommitteeId, Condition, Message, News, Office, Pace, Probe, Report, Wish};
 
 pub(crate) use self::meter::{STALLED_AFTER, SyncTimer};
 use self::{
-    lookout::Lookout,
-    succession::Succession,
-    transfer::{FullDiskTimer, Reason, begin},
+    colleagues::Colleagues,
+    handover::{Handover, Holds},
+    meter::{Cost, Meter},
+    policy::Facts,
+    probation::Probation,
+    reach::Surveys,
+    speed::Speedometer,
 };
 use crate::{Settings, Vitals, effect::Outlet};
 
+/// The time between rounds of probes: while the log stands still, while it grows, and while the
+/// leader is weighing a transfer.
+const IDLE_ROUND: Duration = Duration::from_secs(1);
+const BUSY_ROUND: Duration = Duration::from_millis(100);
+const URGENT_ROUND: Duration = Duration::from_millis(25);
+/// A member is idle once it has neither stored nor executed anything for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+/// A log has hung once one write has taken this long.
+const HUNG_AFTER: Duration = Duration::from_millis(1500);
+/// How long the operator's request to take the lead, or to give it up, stands.
+const REQUEST_LIFE: Duration = Duration::from_secs(5);
+
+/// What a shard's member or a main member knows of its own work.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    /// The last block that it has executed.
+    pub(crate) executed: u64,
+    /// If it cannot serve yet, the block that a colleague must have executed to serve sooner.
+    pub(crate) outrun_at: Option<u64>,
+    /// Whether the lead could move now, and leave no client with an unknown outcome.
+    pub(crate) is_drained: bool,
+}
+
+/// What the replica knows of itself.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Health {
+    pub(crate) is_serving: bool,
+    pub(crate) is_halted: bool,
+    pub(crate) is_fetching: bool,
+    /// How long the present write to its log has taken.
+    pub(crate) writing_for: Duration,
+}
+
 pub(crate) struct Leadership {
-    lookout: Lookout,
-    succession: Succession,
-    full_disk_timer: FullDiskTimer,
+    seat: Seat,
+    priority: u8,
+    holds: Holds,
+    meter: Meter,
+    speedometer: Speedometer,
+    surveys: Surveys,
+    probation: Probation,
+    colleagues: Colleagues,
+    /// What it last told its colleagues.
+    report: Report,
+    is_spared: bool,
+    distances: Arc<Distances>,
+    is_drained: bool,
+    is_expired: bool,
+    is_stopping: bool,
+    /// What the operator has asked for besides, and when.
+    request: Option<(Wish, Moment)>,
+    next_round: Moment,
+    /// Until when the leader wants probes more often.
+    urgent_until: Moment,
+    /// How far it had stored and executed at the last look, and when that last changed.
+    activity: ((LogIndex, u64), Moment),
+    /// Present while it leads.
+    handover: Option<Handover>,
 }
 
 impl Leadership {
-    pub(crate) fn new(seat: Seat, roster: Arc<Roster>, settings: &Settings) -> Self {
+    pub(crate) fn new(
+        (id, seat): (CommitteeId, Seat),
+        roster: Arc<Roster>,
+        settings: &Settings,
+    ) -> Self {
         Self {
-            lookout: Lookout::new(seat, roster),
-            succession: Succession::new(seat, settings.leadership),
-            full_disk_timer: FullDiskTimer::new(&settings.disk),
+            seat,
+            priority: settings.leadership.priority,
+            holds: Holds::new(id, settings),
+            meter: Meter::default(),
+            speedometer: Speedometer::new(&settings.leadership),
+            surveys: Surveys::new(id, roster),
+            probation: Probation::default(),
+            colleagues: Colleagues::default(),
+            report: Report::default(),
+            is_spared: false,
+            distances: Arc::default(),
+            is_drained: false,
+            is_expired: false,
+            is_stopping: false,
+            request: None,
+            next_round: Moment::default(),
+            urgent_until: Moment::default(),
+            activity: Default::default(),
+            handover: None,
         }
     }
 
     pub(crate) fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.lookout.roster = roster;
+        self.surveys.roster = roster;
     }
 
     pub(crate) fn handle_message(
@@ -48,105 +133,259 @@ impl Leadership {
         from: NodeId,
         message: Message,
     ) {
+        let now = outlet.now.moment;
         match (outlet.node.seat_of(from), message) {
-            (Some(seat), Message::Probe(it)) => self.succession.handle_probe(outlet, seat, it),
-            (_, Message::Reach(it)) => self.lookout.handle_message(outlet, committee, from, it),
+            (Some(seat), Message::Probe(Probe::Request { sent_at_us, news })) => {
+                outlet.tell(seat, Probe::Reply { sent_at_us });
+                self.handle_news(now, seat, *news);
+            }
+            (Some(seat), Message::Probe(Probe::Reply { sent_at_us })) => {
+                self.meter.note_reply(now, seat, Moment(Duration::from_micros(sent_at_us)));
+            }
+            (_, Message::Reach(it)) => {
+                let office = match committee.leader() {
+                    None => Office::Stray,
+                    Some(leader) if leader == self.seat => Office::Leader,
+                    Some(_) => Office::Follower,
+                };
+                // A drained main member goes on verifying.
+                let is_spared = self.is_spared && self.report.condition.lags;
+                self.surveys.handle_message(outlet, (office, is_spared), from, it);
+            }
             _ => outlet.counters.count(Counter::MessagesOutOfRole),
         }
     }
 
     pub(crate) fn handle_vitals(&mut self, now: Moment, vitals: Vitals) {
-        self.succession.handle_vitals(now, vitals);
+        self.is_expired = vitals.is_expired;
+        self.meter.note_vitals(now, vitals);
     }
 
     pub(crate) fn handle_synced(&mut self, now: Moment, took: Duration) {
-        self.succession.handle_synced(now, took);
+        self.meter.note_sync(now, took);
     }
 
     /// The leader may not be hearing `node`, or its colleagues.
-    pub(crate) fn doubt(&mut self, now: Moment, node: NodeId) {
-        self.lookout.doubt(now, node);
+    pub(crate) fn doubt(&mut self, node: NodeId) {
+        self.surveys.doubt(node);
     }
 
     /// The operator wants any other member to lead.
-    pub(crate) fn resign(&mut self, outlet: &mut Outlet, committee: &mut Committee) {
-        let heirs = self.succession.favourites(outlet.now.moment, committee);
-        begin(outlet, committee, Reason::Operator, &heirs);
+    pub(crate) fn resign(&mut self, now: Moment) {
+        self.request = Some((Wish::Resigning, now));
     }
 
-    /// The operator wants this member to lead.
+    /// The operator wants this member to lead. Once it does, no priority takes the lead away.
     pub(crate) fn claim(&mut self, now: Moment) {
-        self.succession.claim(now);
+        self.request = Some((Wish::Claiming, now));
     }
 
-    pub(crate) fn set_drained(&mut self, now: Moment, is_drained: bool) {
-        self.succession.set_drained(now, is_drained);
+    pub(crate) fn set_drained(&mut self, is_drained: bool) {
+        (self.is_drained, self.request) = (is_drained, None);
     }
 
-    pub(crate) fn wind_down(&mut self, now: Moment) {
-        self.succession.wind_down(now);
+    pub(crate) fn wind_down(&mut self) {
+        self.is_stopping = true;
     }
 
-    /// Gives the lead to one of `heirs`, and keeps this member's priority from bringing it back.
-    pub(crate) fn make_way(&mut self, now: Moment, committee: &mut Committee, heirs: &[Seat]) {
-        self.succession.back_off(now);
-        committee.hand_over_among(now, heirs);
-    }
-
-    /// The followers to choose from, if the lead is to be transferred as soon as the role is ready.
-    pub(crate) fn heirs(&self, now: Moment, committee: &Committee) -> Option<Vec<Seat>> {
-        self.succession.heirs(now, committee)
-    }
-
-    /// Whether this member's network or processor is much slower than its colleagues'.
-    pub(crate) fn is_slow(&self, now: Moment) -> bool {
-        self.succession.is_ailing(now)
+    /// Whether the role should finish what it has proposed, and propose no more.
+    pub(crate) fn is_yielding(&self) -> bool {
+        self.handover.as_ref().is_some_and(Handover::is_under_way)
     }
 
     /// Whether colleagues should do the proving.
-    pub(crate) fn wants_no_work(&self, now: Moment) -> bool {
-        self.succession.wants_no_work(now)
+    pub(crate) fn is_spared(&self) -> bool {
+        self.is_spared
     }
 
-    /// Tells whether the role has just been given a transfer to make.
+    /// As of the last round of pings.
+    pub(crate) fn distances(&self) -> &Arc<Distances> {
+        &self.distances
+    }
+
+    /// Tells whether [`is_yielding`](Self::is_yielding) or [`is_spared`](Self::is_spared) has changed.
     pub(crate) fn advance(
         &mut self,
         outlet: &mut Outlet,
         committee: &mut Committee,
         writer: &mut impl SyncTimer,
-        is_serving: bool,
+        (health, progress): (Health, Progress),
     ) -> bool {
-        let now = outlet.now.moment;
-        let Self { lookout, succession, full_disk_timer } = self;
-        let vet = |heirs| lookout.lifeline.vet(outlet, heirs);
-        let is_willing = |seat: &Seat| !succession.is_unwilling(now, *seat);
-        if let Some(roomy) = full_disk_timer.due(now, committee, is_willing, vet) {
-            let mut heirs = succession.favourites(now, committee);
-            heirs.retain(|it| roomy.contains(it));
-            let heirs = if heirs.is_empty() { roomy } else { heirs };
-            begin(outlet, committee, Reason::FullDisk, &heirs);
+        let (now, was_yielding, was_spared) =
+            (outlet.now.moment, self.is_yielding(), self.is_spared);
+        self.meter.note_stall(now, std::mem::take(&mut outlet.overslept));
+        self.follow_role(now, committee);
+        if self.surveys.advance(outlet, committee) {
+            self.note_distances(now, committee);
         }
-        let was_transferring = committee.is_handing_over();
-        lookout.advance(outlet, committee, succession);
-        let heirs = committee.better_connected(now);
-        if !heirs.is_empty() && !committee.is_handing_over() {
-            tracing::warn!(?heirs, "it cannot commit, and followers hear seats that it does not");
-            begin(outlet, committee, Reason::LostLinks, &heirs);
+        self.update_report(now, committee, health, progress);
+        let is_round = now >= self.next_round;
+        if is_round {
+            self.measure(now, committee, writer, health);
         }
-        if committee.is_handing_over() && !was_transferring {
-            succession.back_off(now);
+        if self.colleagues.take_news() || is_round || was_yielding {
+            self.consult_policy(now, committee);
         }
-        let could_lead = committee.is_ready() && !committee.is_behind() && is_serving;
-        let was_due = succession.has_transfer();
-        succession.advance(outlet, committee, writer, could_lead);
-        succession.has_transfer() && !was_due
+        if is_round {
+            self.send_probes(outlet);
+        }
+        if let Some(handover) = &mut self.handover {
+            handover.advance(outlet, committee, &self.holds, progress.is_drained);
+        }
+        self.is_yielding() != was_yielding || self.is_spared != was_spared
     }
 
     pub(crate) fn deadline(&self) -> Moment {
-        self.lookout.deadline().into_iter().fold(self.succession.deadline(), Moment::min)
+        self.next_round.min(self.surveys.deadline())
     }
 
     pub(crate) fn report(&self, status: &mut Status) {
-        status.drained = self.succession.is_drained();
+        status.drained = self.is_drained;
+    }
+
+    fn handle_news(&mut self, now: Moment, seat: Seat, news: News) {
+        self.speedometer.handle_report(now, seat, &news.report);
+        self.colleagues.hear(now, seat, news.report, &news.relayed);
+        self.surveys.join(news.doubts);
+        if news.is_urgent {
+            self.urgent_until = now + BUSY_ROUND;
+            self.next_round = self.next_round.min(now + URGENT_ROUND);
+        }
+    }
+
+    fn follow_role(&mut self, now: Moment, committee: &Committee) {
+        let leads = committee.committed_as_leader().is_some();
+        if leads != self.handover.is_some() {
+            let ended = std::mem::replace(&mut self.handover, leads.then(Handover::default));
+            if ended.is_some_and(|it| it.is_for_fault()) {
+                self.probation.begin(now, committee.headroom());
+            }
+            self.next_round = now;
+        }
+        self.request = match self.request {
+            Some((Wish::Claiming | Wish::Named, at)) if leads => Some((Wish::Named, at)),
+            Some((Wish::Named | Wish::Resigning, _)) if !leads => None,
+            request => request.filter(|(_, at)| now.since(*at) < REQUEST_LIFE),
+        };
+    }
+
+    /// Brings the next round forward if colleagues should hear of a change.
+    fn update_report(
+        &mut self,
+        now: Moment,
+        committee: &Committee,
+        health: Health,
+        Progress { executed, outrun_at, .. }: Progress,
+    ) {
+        let condition = Condition {
+            is_stopping: self.is_stopping,
+            is_halted: health.is_halted,
+            stores_entries: committee.is_seated()
+                && !health.is_fetching
+                && health.writing_for < HUNG_AFTER,
+            lags: self.speedometer.lags(now),
+            headroom: self.probation.headroom(now, committee.headroom()),
+            unheard: self.surveys.unheard(),
+            wish: match self.request {
+                Some((Wish::Resigning, _)) => Wish::Resigning,
+                _ if self.is_drained || self.is_expired => Wish::Drained,
+                request => request.map_or(Wish::Willing, |(wish, _)| wish),
+            },
+            priority: self.priority,
+            is_on_probation: self.probation.is_on(now),
+        };
+        let link = |seat| {
+            let it = &self.colleagues.report(now, seat)?.condition;
+            (it.stores_entries && self.meter.is_linked(seat)).then_some(it.headroom)
+        };
+        let links = Seat::ALL.map(link);
+        if (condition, links) != (self.report.condition, self.report.links) {
+            self.next_round = now;
+        }
+        if (committee.last(), executed) != self.activity.0 {
+            self.activity = ((committee.last(), executed), now);
+            self.next_round = self.next_round.min(now + BUSY_ROUND);
+        }
+        self.report = Report { condition, links, executed, outrun_at, ..self.report };
+    }
+
+    fn measure(
+        &mut self,
+        now: Moment,
+        committee: &Committee,
+        writer: &mut impl SyncTimer,
+        health: Health,
+    ) {
+        self.meter.note_disk_wait(now, writer.take_sync_time(now));
+        let (costs, leads) = (self.colleagues.costs(now), committee.leading().is_some());
+        let pace = self.speedometer.judge(now, &self.meter, costs, leads);
+        let cost = self.meter.cost(now);
+        if leads {
+            tracing::debug!(own = ?cost, followers = ?costs, "the cost of leading");
+        }
+        if !committee.is_short_of_disk() {
+            writer.probe(now, pace != Pace::Usual);
+        }
+        let could_serve = committee.is_ready() && !committee.is_behind() && health.is_serving;
+        let cost = cost.filter(|_| could_serve || pace != Pace::Usual).map(Cost::total);
+        let micros = |it: Duration| it.as_micros().try_into().unwrap_or(u32::MAX);
+        let main_round_trip_us = micros(self.surveys.verifiers.main_round_trip());
+        self.report = Report { cost_us: cost.map(micros), main_round_trip_us, pace, ..self.report };
+    }
+
+    fn note_distances(&mut self, now: Moment, committee: &mut Committee) {
+        let to_main = |it: Report| Duration::from_micros(it.main_round_trip_us.into());
+        self.distances = Arc::new(Distances {
+            colleagues: Seat::ALL.map(|seat| self.meter.distance(seat)),
+            to_main_leader: self.reports(now).map(|it| it.map(to_main).unwrap_or_default()),
+            verifiers: self.surveys.verifiers.links(),
+        });
+        let priorities = self.reports(now).map(|it| Some(it?.condition.priority));
+        committee.set_rivals(Rivals { priorities, round_trip: self.distances.to_furthest() });
+    }
+
+    fn reports(&self, now: Moment) -> [Option<Report>; SEATS] {
+        let mut reports = self.colleagues.all(now);
+        reports[self.seat.index()] = Some(self.report);
+        reports
+    }
+
+    fn consult_policy(&mut self, now: Moment, committee: &Committee) {
+        let reports = self.reports(now);
+        self.is_spared = policy::spares(self.seat, &reports);
+        let Some(handover) = &mut self.handover else { return };
+        let bars = self.speedometer.bars;
+        let mut facts = Facts { leader: self.seat, reports, in_step: [false; SEATS], bars };
+        committee.followers_in_step(now).for_each(|seat| facts.in_step[seat.index()] = true);
+        handover.want(now, facts.next_move());
+    }
+
+    fn send_probes(&mut self, outlet: &mut Outlet) {
+        let now = outlet.now.moment;
+        let reason = self.handover.as_ref().and_then(Handover::reason);
+        // Losses are rare, so it takes many probes to judge the leader, or a follower that outranks it.
+        let has_losses = self.meter.cost(now).is_some_and(|cost| !cost.loss.is_zero());
+        let is_urgent = reason.is_some()
+            || self.report.pace != Pace::Usual
+            || (has_losses && self.handover.is_some());
+        let round = if is_urgent || has_losses || now < self.urgent_until {
+            URGENT_ROUND
+        } else if now.since(self.activity.1) < IDLE_AFTER || self.meter.doubts_a_link() {
+            BUSY_ROUND
+        } else {
+            IDLE_ROUND
+        };
+        self.next_round = now + round;
+
+        let is_wide = self.handover.as_ref().is_some_and(|it| it.needs_wide_survey(now));
+        self.surveys.set_wide(outlet, is_wide);
+        let doubts = self.surveys.doubts();
+        for seat in self.seat.others() {
+            self.meter.note_probe(now, seat);
+            let relayed = self.colleagues.unheard_by(now, seat);
+            let news = News { report: self.report, relayed, doubts: doubts.clone(), is_urgent };
+            let sent_at_us = now.0.as_micros() as u64;
+            outlet.tell(seat, Probe::Request { sent_at_us, news: Box::new(news) });
+        }
     }
 }

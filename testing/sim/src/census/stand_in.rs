@@ -15,7 +15,7 @@ use kedge_ledger::{
     testing::Fixture,
 };
 use kedge_merkle::Tree;
-use kedge_wire::{Message, NewestAnchor, Pull, Reach, Receipts, ToMain, ToShard};
+use kedge_wire::{Message, NewestAnchor, Office, Pull, Reach, Receipts, ToMain, ToShard};
 
 use crate::agenda::{Time, millis};
 
@@ -86,8 +86,13 @@ impl StandIn {
 
     pub(super) fn handle(&mut self, now: Time, from: NodeId, seat: Seat, message: Message) {
         match (from, message) {
-            (_, Message::Reach(Reach::Ping)) => {
-                self.messages.push((seat, from, Reach::Pong.into()))
+            (_, Message::Reach(Reach::Ping { sent_at_us })) => {
+                let office = if seat == LEADER { Office::Leader } else { Office::Follower };
+                self.messages.push((
+                    seat,
+                    from,
+                    Reach::Pong { sent_at_us, office, is_spared: false }.into(),
+                ))
             }
             (_, Message::NewestAnchor(NewestAnchor::Request(it, _))) => {
                 self.messages.push((seat, from, NewestAnchor::Response(it, None).into()))

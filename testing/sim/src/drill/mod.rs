@@ -34,6 +34,8 @@ use crate::{
 const PROOF_PERCENT: u32 = 105;
 const ACCOUNTS_PER_SHARD: usize = 256;
 const WARM_UP: Duration = seconds(4);
+/// Payments that fall due this long before a trouble can be held up by it, and count with its onset.
+const IN_FLIGHT: Duration = seconds(2);
 /// The first part of a trouble, which is timed apart from the rest.
 const ONSET: Duration = seconds(10);
 
@@ -47,13 +49,13 @@ pub struct Options {
     #[arg(long, value_enum, default_value = "a")]
     pub region: Region,
     /// How many shards the ledger has.
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 6)]
     pub shards: usize,
     /// How many verifiers it has besides the main shard's five.
     #[arg(long, default_value_t = 0)]
     pub verifiers: usize,
     /// Payments a second, for each shard. All go to other shards.
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
     /// The round trips between a and b, a and c, and b and c.
     #[arg(long, value_delimiter = ',', default_value = "20,60,70")]
@@ -129,6 +131,7 @@ impl Drill {
         let length = seconds(options.seconds.into());
         self.time("calm", length)?;
         if options.trouble != Trouble::None {
+            self.load.go_on(&mut self.run, IN_FLIGHT)?;
             self.begin(options)?;
             self.time("onset", ONSET)?;
             if options.trouble == Trouble::SecondFault {
@@ -180,7 +183,8 @@ impl Drill {
     }
 
     fn time(&mut self, name: &'static str, length: Duration) -> Check {
-        let (start, before) = (self.run.world.now, self.elections());
+        let start = self.stretches.last().map_or(self.run.world.now, |it| it.span.end);
+        let before = self.elections();
         self.run.world.network.wide.crossed.clear();
         self.load.go_on(&mut self.run, length)?;
         let moves = self.elections().into_iter().zip(before).map(|(now, then)| {

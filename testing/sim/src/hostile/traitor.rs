@@ -6,17 +6,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use kedge_committee::Headroom;
 use kedge_committee::{BootId, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSummary, Edition, Epoch, Finding,
     Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, Move, MoveOrder, NodeId, Parcel,
-    PublicKey, Quorum, Seat, Sequence, Signature, Verdict, VerifierId, Wanted,
+    PublicKey, Quorum, Seat, Sequence, Signature, Verdict, Wanted,
     testing::{account, shard},
 };
 use kedge_proof::Span;
 use kedge_wire::{
-    CatchUp, Detour, Errand, Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, Probe,
-    ProofTask, Pull, Pulse, Rank, Reach, Receipts, Report, ToMain, ToShard, ToVerifier,
+    CatchUp, CommitteeId, Condition, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS, Message,
+    Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach, Receipts,
+    Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -115,7 +117,6 @@ impl<'a> Traitor<'a> {
             Kind::Segment => {
                 ToShard::Segment { height, span: self.span(), bytes: self.bytes() }.into()
             }
-            Kind::PassOver => ToShard::PassOver.into(),
             Kind::Offer => moving(Moving::Offer(self.list(BUCKETS, Self::hand_over))),
             Kind::WantAccounts => moving(Moving::WantAccounts(self.list(MAX_ITEMS, Self::wanted))),
             Kind::Accounts => moving(Moving::Accounts(self.list(MAX_ITEMS, Self::parcel))),
@@ -145,13 +146,15 @@ impl<'a> Traitor<'a> {
             Kind::Edition => Gossip::Edition(Edition(self.choices.around(0))).into(),
             Kind::Roster => Gossip::Roster(world.roster_evidence.clone()?).into(),
             Kind::Greeting => Gossip::Greeting(Edition(self.choices.around(0))).into(),
-            Kind::Doubts => Reach::Doubts(self.list(MAX_ITEMS, Self::name)).into(),
-            Kind::Try => Reach::Try(self.list(MAX_ITEMS, Self::name)).into(),
-            Kind::Ping => Reach::Ping.into(),
-            Kind::Pong => Reach::Pong.into(),
-            Kind::Heard => Reach::Heard(self.name()).into(),
+            Kind::Doubts => Reach::Doubts(self.list(MAX_ITEMS, Self::committee)).into(),
+            Kind::Ping => Reach::Ping { sent_at_us: self.choices.edge() }.into(),
+            Kind::Pong => Message::Reach(Reach::Pong {
+                sent_at_us: self.choices.edge(),
+                office: self.choices.pick(&[Office::Stray, Office::Follower, Office::Leader]),
+                is_spared: self.flag(),
+            }),
             Kind::ProbeRequest => {
-                Probe::Request { sent_at_us: self.choices.edge(), report: self.report() }.into()
+                Probe::Request { sent_at_us: self.choices.edge(), news: self.news() }.into()
             }
             Kind::ProbeReply => {
                 Probe::Reply { sent_at_us: self.choices.around(world.now.as_micros() as u64) }
@@ -237,15 +240,6 @@ impl<'a> Traitor<'a> {
         drawn.into_iter().cycle().take(length).collect()
     }
 
-    /// That of any node, or of one that does not exist.
-    fn name(&mut self) -> NodeId {
-        let seat = self.choices.pick(&Seat::ALL);
-        let shard = shard(self.choices.pick(&[0, 1, 2, MAX_SHARDS as u64 - 1]));
-        let verifier = VerifierId::new(self.choices.pick(&[0, 5, 4095])).expect("it is in range");
-        let names = [NodeId::Main(seat), NodeId::Shard(shard, seat), NodeId::of_verifier(verifier)];
-        self.choices.pick(&names)
-    }
-
     fn position(&mut self) -> Position {
         Position { term: Term(self.choices.around(1)), index: LogIndex(self.choices.around(200)) }
     }
@@ -266,6 +260,10 @@ impl<'a> Traitor<'a> {
             received: self.list(MAX_ITEMS, |it| (it.height(), it.span())),
             submitted: self.list(MAX_ITEMS, Self::height),
             declines_turns: self.flag(),
+            forecast: self.flag().then(|| {
+                let ProofTask { height, span, .. } = self.task();
+                Forecast { height, span, takes_ms: self.choices.around_u32(1000) }
+            }),
         }
     }
 
@@ -338,14 +336,50 @@ impl<'a> Traitor<'a> {
         BucketMap(Arc::new([Home { shard, epoch: Epoch(self.choices.around(0)) }; BUCKETS]))
     }
 
+    fn committee(&mut self) -> CommitteeId {
+        let shard = shard(self.choices.pick(&[0, 1, 2, MAX_SHARDS as u64 - 1]));
+        Some(shard).filter(|_| !self.choices.one_in(4))
+    }
+
+    fn news(&mut self) -> Box<News> {
+        Box::new(News {
+            report: self.report(),
+            relayed: self.list(Seat::ALL.len(), |it| (it.choices.pick(&Seat::ALL), it.report())),
+            doubts: self.list(MAX_ITEMS, Self::committee),
+            is_urgent: self.flag(),
+        })
+    }
+
     fn report(&mut self) -> Report {
-        let ranks =
-            [Rank::Unwilling, Rank::BackingOff, Rank::Priority(9), Rank::Named, Rank::Claiming];
+        let wishes = [Wish::Resigning, Wish::Drained, Wish::Willing, Wish::Named, Wish::Claiming];
+        let rooms = [Headroom::Ample, Headroom::Ample, Headroom::Short, Headroom::Critical];
+        let counts = [0, 0, 1, u16::MAX];
+        let condition = Condition {
+            is_stopping: self.choices.one_in(4),
+            is_halted: self.choices.one_in(4),
+            stores_entries: !self.choices.one_in(4),
+            lags: self.flag(),
+            headroom: self.choices.pick(&rooms),
+            unheard: Unheard {
+                main: self.choices.one_in(4),
+                committees: self.choices.pick(&counts),
+                leaders: self.flag(),
+                nodes: self.choices.pick(&counts),
+                verifiers: self.choices.one_in(4),
+            },
+            wish: self.choices.pick(&wishes),
+            priority: self.choices.pick(&[0, 9, u8::MAX]),
+            is_on_probation: self.flag(),
+        };
         Report {
+            condition,
+            links: Seat::ALL
+                .map(|_| Some(self.choices.pick(&rooms)).filter(|_| !self.choices.one_in(4))),
+            executed: self.choices.edge(),
+            outrun_at: Some(self.choices.edge()).filter(|_| self.flag()),
             cost_us: Some(self.choices.around_u32(1000)).filter(|_| !self.choices.one_in(4)),
-            rank: self.choices.pick(&ranks),
-            is_slow_leader: self.flag(),
-            is_in_doubt: self.flag(),
+            main_round_trip_us: self.choices.around_u32(1000),
+            pace: self.choices.pick(&[Pace::Usual, Pace::Suspect, Pace::Slow]),
         }
     }
 

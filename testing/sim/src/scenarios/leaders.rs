@@ -227,6 +227,22 @@ fn a_leader_whose_delay_comes_and_goes_still_hands_over() -> Check {
     Ok(())
 }
 
+/// As under a container's limit on CPU.
+#[test]
+fn a_leader_that_runs_a_sixth_of_the_time_hands_over_within_four_seconds() -> Check {
+    for period_ms in [60, 120, 300] {
+        let mut run = Run::busy(Mode::Segmented, seconds(12))?;
+        let (leader, mut elections) = (run.leader(committee(0))?, [0; 3]);
+        for elapsed_ms in (0..12_000).step_by(period_ms) {
+            run.world.pause(leader, run.world.now + millis(period_ms as u64) * 5 / 6);
+            elections[elapsed_ms / 4000] += run.elections_within(millis(period_ms as u64))?;
+        }
+        assert_eq!(elections, [1, 0, 0], "in turns of {period_ms} ms");
+        run.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn nobody_is_elected_when_all_five_are_equally_slow_or_only_followers_are() -> Check {
     for (slow, ailment) in

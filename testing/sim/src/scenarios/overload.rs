@@ -340,7 +340,8 @@ fn drained_members_are_given_no_proof_while_the_verifiers_cannot_be_reached(mode
     assert_eq!(story.count(&followers, Counter::ProofsMade), before, "the leader can do them all");
 
     story.pay(1)?;
-    story.run.world.network.separate(&[leader], &Committee::Main.members(), Time::MAX);
+    let members = [&[leader], &followers[..]].concat();
+    story.run.world.network.separate(&members, &Committee::Main.members(), Time::MAX);
     story.run.run_for(seconds(12))?;
     assert_eq!(story.count(&followers, Counter::ProofsMade), before, "a drained member has proved");
     story.run.world.network.heal();

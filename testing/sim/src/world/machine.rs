@@ -82,7 +82,8 @@ pub(super) struct Process {
     pub(super) host: Host,
     pub(super) inbox: Vec<Event>,
     pub(super) wake: Option<Slot>,
-    /// When its latest proof ends.
+    /// When its latest proof began, and when it ends.
+    pub(super) proof_start: Time,
     pub(super) proof_end: Option<Slot>,
     pub(super) paused_until: Time,
     pub(super) next_vitals: Time,
@@ -231,6 +232,7 @@ impl Process {
             host,
             inbox: Vec::new(),
             wake: None,
+            proof_start: Time::ZERO,
             proof_end: None,
             paused_until: Time::ZERO,
             next_vitals: Time::ZERO,

@@ -287,6 +287,12 @@ impl World {
             };
             process.inbox.push(Event::Vitals(vitals));
         }
+        if let Some(end) = process.proof_end.filter(|end| now < end.at)
+            && let Some(Due::Finish(.., done)) = self.agenda.get(end)
+        {
+            let start = process.proof_start;
+            done.show_progress((now - start).div_duration_f64(end.at - start));
+        }
         if !scheduling_delay.is_zero() {
             process.paused_until = now + self.dice.up_to(*scheduling_delay);
         }
@@ -485,7 +491,8 @@ impl World {
         let at = self.now + took + self.job_delay(lane, longest);
         let end = self.agenda.add(at, Due::Finish(node, lane, done));
         if lane == Lane::Prove {
-            self.machine(node).running().proof_end = Some(end);
+            let (now, process) = (self.now, self.machine(node).running());
+            (process.proof_start, process.proof_end) = (now, Some(end));
         }
         self.report_syncs(node)
     }

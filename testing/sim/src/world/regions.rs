@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{NodeId, SEATS, encoded_length};
-use kedge_wire::Message;
+use kedge_wire::{Message, Traffic};
 
 use crate::{agenda::Time, hostile::Kind};
 
 /// The priority that `kedge init` gives each seat.
 pub(crate) const PRIORITIES: [u8; SEATS] = [2, 2, 1, 1, 0];
+
+/// The longest that a packet waits in a router. Beyond that, TCP keeps a backlog at its sender.
+const ROUTER_QUEUE: Duration = Duration::from_millis(150);
 
 /// The first two have two seats each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -66,7 +69,8 @@ impl WideLinks {
         let sending = self.rate.map(|rate| Duration::from_micros(bytes * 1_000_000 / rate));
         let busy_until = &mut self.busy_until[from][to];
         *busy_until = sending.map_or(now, |sending| now.max(*busy_until) + sending);
-        *busy_until - now + self.round_trips[from + to - 1] / 2
+        let longest = if message.traffic() == Traffic::Bulk { Duration::MAX } else { ROUTER_QUEUE };
+        longest.min(*busy_until - now) + self.round_trips[from + to - 1] / 2
     }
 
     pub(super) fn loss_percent(&self, (from, to): (NodeId, NodeId)) -> Option<u64> {

@@ -4,7 +4,7 @@
 use kedge_committee::{MessageKind, Position};
 use kedge_ledger::Seat;
 
-use crate::harness::{ALL, Cluster, Disk, Letter, among, any, ms};
+use crate::harness::{ALL, ChoosesHeir, Cluster, Disk, Letter, among, any, ms};
 
 const OLD: &[usize; 3] = &[0, 1, 2];
 
@@ -182,19 +182,6 @@ fn a_leader_that_alone_is_halted_can_hand_over() {
     });
     cluster.deliver(any);
     assert!(cluster.leader().is_some_and(|at| at != 0));
-    cluster.settle();
-}
-
-#[test]
-fn a_leader_that_alone_is_halted_hands_over_again_when_the_first_try_is_lost() {
-    let mut cluster = Cluster::led_by_0(0);
-    cluster.call(0, |member, now| {
-        member.set_halted(true);
-        member.hand_over(now);
-    });
-    cluster.wire.clear();
-    cluster.wait(ALL, ms(3000), any);
-    assert!(cluster.leader().is_some_and(|at| at != 0), "the halted member still leads");
     cluster.settle();
 }
 

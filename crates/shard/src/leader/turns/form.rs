@@ -4,12 +4,15 @@
 //! processors can take twice as long as their colleagues, for minutes on end, and every payment in
 //! such a prover's block waits for it, and so does every later block. So the slow ones sit out.
 //! So does one that proves in time, and then has trouble reaching the verifiers.
+//!
+//! A prover's own forecast shows within a tenth of a second that it has turned slow. Only bad news
+//! is taken from it, since it could be a lie.
 
 use std::time::Duration;
 
 use kedge_committee::Moment;
 use kedge_ledger::{Height, SEATS, Seat};
-use kedge_wire::ProofTask;
+use kedge_wire::{Forecast, ProofTask};
 
 use crate::settings::millis;
 
@@ -29,12 +32,18 @@ const MAX_HEARING: Duration = millis(50);
 const MIN_COST: Duration = millis(50);
 /// No task counts as having overrun its cost by more than so many times.
 const MAX_OVERRUN: f64 = 1000.0;
+/// No member is expected to overrun by more than this beyond what its latest task did.
+const MAX_GRUDGE: f64 = 1.0;
 /// How long a member sits out before it is given another's block as well, to show if it has mended.
 const AUDITION_AFTER: Duration = millis(10_000);
 
 pub(super) struct Form {
     /// By how much its tasks have lately overrun their cost, as a part of that cost.
     overrun: [f64; SEATS],
+    /// What each has said of a task that it has not been seen to finish, and what that task costs.
+    forecasts: [Option<(Forecast, Duration)>; SEATS],
+    /// When each last showed its speed, in either way.
+    shown_at: [Moment; SEATS],
     /// How long its last proof waited for verdicts, and by how much such waits have lately been late.
     hearings: [Option<Duration>; SEATS],
     detours: [Duration; SEATS],
@@ -45,8 +54,16 @@ pub(super) struct Form {
 
 impl Form {
     pub(super) fn new(now: Moment) -> Self {
-        let (overrun, hearings, detours) = Default::default();
-        Self { overrun, hearings, detours, tried_at: [now; SEATS], auditions: [None; SEATS] }
+        let (overrun, forecasts, shown_at, hearings, detours) = Default::default();
+        Self {
+            overrun,
+            forecasts,
+            shown_at,
+            hearings,
+            detours,
+            tried_at: [now; SEATS],
+            auditions: [None; SEATS],
+        }
     }
 
     /// The lower, the better.
@@ -65,15 +82,45 @@ impl Form {
 
     /// How much time it has lately taken for each second of CPU.
     pub(super) fn slowness(&self, seat: Seat) -> f64 {
-        1.0 + self.overrun[seat.index()]
+        1.0 + self.expected_overrun(seat)
+    }
+
+    /// The slowness of the quickest member that has shown its speed since `then`.
+    pub(super) fn best_since(&self, then: Moment) -> Option<f64> {
+        let shown = Seat::ALL.into_iter().filter(|it| self.shown_at[it.index()] > then);
+        shown.map(|seat| self.slowness(seat)).reduce(f64::min)
+    }
+
+    /// The slowness of each colleague of `seat` that has shown its speed since `then`.
+    pub(super) fn shown_beside(&self, seat: Seat, then: Moment) -> impl Iterator<Item = f64> {
+        let shown = seat.others().filter(move |it| self.shown_at[it.index()] > then);
+        shown.map(|seat| self.slowness(seat))
     }
 
     pub(super) fn note_turn(&mut self, now: Moment, seat: Seat) {
         self.tried_at[seat.index()] = now;
     }
 
-    pub(super) fn note_proof(&mut self, seat: Seat, cost: Duration, took: Duration) {
-        self.overrun[seat.index()] = self.overrun[seat.index()].midpoint(overrun(cost, took));
+    /// A task that has been taken from its prover has no `cost` any more, but may still be burning.
+    pub(super) fn note_forecast(
+        &mut self,
+        now: Moment,
+        seat: Seat,
+        forecast: Forecast,
+        cost: Option<Duration>,
+    ) {
+        let known = &mut self.forecasts[seat.index()];
+        let earlier =
+            known.filter(|(it, _)| (it.height, it.span) == (forecast.height, forecast.span));
+        if let Some(cost) = cost.or(earlier.map(|(_, cost)| cost)) {
+            (*known, self.shown_at[seat.index()]) = (Some((forecast, cost)), now);
+        }
+    }
+
+    pub(super) fn note_proof(&mut self, now: Moment, seat: Seat, cost: Duration, took: Duration) {
+        (self.forecasts[seat.index()], self.shown_at[seat.index()]) = (None, now);
+        let (latest, known) = (overrun(cost, took), &mut self.overrun[seat.index()]);
+        *known = known.midpoint(latest).min(latest + MAX_GRUDGE);
     }
 
     /// It has taken this long already, and its task was taken from it.
@@ -125,13 +172,20 @@ impl Form {
         let is_over =
             |&mut (height, _): &mut (Height, Duration)| proved.iter().any(|it| it.height == height);
         if let Some((_, cost)) = self.auditions[seat.index()].take_if(is_over) {
+            self.forecasts[seat.index()] = None;
             self.overrun[seat.index()] = overrun(cost, now.since(self.tried_at[seat.index()]));
         }
     }
 
+    fn expected_overrun(&self, seat: Seat) -> f64 {
+        let forecast =
+            self.forecasts[seat.index()].map(|(it, cost)| overrun(cost, millis(it.takes_ms)));
+        self.overrun[seat.index()].max(forecast.unwrap_or_default())
+    }
+
     /// How late it would be with a task of this cost.
     fn delay(&self, seat: Seat, cost: Duration) -> Duration {
-        cost.max(MIN_COST).mul_f64(self.overrun[seat.index()]) + self.detours[seat.index()]
+        cost.max(MIN_COST).mul_f64(self.expected_overrun(seat)) + self.detours[seat.index()]
     }
 }
 

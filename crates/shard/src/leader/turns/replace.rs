@@ -11,7 +11,7 @@ use kedge_service::Counter;
 use kedge_wire::{ProofTask, ToShard};
 
 use super::{
-    GRACE, Turns,
+    Turns,
     turn::{Task, Turn},
 };
 use crate::{context::Context, prover::Prover, settings::millis};
@@ -27,15 +27,21 @@ const HEDGING: Duration = millis(60_000);
 const MAX_HEDGED_PERCENT: u32 = 130;
 /// A prover that speaks, yet takes this much longer than three proofs should, is replaced too.
 const DAWDLING: Duration = millis(3000);
+/// A colleague overtakes a task if it would finish first though it took this many hundredths of the
+/// time that it should, and this much more. Less would not be worth proving anything twice.
+const OVERTAKING: (u32, Duration) = (125, millis(100));
 /// How long proved segments may take to reach their gatherer.
 const GATHER_TIMEOUT: Duration = millis(400);
 
 impl Turns {
     pub(super) fn replace_silent(&mut self, context: &mut Context, followers: &[Seat]) {
-        let (now, own) = (context.now, context.seat);
+        let (now, own, distances) = (context.now, context.seat, &context.distances);
         let is_silent = |task: &&Task| {
             let is_heard = task.prover.is_some_and(|it| it == own || followers.contains(&it));
-            now.since(task.heard_at) >= if is_heard { SILENCE } else { SILENCE / 2 }
+            let way =
+                task.prover.filter(|_| task.confirmed_at.is_none()).map(|it| distances.to(it));
+            now.since(task.heard_at + way.unwrap_or_default())
+                >= if is_heard { SILENCE } else { SILENCE / 2 }
         };
         for turn in self.unproved.values_mut() {
             // Once the gatherer has all the segments, their provers are no longer needed.
@@ -76,52 +82,97 @@ impl Turns {
         }
     }
 
-    /// Only one block is looked at, and only if a colleague is free to do better. When all are slow,
-    /// proving anything twice makes them slower still. It is the oldest that has a prover, since
-    /// an older one may be waiting for that very member.
-    pub(super) fn replace_slow(&mut self, context: &mut Context, followers: &[Seat]) {
+    /// Gives a task to a free member that would finish it sooner. The first prover goes on, and whichever
+    /// ends first counts.
+    pub(super) fn overtake(&mut self, context: &mut Context, followers: &[Seat]) {
+        let now = context.now;
+        let mut tasks =
+            self.unproved.values().flat_map(|it| (0..it.tasks.len()).map(move |at| (it, at)));
+        let overtaken = tasks.find_map(|(turn, index)| {
+            let task = &turn.tasks[index];
+            Some((
+                turn.height,
+                index,
+                task.prover?,
+                self.overtaker(context, followers, turn, task)?,
+            ))
+        });
+        let Some((height, index, slow, (takes, quick))) = overtaken else { return };
+
+        context.counters.count(Counter::ProversSlow);
+        let turn = self.unproved.get_mut(&height).expect("it was just read");
+        let Task { span, cost, assigned_at, .. } = turn.tasks[index];
+        let began = assigned_at.max(self.finished_at[slow.index()]);
+        self.form.note_straggler(slow, cost, now.since(began));
+        turn.failed[slow.index()] = true;
+        turn.dismiss(now, slow);
+        let task = Task::new(now, span, cost, quick, takes);
+        if turn.is_cut() {
+            turn.tasks[index] = task;
+        } else if !turn.is_assigned() && span == turn.whole {
+            turn.assign(now, quick, vec![task]);
+        }
+    }
+
+    /// The member that should overtake `task`, if any should, and how long it would take.
+    fn overtaker(
+        &self,
+        context: &Context,
+        followers: &[Seat],
+        turn: &Turn,
+        task: &Task,
+    ) -> Option<(Duration, Seat)> {
+        let (now, slow) = (context.now, task.busy_prover()?);
+        let time_left = self.time_left(now, slow, task);
+        let is_sooner = |takes: Duration| takes * OVERTAKING.0 / 100 + OVERTAKING.1 < time_left;
+        // When others are slow too the cause is the load, and to prove anything twice would add to it.
+        let shown = || self.form.shown_beside(slow, task.assigned_at);
+        let enough = if turn.is_cut() { turn.tasks.len() - 1 } else { 2 };
+        let is_the_exception = shown().count() >= enough
+            && shown().all(|slowness| is_sooner(task.cost.mul_f64(slowness).max(self.last_took)));
+        if !is_the_exception {
+            return None;
+        }
+        let members =
+            self.provers(context, followers).chain((!context.stopping).then_some(context.seat));
+        let takes = |seat| self.estimate(now, seat).finish(task.cost) + context.distances.to(seat);
+        members
+            .filter(|&seat| {
+                self.is_free(seat) && !turn.failed[seat.index()] && is_sooner(takes(seat))
+            })
+            .min_by_key(|&seat| (seat == context.seat, takes(seat)))
+            .map(|seat| (takes(seat), seat))
+    }
+
+    /// Takes a block from a gatherer that has no verdicts long after it should. A prover's word that
+    /// it has finished, or soon will, shows nothing. Only one block is looked at, and only if a colleague is free.
+    /// It is the oldest that has a prover, since an older one may be waiting for that very member.
+    pub(super) fn replace_stranded(&mut self, context: &mut Context, followers: &[Seat]) {
         let now = context.now;
         let has_spare = self.provers(context, followers).any(|seat| self.is_free(seat));
         let oldest = self.unproved.values_mut().find(|turn| turn.gatherer().is_some());
         let Some(turn) = oldest.filter(|_| has_spare) else { return };
         let Some(gatherer) = turn.gatherer() else { return };
-        let unproved = Vec::from_iter(turn.tasks.iter().filter(|task| task.proved_at.is_none()));
         // One slow proof is not multiplied: while this block is stuck, no other may come to correct it.
         let patience = turn.cost.max(self.last_took) + 2 * turn.cost + DAWDLING;
-        let slow = if let [straggler] = unproved[..]
-            && let Some(seat) = straggler.prover
-            && turn.is_cut()
-            && let began = straggler.assigned_at.max(self.finished_at[seat.index()])
-            && now >= straggler.due_at.max(began + straggler.cost) + straggler.cost + GRACE
-        {
-            self.form.note_straggler(seat, straggler.cost, now.since(began));
-            seat
-        } else if turn.stranded_at.is_some_and(|at| now >= at)
-            || now.since(turn.assigned_at) >= patience
-        {
-            // Its word that it has finished shows nothing, so only verdicts can clear this mark.
-            if turn.submitted_at.is_some() || unproved.is_empty() {
-                self.form.note_stranded(gatherer);
-            } else {
-                // One that never finishes shows its speed in no other way, and would keep its turns.
-                for task in unproved {
-                    if let Some(seat) = task.prover {
-                        self.form.note_straggler(seat, task.cost, now.since(task.assigned_at));
-                        turn.failed[seat.index()] = true;
-                    }
-                }
-                // Another gatherer would only wait for the same segments.
-                if turn.is_cut() {
-                    turn.start_over();
-                }
-            }
-            gatherer
-        } else {
+        if turn.stranded_at.is_none_or(|at| now < at) && now.since(turn.assigned_at) < patience {
             return;
-        };
+        }
         context.counters.count(Counter::ProversSlow);
-        turn.failed[slow.index()] = true;
-        turn.dismiss(now, slow);
+        if turn.submitted_at.is_some() || turn.proved_at().is_some() {
+            self.form.note_stranded(gatherer);
+        } else {
+            for (task, seat) in turn.tasks.iter().filter_map(|it| Some((it, it.busy_prover()?))) {
+                self.form.note_straggler(seat, task.cost, now.since(task.assigned_at));
+                turn.failed[seat.index()] = true;
+            }
+            // Another gatherer would only wait for the same segments.
+            if turn.is_cut() {
+                turn.start_over();
+            }
+        }
+        turn.failed[gatherer.index()] = true;
+        turn.dismiss(now, gatherer);
     }
 
     /// The leader is spared for the sake of its clients, but it refuses them all while a block is

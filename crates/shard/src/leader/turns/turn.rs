@@ -203,7 +203,7 @@ impl Turn {
             if let Some(prover) = task.prover
                 && task.remind_at.is_some_and(|at| at <= context.now)
             {
-                task.remind_at = Some(context.now + REMINDER);
+                task.remind_at = Some(context.now + REMINDER + context.distances.to(prover));
                 let task = ProofTask { height: self.height, span: task.span, gatherer };
                 context.tell(prover, ToShard::Prove(task));
             }

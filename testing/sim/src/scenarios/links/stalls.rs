@@ -138,9 +138,8 @@ fn payments_go_on_though_only_short_members_reach_the_third_member_with_room() {
     }
 }
 
-/// Open bug LI86.
+/// LI86.
 #[test]
-#[should_panic(expected = "the lead went to a member that is cut off")]
 fn a_drained_leader_passes_over_members_that_are_cut_off_from_the_main_shard() {
     for count in [0, 2] {
         let mut run = Run::started(Plan::quiet(1)).unwrap();
@@ -160,9 +159,8 @@ fn a_drained_leader_passes_over_members_that_are_cut_off_from_the_main_shard() {
     }
 }
 
-/// Open bug LI86.
+/// LI86.
 #[test]
-#[should_panic(expected = "the lead goes to and fro")]
 fn the_lead_settles_though_the_only_member_that_reaches_two_others_with_room_is_drained() {
     for of in [committee(0), Committee::Main] {
         let mut run = Run::started(Plan::quiet(1)).unwrap();

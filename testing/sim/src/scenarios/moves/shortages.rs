@@ -168,9 +168,8 @@ fn a_leader_that_is_cut_off_passes_over_a_short_follower_that_is_drained() -> Ch
     Ok(())
 }
 
-/// Open bug PR54.
+/// PR54.
 #[test]
-#[should_panic(expected = "a drained member was given the lead")]
 fn a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room() {
     for (willing, lost) in [(0, 5), (3, 5), (0, 4), (3, 4)] {
         let mut run = Run::started(Plan::quiet(1)).unwrap();
@@ -197,9 +196,8 @@ fn a_leader_that_is_cut_off_passes_over_drained_followers_that_have_room() {
     }
 }
 
-/// Open bug PR55.
+/// PR55.
 #[test]
-#[should_panic(expected = "a drained member leads")]
 fn a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_drained() {
     for willing in 0..4 {
         let mut run = Run::started(Plan::quiet(1)).unwrap();
@@ -214,9 +212,8 @@ fn a_leader_that_lacks_half_of_its_reserve_passes_over_short_followers_that_are_
     }
 }
 
-/// Open bug PR55.
+/// PR55.
 #[test]
-#[should_panic(expected = "a drained member had the lead")]
 fn a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_off() {
     for willing in 2..5 {
         let mut run = Run::started(Plan { priorities: [2, 1, 0, 0, 0], ..Plan::quiet(1) }).unwrap();
@@ -238,9 +235,8 @@ fn a_short_leader_passes_over_drained_followers_though_the_preferred_one_is_cut_
     }
 }
 
-/// Open bug PR56.
+/// PR56.
 #[test]
-#[should_panic(expected = "the lead goes to and fro")]
 fn the_lead_settles_though_the_only_member_with_room_that_reaches_the_main_shard_is_drained() {
     let mut run = Run::started(Plan::quiet(2)).unwrap();
     let (leader, [drained, other, short @ ..]) = run.leader_and_followers(committee(1)).unwrap();
@@ -253,9 +249,8 @@ fn the_lead_settles_though_the_only_member_with_room_that_reaches_the_main_shard
     assert!(run.count(Counter::TermsLed) <= terms + 1, "the lead goes to and fro");
 }
 
-/// Open bug PR57.
+/// PR57.
 #[test]
-#[should_panic(expected = "the payment has not arrived")]
 fn payments_go_on_though_the_only_member_with_room_hears_only_a_main_member_that_is_cut_off() {
     let mut run = Run::started(Plan::quiet(2)).unwrap();
     let (leader, followers) = run.leader_and_followers(committee(1)).unwrap();
@@ -323,8 +318,9 @@ fn a_leader_that_holds_up_a_bucket_passes_over_short_followers_that_are_drained_
     Ok(())
 }
 
+/// Service comes before a drain, so only followers that are cut off are of no use.
 #[test]
-fn a_leader_that_holds_up_a_bucket_keeps_the_lead_if_no_follower_would() -> Check {
+fn a_leader_that_holds_up_a_bucket_keeps_the_lead_unless_a_follower_could_take_it() -> Check {
     for drained in 0..=3 {
         let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| {
             run.world.network.separate(&short[drained..], &Committee::Main.members(), Time::MAX);
@@ -332,14 +328,15 @@ fn a_leader_that_holds_up_a_bucket_keeps_the_lead_if_no_follower_would() -> Chec
         })?;
         let terms = run.count(Counter::TermsLed);
         run.run_for(seconds(60))?;
-        assert_eq!(run.count(Counter::TermsLed), terms, "the lead goes to and fro");
+        let moves = run.count(Counter::TermsLed) - terms;
+        assert_eq!(moves, u64::from(drained > 0), "the lead goes to and fro");
+        assert_eq!(run.home_by(1)?.shard == shard(1), drained > 0, "with {drained} drained");
     }
     Ok(())
 }
 
-/// What is left of LI70.
+/// LI70.
 #[test]
-#[should_panic(expected = "the bucket has not arrived")]
 fn a_bucket_is_not_frozen_while_each_member_that_could_take_it_is_drained_or_cut_off() {
     let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| drain(run, &short)).unwrap();
     run.run_for(seconds(60)).unwrap();
@@ -371,9 +368,8 @@ fn arrives_though_the_willing_follower_is_cut_off(leader: usize, willing: usize)
     Ok(run.home_by(1)?.shard == shard(1))
 }
 
-/// Open bug PR58.
+/// PR58.
 #[test]
-#[should_panic(expected = "the bucket has not arrived")]
 fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_willing_follower_is_cut_off() {
     let pairs = (0..5).flat_map(|leader| (0..5).map(move |willing| (leader, willing)));
     let frozen = Vec::from_iter(pairs.filter(|&(leader, willing)| {
@@ -383,9 +379,8 @@ fn a_bucket_is_not_frozen_at_a_short_shard_whose_only_willing_follower_is_cut_of
     assert!(frozen.is_empty(), "the bucket has not arrived with these seats: {frozen:?}");
 }
 
-/// Open bug PR48.
+/// PR48.
 #[test]
-#[should_panic(expected = "the payment has not arrived")]
 fn payments_go_on_while_only_drained_members_reach_the_main_shard() {
     let (mut run, _, sent) = only_drained_members_reach_the_main_shard().unwrap();
     assert!(run.has_arrived(sent).unwrap(), "the payment has not arrived");
@@ -414,9 +409,8 @@ fn only_drained_members_reach_the_main_shard() -> Check<(Run, NodeId, Ticket)> {
     Ok((run, drained[0], sent))
 }
 
-/// Open bug LI71.
+/// LI71.
 #[test]
-#[should_panic(expected = "the bucket has not arrived")]
 fn a_bucket_is_not_frozen_by_a_short_successor_that_is_cut_off_from_its_source() {
     for cut_off in 0..3 {
         let (mut run, _) = bucket_bound_for_a_short_shard(|run, short| {

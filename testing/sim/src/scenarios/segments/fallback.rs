@@ -85,6 +85,7 @@ fn a_prover_that_never_finishes_loses_its_turns_though_it_denies_its_tasks() -> 
             steady.load(seconds(4))?;
             let from = steady.followers[0];
             steady.run.world.machine(from).proof_percent = 100_000;
+            steady.run.world.liars.lies.insert((from, Lie::NoForecast));
             for tenth in 0..300 {
                 for &declines_turns in lies {
                     let pulse = Pulse { declines_turns, ..Pulse::default() };
@@ -152,9 +153,8 @@ fn one_slow_prover_is_not_taken_for_a_shortage_of_cpu() -> Check {
     Ok(())
 }
 
-/// LI24. The bound is that of the test above, which keeps it only if the slow one has a small share.
+/// LI24. The bound is that of the test above.
 #[test]
-#[should_panic(expected = "a slow prover held up a credit")]
 fn credits_wait_under_1200_ms_whatever_share_a_prover_has_when_it_turns_slow() {
     let longest = |nth: usize, delay_ms| {
         let mut steady = Steady::new()?;

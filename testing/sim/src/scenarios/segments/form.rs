@@ -8,6 +8,7 @@ use kedge_proof::Span;
 use kedge_wire::{ProofTask, Pulse, ToShard};
 
 use super::{Check, Mode, Steady, WHOLE_WAIT, committee, millis, seconds};
+use crate::liars::Lie;
 
 impl Steady {
     fn set_speed(&mut self, nodes: &[NodeId], proof_percent: u32) {
@@ -48,6 +49,7 @@ fn a_prover_that_falsely_says_that_it_has_finished_loses_its_turns() -> Check {
     steady.load(seconds(4))?;
     let liar = steady.followers[0];
     steady.set_speed(&[liar], 100_000);
+    steady.run.world.liars.lies.insert((liar, Lie::NoForecast));
     steady.load_with_false_claims(liar, seconds(12))?;
     let longest = steady.load_with_false_claims(liar, seconds(40))?;
     assert!(longest < WHOLE_WAIT, "{longest:?}");
@@ -64,6 +66,7 @@ fn a_prover_that_falsely_says_that_it_has_finished_an_audition_still_sits_out() 
         steady.load(seconds(4))?;
         let liar = steady.followers[0];
         steady.set_speed(&[liar], 100_000);
+        steady.run.world.liars.lies.insert((liar, Lie::NoForecast));
         steady.load(seconds(10))?;
         let auditions =
             |it: &Steady| it.count(it.leader, kedge_service::Counter::ProversAuditioned);

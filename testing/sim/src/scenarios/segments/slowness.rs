@@ -48,9 +48,8 @@ fn waits_beside_a_throttled_prover(nth: usize) -> Check<(Duration, Duration)> {
     Ok((calm, chosen.map(|it| it.1).max().expect("payments were made")))
 }
 
-/// LI60. Its own probes leave and return while it runs, so it never asks to be spared.
+/// LI60. Its own probes leave and return while it runs, so only its late timers show it.
 #[test]
-#[should_panic(expected = "a throttled prover held up a credit")]
 fn three_seconds_after_a_prover_is_throttled_credits_are_within_a_twentieth_of_calm() {
     for nth in 0..4 {
         let (calm, later) = waits_beside_a_throttled_prover(nth).expect("the ledger goes on");
