@@ -5,34 +5,24 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 13 |
-| tried and failed | A fix was built and taken out. | 7 |
+| not reached | No fix was built. The file may say what one would take. | 6 |
+| tried and failed | A fix was built and taken out. | 4 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 33 |
-| fixed | The file says what the fix cost, and which tests defend it. | 351 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 32 |
+| fixed | The file says what the fix cost, and which tests defend it. | 362 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
 | [LI39](li39-a-long-proof-that-one-member-can-send.md) | A long proof waits while only one prover reaches the verifiers | not reached |
-| [LI60](li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | not reached |
-| [LI71](li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | not reached |
 | [LI85](li85-only-short-members-reach-the-third-with-room.md) | Payments stop if no member with room reaches two others with room | not reached |
-| [LI86](li86-a-drained-leader-chose-a-member-that-is-cut-off.md) | A drained leader hands the lead back to a member that is cut off | not reached |
 | [LI91](li91-a-resend-is-searched-after-its-caller-has-gone.md) | A resend is searched to its end after its caller has timed out | not reached |
 | [LI96](li96-lookups-crowd-the-present-home.md) | Lookups that need a stopped shard crowd out reads about the payer's present home | not reached |
 | [PR12](pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
-| [PR48](pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | not reached |
-| [PR56](pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | not reached |
-| [PR57](pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | not reached |
-| [PR58](pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | not reached |
 | [ST98](st98-a-file-that-nobody-found-for-a-moment.md) | A file that no member found for a moment is called lost until one restarts | not reached |
 | [LI10](li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
-| [LI24](li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | tried and failed |
 | [LI30](li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |
 | [LI36](li36-a-disk-that-takes-more-than-it-reports.md) | A checkpoint is put off on a disk that takes more than it reports | tried and failed |
 | [PR43](pr43-large-batches-got-fewer-orders.md) | In overload, a token that sends large batches gets fewer orders | tried and failed |
-| [PR54](pr54-a-survey-chose-a-drained-member.md) | A leader that had lost links passed the lead to a drained member | tried and failed |
-| [PR55](pr55-a-transfer-for-disk-chose-a-drained-member.md) | A transfer for disk chose a drained member when it had no favourite | tried and failed |
 | [CO7](co7-the-price-of-excuses.md) | Four running members with sound disks can stay stopped | impossible |
 | [CO15](co15-a-snapshot-of-memory.md) | A machine that goes back to a snapshot of its memory can lose a payment | impossible |
 | [CO20](co20-a-named-seat-beside-two-old-disks.md) | A named seat beside two old disks can lose a payment | impossible |
@@ -43,7 +33,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ED28](ed28-few-listed-nodes-are-left.md) | A cluster file of which few nodes were left failed half the time | narrowed; the rest was not reached |
 | [LI12](li12-expired-nodes-accept-each-other.md) | A node whose certificate has expired accepts other expired certificates | narrowed; the rest was not reached |
 | [LI69](li69-detours-wait-in-line.md) | Calls that need a stopped shard keep others from going round it | narrowed; the rest was not reached |
-| [LI70](li70-a-member-with-room-that-is-cut-off-holds-up-a-bucket.md) | A bucket is frozen at a short shard whose only member with room is cut off | narrowed; the rest was not reached |
 | [LI75](li75-pruned-stays-beside-a-stopped-shard.md) | With a retention, a stopped shard blocks statements of accounts that it never held | narrowed; the rest was not reached |
 | [LI76](li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
 | [PR16](pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
@@ -222,6 +211,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI21](li21-a-late-seal-after-a-replay.md) | A leader that has just replayed its log seals one block late | fixed |
 | [LI22](li22-a-prover-that-never-finished.md) | A prover that never finished kept its turns | fixed |
 | [LI23](li23-a-draft-that-filled-the-disk.md) | A checkpoint that could not fit filled the disk | fixed |
+| [LI24](li24-a-prover-that-has-just-turned-slow.md) | A prover that has just turned slow holds up two blocks | fixed |
 | [LI25](li25-a-far-provers-turns.md) | The farthest prover takes turns, or not, by chance | fixed |
 | [LI26](li26-an-audition-that-was-forgotten.md) | A prover that has mended can sit out while a colleague stays slow | fixed |
 | [LI27](li27-a-block-for-a-prover-known-to-be-slow.md) | A block went to a prover that was known to be very slow | fixed |
@@ -236,12 +226,16 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI40](li40-a-long-proof-beside-a-stuck-prover.md) | A long proof got no second prover while the leader's fellow provers were stuck | fixed |
 | [LI41](li41-a-prover-that-finishes-again-and-again.md) | One member could stop its shard's credits by finishing a task again and again | fixed |
 | [LI42](li42-two-stuck-segments.md) | Two provers that stuck on one block's segments kept them | fixed |
+| [LI60](li60-a-throttled-prover.md) | A throttled prover does not know it, and is given a whole block | fixed |
 | [LI65](li65-a-stopped-former-home.md) | A stopped shard blocked calls about accounts that had left it | fixed |
 | [LI66](li66-a-statement-after-many-moves.md) | A statement cost the square of its bucket's moves | fixed |
 | [LI67](li67-detours-held-up-sound-shards.md) | Calls that needed a stopped shard held up those about sound ones | fixed |
 | [LI68](li68-one-resend-took-every-detour.md) | One resend kept all other calls from going round a stopped shard | fixed |
+| [LI70](li70-a-member-with-room-that-is-cut-off-holds-up-a-bucket.md) | A bucket is frozen at a short shard whose only member with room is cut off | fixed |
+| [LI71](li71-a-short-successor-that-is-cut-off-from-the-source.md) | A bucket is frozen under a short successor that is cut off from its source | fixed |
 | [LI77](li77-a-resend-waits-once-for-each-order.md) | A resend waits in the line for detours once for each of its orders | fixed |
 | [LI82](li82-refused-lookups-crowd-sound-shards.md) | Lookups that are refused for a stopped shard crowd out reads about sound ones | fixed |
+| [LI86](li86-a-drained-leader-chose-a-member-that-is-cut-off.md) | A drained leader hands the lead back to a member that is cut off | fixed |
 | [LI87](li87-no-majority-said-of-a-healthy-shard.md) | A call with a tiny timeout said that a healthy shard had no majority | fixed |
 | [LI90](li90-resends-of-a-moved-batch-pile-up.md) | Resends of a moved batch piled up at the leader | fixed |
 | [LI94](li94-a-shard-that-answered-was-called-silent.md) | A shard that waited for the main shard was said not to answer | fixed |
@@ -265,7 +259,13 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [PR42](pr42-evidence-refused-as-pruned.md) | Evidence of a payment was refused as `pruned`, and not as `not_kept` | fixed |
 | [PR44](pr44-lookups-behind-a-stopped-home.md) | Resends that waited for a stopped former home held up the other resends | fixed |
 | [PR47](pr47-a-drained-member-was-given-the-lead.md) | The fix of PR18 gave a shard's lead to drained members | fixed |
+| [PR48](pr48-only-drained-members-reach-the-main-shard.md) | A shard makes nothing final while only its drained members reach the main shard | fixed |
 | [PR50](pr50-the-check-blamed-money-for-its-own-copy.md) | The check of the promises said that money was in flight when its own copy of a feed had stopped | fixed |
+| [PR54](pr54-a-survey-chose-a-drained-member.md) | A leader that had lost links passed the lead to a drained member | fixed |
+| [PR55](pr55-a-transfer-for-disk-chose-a-drained-member.md) | A transfer for disk chose a drained member when it had no favourite | fixed |
+| [PR56](pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | fixed |
+| [PR57](pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | fixed |
+| [PR58](pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | fixed |
 | [PR64](pr64-a-test-that-needed-speed.md) | A test of the front door failed on a starved machine | fixed |
 | [RE1](re1-added-shard-called-pruned.md) | What an added shard kept was called pruned, and was paid again | fixed |
 | [RE2](re2-confirmation-never-lapsed.md) | `--after-pruning` waived the check for ever | fixed |

@@ -1,10 +1,12 @@
 # LI24. A prover that has just turned slow holds up two blocks
 
+**Fixed** by [one policy](../decisions/061-one-policy.md). Provers report how long their task will take, and a free member overtakes one that it would finish first. The tests that were expected to fail now pass. The rest of this file is from before that.
+
 ## How it showed
 
 **Found by** a test in the simulator, when its random draws were changed.
 
-**This bug is open.** `one_slow_prover_is_not_taken_for_a_shortage_of_cpu` allows a credit 1,200 ms. It passes at its own seed, and failed with 5 of 11 other sets of dice, at 1,216 to 1,231 ms.
+`one_slow_prover_is_not_taken_for_a_shortage_of_cpu` allows a credit 1,200 ms. It passes at its own seed, and failed with 5 of 11 other sets of dice, at 1,216 to 1,231 ms.
 So it can turn red when its draws shift.
 
 ## Cause

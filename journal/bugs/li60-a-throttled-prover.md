@@ -1,10 +1,12 @@
 # LI60. A throttled prover does not know it, and is given a whole block
 
+**Fixed** by [one policy](../decisions/061-one-policy.md). Timers that fire late count in a member's cost, so a throttled one finds itself slow and sits out. A proof that it has begun is overtaken. The tests that were expected to fail now pass. The rest of this file is from before that.
+
 ## How it showed
 
 **Found by** the drills `prover-cpu` and `leader-cpu`. An independent review traced it.
 
-**This bug is open.** [At 46ef6e74](../../docs/results/drills-46ef6e74.txt) the drills `prover-cpu` and `leader-cpu` had a credit p99 of 6.0 and 5.2 s, against 1.7 s in calm.
+[At 46ef6e74](../../docs/results/drills-46ef6e74.txt) the drills `prover-cpu` and `leader-cpu` had a credit p99 of 6.0 and 5.2 s, against 1.7 s in calm.
 In each, one process runs for only 25 ms in every 100, as under a container's limit on CPU. No earlier run of either is on record.
 The machine was busy, but that is not the cause: the simulator gives 4.4 to 4.9 s for a follower that is stopped in that rhythm.
 

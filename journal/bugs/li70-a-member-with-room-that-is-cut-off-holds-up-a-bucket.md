@@ -1,6 +1,6 @@
 # LI70. A bucket is frozen at a short shard whose only member with room is cut off
 
-**The case that showed is fixed. What is left, below, is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). A member that could adopt the bucket outranks one that could not, though it is drained. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # LI71. A bucket is frozen under a short successor that is cut off from its source
 
-**Open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Among members with equal room, one that hears the source outranks one that does not. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # LI86. A drained leader hands the lead back to a member that is cut off
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Links and room outrank a drain, for the leader and for its heirs alike. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

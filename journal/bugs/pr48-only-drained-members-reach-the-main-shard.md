@@ -1,6 +1,6 @@
 # PR48. A shard makes nothing final while only its drained members reach the main shard
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Members ping the verifiers. A drained one proves, and leads, if no willing one reaches them. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

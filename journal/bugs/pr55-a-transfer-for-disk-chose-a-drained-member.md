@@ -1,6 +1,6 @@
 # PR55. A transfer for disk chose a drained member when it had no favourite
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Among members that serve equally well, a willing one outranks a drained one, whatever the reason for the transfer. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

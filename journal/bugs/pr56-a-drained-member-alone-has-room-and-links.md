@@ -1,6 +1,6 @@
 # PR56. The lead goes to and fro if the only member with room that reaches the main shard is drained
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Links and room outrank a drain, so that member keeps the lead. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # PR57. To hear a main member that is itself cut off counts as hearing the main shard
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). An answer to a ping says whether its sender has a leader, and counts only if it has. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 

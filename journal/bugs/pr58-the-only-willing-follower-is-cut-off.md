@@ -1,6 +1,6 @@
 # PR58. A bucket stays frozen while a short shard's only willing follower is cut off
 
-**This bug is open.**
+**Fixed** by [one policy](../decisions/061-one-policy.md). Links and room outrank a drain, so a drained member that can take the bucket leads. The tests that were expected to fail now pass. The rest of this file is from before that.
 
 ## How it showed
 
