@@ -1,6 +1,6 @@
 # One rule for each way in which a ledger can be in trouble. `page` means that payments fail or wait
 # now, or that one more fault would stop them. The rules are for one ledger, in a job named `kedge`.
-# docs/runbook.md says what to do about each.
+# docs/operating/runbook.md says what to do about each.
 groups:
   - name: kedge-members
     rules:
@@ -96,7 +96,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: Shard {{ $labels.shard }} turns orders away ({{ $labels.event }}). See docs/limits.md.
+          summary: Shard {{ $labels.shard }} turns orders away ({{ $labels.event }}). See docs/reference/limits.md.
 
       - alert: KedgeChannelFull
         expr: sum by (shard) (rate(kedge_events_total{event="declined_busy"}[1m])) > 0
@@ -114,7 +114,7 @@ groups:
         annotations:
           summary: >
             {{ $labels.limit }} is {{ $value | humanizePercentage }} full at {{ $labels.node }}.
-            docs/limits.md says what happens when it is reached.
+            docs/reference/limits.md says what happens when it is reached.
 
       # The size of this limit is the free space, and its use is the reserve.
       - alert: KedgeDiskFilling

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from docs/results. It needs matplotlib."""
+"""Draws the plots of journal/runs/performance.md from journal/runs/results. It needs matplotlib."""
 
 import json
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).parent.parent / "docs"
+RUNS = Path(__file__).parent.parent / "journal/runs"
 CAPACITY_P99_MS = 2000
 # Medians at the full target, from the members' logs. The last is what is left of the median credit wait.
 STAGES_MS = {"wait for the seal": 250, "seal": 10, "prove": 1057, "verify": 51, "anchor, pull, credit": 54}
@@ -16,13 +16,13 @@ plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "lege
 
 
 def read(name):
-    return [json.loads(line) for line in (DOCS / "results" / name).open()]
+    return [json.loads(line) for line in (RUNS / "results" / name).open()]
 
 
 def save(name, **labels):
     plt.gca().set(**labels)
     plt.tight_layout()
-    plt.savefig(DOCS / "plots" / f"{name}.svg", metadata={"Date": None})
+    plt.savefig(RUNS / "plots" / f"{name}.svg", metadata={"Date": None})
     plt.close()
 
 

@@ -27,7 +27,7 @@ A full fix would look up a batch's orders together, which takes a new question b
 ## Cost
 
 If a node falls silent during such a longer attempt, the client leaves it that much later.
-The lookups take as long as before: 4,096 orders took over 10 s at that round trip. So a caller of HTTP or gRPC must raise `timeout_ms`, as [the guide](../../docs/api.md#when-accounts-move) now says.
+The lookups take as long as before: 4,096 orders took over 10 s at that round trip. So a caller of HTTP or gRPC must raise `timeout_ms`, as [the guide](../../docs/integrating/reading.md#when-accounts-move) now says.
 
 ## Tests
 

@@ -12,7 +12,7 @@ The batch has two orders. The second is the salt, which ends in a conflict even 
 
 ## Fix
 
-[The guide](../../docs/api.md#from-rust), and the comments of `saving` and `unsettled_batch`, say to go only by the first order's events.
+[The guide](../../docs/integrating/paying-by-nonce.md#from-rust), and the comments of `saving` and `unsettled_batch`, say to go only by the first order's events.
 The tester's program then paid each of 30,336 bills once, while it was killed 377 times, buckets moved and leaders failed.
 
 ## Cost

@@ -13,7 +13,7 @@ The advice for that state was right, which is not to ship, and to ask `GetPaymen
 
 ## Fix
 
-The reference, for gRPC and HTTP, and [the guide](../../docs/api.md#paying) say which calls follow the money. No answer has changed.
+The reference, for gRPC and HTTP, and [the guide](../../docs/integrating/paying-by-nonce.md) say which calls follow the money. No answer has changed.
 
 ## Cost
 

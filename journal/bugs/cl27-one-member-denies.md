@@ -17,7 +17,7 @@ that no order has taken a nonce may pay again.
 In reads of evidence, cuts, rosters, snapshots and receipts in flight, an answer that has no proof counts only once a second member gives the same.
 That covers "none", a refusal for good, and the place of an order's record. A map is checked inside the attempt, so a member with a false one is passed over.
 
-Other reads, such as `kedge payment` and `kedge balance`, are still one member's word, as [the guarantees](../../docs/guarantees.md#the-limits) say.
+Other reads, such as `kedge payment` and `kedge balance`, are still one member's word, as [the guarantees](../../docs/concepts/guarantees.md#where-the-promises-stop) say.
 
 ## Cost
 

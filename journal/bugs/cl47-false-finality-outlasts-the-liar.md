@@ -16,7 +16,7 @@ A client kept the highest final height that any member had ever given it, in a s
 ## Fix
 
 It keeps only the word of its present stream, and forgets that with the stream. A status speaks only for the payments that are waiting at that moment.
-While a liar runs, [a client still trusts it](../../docs/guarantees.md#the-limits), and should ask for evidence where that matters.
+While a liar runs, [a client still trusts it](../../docs/concepts/guarantees.md#where-the-promises-stop), and should ask for evidence where that matters.
 
 ## Cost
 

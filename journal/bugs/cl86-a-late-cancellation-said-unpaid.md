@@ -12,7 +12,7 @@ The exception was chosen by the state alone. A conflict says that the caller's o
 
 ## Fix
 
-A submission with a cancellation that has lost raises `TooLate`, which is neither `NotPaid` nor `PartlyPaid`. [The API](../../docs/api.md#paying) says what `CONFLICT` means for a cancellation.
+A submission with a cancellation that has lost raises `TooLate`, which is neither `NotPaid` nor `PartlyPaid`. [The API](../../docs/integrating/paying-by-nonce.md) says what `CONFLICT` means for a cancellation.
 
 ## Cost
 

@@ -8,7 +8,7 @@ A line was paid across shards, and the payee's shard then pruned its arrival. Th
 
 ## Cause
 
-The advice was the same for every line that was left. The outcome itself is what [the API](../../docs/api.md#what-is-no-longer-kept) promises: the payer's record shows that the money left, and only the pruned one said whether it was credited or sent back.
+The advice was the same for every line that was left. The outcome itself is what [the API](../../docs/integrating/reading.md#what-is-no-longer-kept) promises: the payer's record shows that the money left, and only the pruned one said whether it was credited or sent back.
 
 ## Fix
 

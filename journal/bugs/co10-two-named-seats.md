@@ -13,7 +13,7 @@ The word allowed two seats to be named or empty. An old or shortened log does no
 
 ## Fix
 
-The word does without only one seat that is not excused ([rule 9](../../docs/rejoining.md#the-rules)). Two take `kedge last-resort start`, which says what it risks.
+The word does without only one seat that is not excused ([rule 9](../../docs/internals/rejoining.md#the-rules)). Two take `kedge last-resort start`, which says what it risks.
 
 ## Cost
 

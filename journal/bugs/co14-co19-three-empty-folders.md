@@ -16,7 +16,7 @@ A roll call that heard all five ended, however many of them were empty. That is 
 ## Fix
 
 A member says in its answers whether it is *wiped:* its disk began empty, and it has not been ready since. A call that finds a term, and three wiped seats
-that are not excused, does not end, and raises an alarm ([rule 8](../../docs/rejoining.md#the-rules)). An empty log will not do as the sign, because a new committee has three until its first commit.
+that are not excused, does not end, and raises an alarm ([rule 8](../../docs/internals/rejoining.md#the-rules)). An empty log will not do as the sign, because a new committee has three until its first commit.
 
 The mark is the ballot's vote. Every start spends the vote, so nothing read that field. A wiped disk now leaves it empty, and any other always fills it.
 The write that brings the log to its floor takes the mark off, so this needs no further sync and no new format.

@@ -14,7 +14,7 @@ Rejoining rests on this: a seat can forget only by restarting. Such a machine ke
 
 **This is open, and no protocol can mend it.** The machine, and the two colleagues that it votes with, are in just the state that they would be in had the
 entry never reached it. In that case they must elect. Only a signal from the hypervisor could tell the two apart, and Kedge reads none.
-The [table of faults](../../docs/guarantees.md#the-faults-that-are-assumed) now rules such snapshots out. A snapshot of the disk alone is an old disk, which is survived.
+The [table of faults](../../docs/concepts/guarantees.md#the-faults-that-are-assumed) now rules such snapshots out. A snapshot of the disk alone is an old disk, which is survived.
 
 ## Cost
 

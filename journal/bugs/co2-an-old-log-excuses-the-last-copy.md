@@ -15,7 +15,7 @@ could have said so. And halting stopped a member from serving, but Raft knew not
 
 ## Fix
 
-On the word, every seat must have answered or be named, excused or not ([rule 9](../../docs/rejoining.md#the-rules)).
+On the word, every seat must have answered or be named, excused or not ([rule 9](../../docs/internals/rejoining.md#the-rules)).
 
 A halted member does not stand, and says in every message that it has halted. Its followers drop any entries or checkpoint that would take an entry out of
 their logs (rule 12). Having it send nothing was tried first, but a colleague that only lagged then never got far enough to halt too.

@@ -16,7 +16,7 @@ wait](co5-co6-co12-five-old-disks-after-one-second.md) is for.
 
 ## Fix
 
-[Rule 13](../../docs/rejoining.md#the-rules). A member that takes a floor from a roll call in which three seats were not ready raises a *doubt*. Messages carry it, so it
+[Rule 13](../../docs/internals/rejoining.md#the-rules). A member that takes a floor from a roll call in which three seats were not ready raises a *doubt*. Messages carry it, so it
 arrives with the first vote, acknowledgement or confirmation that rests on that floor. Whoever hears of it stops serving, and asks the other
 committees again. An answer names its question, so one that was on its way from before counts for nothing. A leader that resumes in the same
 term first applies all that it had proposed.

@@ -14,7 +14,7 @@ The word fenced nobody. B's acknowledgement was cancelled only when A heard B's 
 ## Fix
 
 Whoever answers a roll call that carries a word begins a new epoch, which all its messages show. A leader that sees a new epoch or boot counts its
-acknowledgements afresh, and a candidate ignores that seat's vote ([rule 10](../../docs/rejoining.md#the-rules)). Any majority for A includes a seat that answered B.
+acknowledgements afresh, and a candidate ignores that seat's vote ([rule 10](../../docs/internals/rejoining.md#the-rules)). Any majority for A includes a seat that answered B.
 
 ## Cost
 

@@ -9,7 +9,7 @@ The shard went on from D and E, which lagged, and denied the payment with no ala
 
 A wiped member learned the term from its roll call, and then the other four were wiped too. The five began a new log, with no `kedge bootstrap` (CO39).
 
-An independent review of [rule 8](../../docs/rejoining.md#the-rules) found both. They are past the limit of two damaged seats, but the members could see that.
+An independent review of [rule 8](../../docs/internals/rejoining.md#the-rules) found both. They are past the limit of two damaged seats, but the members could see that.
 
 ## Cause
 

@@ -13,7 +13,7 @@ Followers kept their entries only from a leader that had itself halted. But a le
 
 ## Fix
 
-A leader also says that it has halted while three colleagues say so ([rule 12](../../docs/rejoining.md#the-rules)). One liar cannot bring that about.
+A leader also says that it has halted while three colleagues say so ([rule 12](../../docs/internals/rejoining.md#the-rules)). One liar cannot bring that about.
 A member that has halted holds no true copy, so it gives up its stray entries as usual, and a true leader can still mend it.
 
 Until the leader or three followers have halted, a copy that returns is protected only as far as [CO22](co22-co24-the-last-true-copy.md) allows.

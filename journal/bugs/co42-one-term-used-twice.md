@@ -13,7 +13,7 @@ Raft names an entry by its term and index, which is sound only while a term has 
 
 ## Fix
 
-A term names its leader's boot ([rule 14](../../docs/rejoining.md#the-rules)). Its high 34 bits count elections, and each election has a run of 2^30 terms. Votes are cast in the first
+A term names its leader's boot ([rule 14](../../docs/internals/rejoining.md#the-rules)). Its high 34 bits count elections, and each election has a run of 2^30 terms. Votes are cast in the first
 of them. The winner leads in the one that the low bits of its random boot id pick, and a boot never wins an election twice. Positions keep their size, so every append, lineage and checkpoint
 carries the name with no new field. Nothing has to be noticed or stored, so it does not matter how the disks came to be old.
 
@@ -31,7 +31,7 @@ Such a log lacks a committed entry, so within the limit it could not have won, a
 ## Cost
 
 - Two winners of one election pick the same term once in 2^30 times, about a billion. That takes three damaged seats first. Only a wider position in every format would make it rarer.
-- A liar needs 27 years at the default heartbeat to use the terms up, where it needed thousands ([rule 11](../../docs/rejoining.md#the-rules)). Once it has driven the term past 2^24, an empty disk
+- A liar needs 27 years at the default heartbeat to use the terms up, where it needed thousands ([rule 11](../../docs/internals/rejoining.md#the-rules)). Once it has driven the term past 2^24, an empty disk
   takes a heartbeat to join for every two elections since.
 - Each member writes its ballot once more in an election, as a rule with the winner's first entry.
 - The old disks' term is no longer nearly always the later. A true disk that returns with a later term costs one election. If its log is also the longer, it can be elected. The old disks then keep what they

@@ -45,7 +45,7 @@ same in both runs, and so is every later message. To give way in the second is t
 - **Moving the log aside, and going on empty,** would overwrite nothing. But one false append raises the same alarm, so a liar could then empty three members, and lose payments where it now only stalls.
 
 Only signed acknowledgements with every commit would part all runs. That would make Raft a protocol for liars, as [CO23](va3-co23-a-false-seating.md) would need.
-The lie is outside [the faults that are assumed](../../docs/guarantees.md#the-faults-that-are-assumed), a member that refuses keeps its entries, and [an empty disk mends it](../../docs/runbook.md#a-leader-has-lied).
+The lie is outside [the faults that are assumed](../../docs/concepts/guarantees.md#the-faults-that-are-assumed), a member that refuses keeps its entries, and [an empty disk mends it](../../docs/operating/disasters.md#a-leader-has-lied).
 
 ## Cost
 

@@ -10,7 +10,7 @@ served, and signed a second block at that height, though the shard was up and ha
 
 ## Cause
 
-[The check for old disks](../../docs/rejoining.md#five-old-disks) compared only heights with an anchor, and only numbers with an edition of the roster. A main block
+[The check for old disks](../../docs/internals/rejoining.md#five-old-disks) compared only heights with an anchor, and only numbers with an edition of the roster. A main block
 commits to its place in the log, so two that list the same headers still differ. And members signed each block that they had applied, even before that check.
 
 ## Fix

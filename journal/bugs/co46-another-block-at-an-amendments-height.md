@@ -9,7 +9,7 @@ no shard makes a block. The disks then go back. The main shard served, and signe
 
 ## Cause
 
-A main block that amends the roster is in no shard's anchors, so the answers to [the check for old disks](../../docs/rejoining.md#five-old-disks) did not show it.
+A main block that amends the roster is in no shard's anchors, so the answers to [the check for old disks](../../docs/internals/rejoining.md#five-old-disks) did not show it.
 The roster came separately, when some node next compared editions. That can be seconds later, and the check did not wait for it.
 
 ## Fix

@@ -21,7 +21,7 @@ serve` ends the wait on the operator's word.
 ## Cost
 
 P12 has a new exception. If three or more main members restart together while a shard is down, nothing becomes final until that shard is back. A shard
-that restarts so likewise waits for the main shard. [No rule has both](../../docs/rejoining.md#five-old-disks). The tests that demanded
+that restarts so likewise waits for the main shard. [No rule has both](../../docs/internals/rejoining.md#five-old-disks). The tests that demanded
 progress there now demand that the committee waits, says what for, and goes on by itself. In a storm's siege, the shard is then brought back
 and stopped again, and P12 is required in full.
 - `a_shard_comes_back_while_the_main_shard_stays_down` asked for what this fix forbids. `a_shard_that_is_started_without_a_machine_waits_for_the_main_shard_and_then_goes_on` demands the wait,

@@ -21,7 +21,7 @@ No payment is lost, since a shard has each of its blocks anchored again. That ca
 
 A main member gives a cut only once a shard's member has said that its log has that main block, or a later one. It asks the shards that the block anchors.
 If they are down, or the block only amends the roster, no anchor will bring it into a log. So after 200 ms it sends the block to every shard, whose leader logs it on its own.
-A shard shows that block with its answer to [the check for old disks](../../docs/rejoining.md#five-old-disks). A checkpoint need not keep it, for the same reason as an edition.
+A shard shows that block with its answer to [the check for old disks](../../docs/internals/rejoining.md#five-old-disks). A checkpoint need not keep it, for the same reason as an edition.
 
 A roster's evidence is now the main block that made its edition, and for edition 0 the first block, which follows from the genesis. The main checkpoint carries that block, since the archive may have pruned it.
 Clients rank two members' rosters by edition and not by height, so [CL23](cl23-old-height-as-newest.md)'s fix holds as it was.

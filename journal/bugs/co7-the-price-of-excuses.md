@@ -8,7 +8,7 @@ This bug is open. D and E are cut off from everybody for a minute, and are excus
 
 ## Cause
 
-It takes a commit to readmit a seat, and only A, B and C count. See [the price](../../docs/seats.md#the-price).
+It takes a commit to readmit a seat, and only A, B and C count. See [the price](../../docs/internals/seats.md#the-trade-off).
 
 ## What was tried
 

@@ -20,7 +20,7 @@ Shorter timeouts in a crowded room were tried first, and taken out: they only ra
 
 ## Cost
 
-One token can have 576 reads waiting for one shard at a door, where it had 768, and 73,728 orders, where it had 98,304. [limits.md](../../docs/limits.md#calls-that-wait-for-one-shard) has the rest.
+One token can have 576 reads waiting for one shard at a door, where it had 768, and 73,728 orders, where it had 98,304. [limits.md](../../docs/reference/limits.md#calls-that-wait-for-one-shard) has the rest.
 A payment can be answered as in flight before its timeout. One busy connection can be held up for about 6 s when a shard stops.
 By arithmetic, a token that holds its whole share can be short of room when other tokens come, until its own calls time out.
 

@@ -4,7 +4,7 @@
 
 **Found by** the drill `follower-death`.
 
-This bug is open. The drill `follower-death` misses its strict targets of time, as [the page on failover](../../docs/failover.md) shows. Balances were exact.
+This bug is open. The drill `follower-death` misses its strict targets of time, as [the page on failover](../runs/failover.md) shows. Balances were exact.
 What this file once said of memory in a storm is now [LI34](li34-callers-pass-the-budget.md).
 
 ## Cause

@@ -20,7 +20,7 @@ No check of auditions would end the delay. A liar can prove them honestly and th
 
 ## Cost
 
-Auditions are 10 s apart at least, and each can cost one such block, and those behind it. Nothing is lost. [The threat model](../../docs/threat-model.md) allows that one member delays its shard.
+Auditions are 10 s apart at least, and each can cost one such block, and those behind it. Nothing is lost. [The threat model](../../docs/concepts/threat-model.md) allows that one member delays its shard.
 
 ## Tests
 

@@ -33,7 +33,7 @@ The budget is unchanged. `gateway.pages` is now a setting.
 
 ## What was tried
 
-An open call takes about 13 KB however short it is, in the libraries of HTTP/2 and gRPC and in its task. [The limits](../../docs/limits.md#calls-that-wait-for-one-shard) promise one token 12,288 of them,
+An open call takes about 13 KB however short it is, in the libraries of HTTP/2 and gRPC and in its task. [The limits](../../docs/reference/limits.md#calls-that-wait-for-one-shard) promise one token 12,288 of them,
 which is an empty member's whole budget. The target's load, sent through one door as single calls that wait for their credits, needs thousands. So no default keeps both promises,
 and the number of calls was left as it is.
 
@@ -48,7 +48,7 @@ Two things were built later, run, and taken out:
 A bound on unfinished requests alone was not built. It would pass the test and leave the bug, since calls that wait cost as much: 9,000 calls of `Pay` that waited for finality took a member to 145 MB.
 Only a far cheaper call would keep both promises.
 
-Lower `gateway.pages` and `gateway.connections` at a member that has only its budget: 3,900 connections, each with an unfinished request of 24,000 bytes, took one to 408 MB. Waiting orders and waits for receipts have [limits](../../docs/limits.md#the-gateway) that are outside the budget too, and were not measured.
+Lower `gateway.pages` and `gateway.connections` at a member that has only its budget: 3,900 connections, each with an unfinished request of 24,000 bytes, took one to 408 MB. Waiting orders and waits for receipts have [limits](../../docs/reference/limits.md#the-gateway) that are outside the budget too, and were not measured.
 Nor was a member at the target, which has less of its budget to spare than an empty one.
 
 ## Cost

@@ -6,7 +6,7 @@
 
 **Found by** the drills `prover-cpu` and `leader-cpu`. An independent review traced it.
 
-[At 46ef6e74](../../docs/results/drills-46ef6e74.txt) the drills `prover-cpu` and `leader-cpu` had a credit p99 of 6.0 and 5.2 s, against 1.7 s in calm.
+[At 46ef6e74](../runs/results/drills-46ef6e74.txt) the drills `prover-cpu` and `leader-cpu` had a credit p99 of 6.0 and 5.2 s, against 1.7 s in calm.
 In each, one process runs for only 25 ms in every 100, as under a container's limit on CPU. No earlier run of either is on record.
 The machine was busy, but that is not the cause: the simulator gives 4.4 to 4.9 s for a follower that is stopped in that rhythm.
 

@@ -31,7 +31,7 @@ Single lookups share one set of lines among readers, and one among payers. A res
 ## Cost
 
 Every lookup whose usual way is slow now puts a question to each shard, where eight a second did if they found nothing. One that still has no answer after 0.3 s also reads the roster.
-At a front door it counts twice against the stopped shard's [share](../../docs/limits.md#calls-that-wait-for-one-shard), so fewer such calls can wait there.
+At a front door it counts twice against the stopped shard's [share](../../docs/reference/limits.md#calls-that-wait-for-one-shard), so fewer such calls can wait there.
 
 Resends of 1,000 orders from a second home took 0.5 to 0.8 s, with the first home up or stopped.
 

@@ -14,7 +14,7 @@ LI77 was not worse. It took fewer callers, but held up only calls about accounts
 
 ## Cause
 
-A door refuses a lookup once the stopped shard's [share](../../docs/limits.md#calls-that-wait-for-one-shard) is full. Such a lookup used to end at once, unless one of the eight turns for a detour was free.
+A door refuses a lookup once the stopped shard's [share](../../docs/reference/limits.md#calls-that-wait-for-one-shard) is full. Such a lookup used to end at once, unless one of the eight turns for a detour was free.
 After LI77's fix it needed no turn. It asked every other shard, and counted against each while it waited in that shard's line. So the calls that one share turned away filled the others.
 
 ## Fix

@@ -14,7 +14,7 @@ With shard 0 killed, 107 of 160 reads about shard 2 were refused, in two runs. W
 
 ## Cause
 
-The lookups that wait for the stopped shard hold three quarters of their token's places at that door. A sound shard's [share](../../docs/limits.md#calls-that-wait-for-one-shard) is three quarters of the rest: 144 calls by default, where it was 576.
+The lookups that wait for the stopped shard hold three quarters of their token's places at that door. A sound shard's [share](../../docs/reference/limits.md#calls-that-wait-for-one-shard) is three quarters of the rest: 144 calls by default, where it was 576.
 Each further lookup asks the payer's present home first, and counts against it meanwhile. Only then does it learn that it needs the stopped shard, and is refused.
 
 ## Fix

@@ -4,7 +4,7 @@
 
 **Found by** the project's own measurements of memory. The check of the promises at 38db579 listed it as a bug.
 
-With 625,000 accounts, 3,125 payments a second and proofs of 4 s, the largest of five members [reached 379 MB](../../docs/results/memory.jsonl)
+With 625,000 accounts, 3,125 payments a second and proofs of 4 s, the largest of five members [reached 379 MB](../runs/results/memory.jsonl)
 in half an hour, where the budget is 354. An independent review saw up to 396 MB, with a live heap of 140 to 160 MB, and found no leak.
 `kedge-lab scenario dear-proofs` missed its target of level memory.
 
@@ -22,7 +22,7 @@ And it kept empty pages for seconds, so each peak began on top of the last. Memb
 
 The allocator is built without huge pages, and gives each page back as soon as it is empty (`crates/cli/src/allocator.rs`). The budget is unchanged.
 
-The same run, on six cores of a busy machine, is the second line of [the record](../../docs/results/memory.jsonl). Provers were short of time, so blocks were larger than before, and so was
+The same run, on six cores of a busy machine, is the second line of [the record](../runs/results/memory.jsonl). Provers were short of time, so blocks were larger than before, and so was
 the budget that the members reported. Even so, none reached the 354 MB of a quiet machine.
 
 | minutes | 5 | 10 | 15 | 20 | 25 | 30 |

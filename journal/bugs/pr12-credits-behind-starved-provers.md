@@ -6,11 +6,11 @@
 
 **Found by** the check of the promises.
 
-[The check of 2860f222](../../docs/results/promises-2860f222.txt) found B22 broken in `dear_proofs`, with the fix of [PR6](pr6-a-receipt-that-chases-its-bucket.md) in place.
+[The check of 2860f222](../runs/results/promises-2860f222.txt) found B22 broken in `dear_proofs`, with the fix of [PR6](pr6-a-receipt-that-chases-its-bucket.md) in place.
 The longest credits took 9.2, 20.7 and 25.1 s, by thirds of the story, and the last may not reach 25 s. The check's two halves shared eight cores with other work, and the load average was 124 to 130 on 32.
 An earlier run with that fix had failed too, with 13.8, 20.6 and 29.3 s, at a load average of about 190. [Its record](pr6-a-receipt-that-chases-its-bucket.md#review) tells the same story.
 
-**It also fails on a machine that is not overloaded.** [The check of 864ca2b9](../../docs/results/promises-864ca2b9.txt), at a load average of about 25, gave 6.2, 6.6 and 10.30 s, where the last may not pass 10.27.
+**It also fails on a machine that is not overloaded.** [The check of 864ca2b9](../runs/results/promises-864ca2b9.txt), at a load average of about 25, gave 6.2, 6.6 and 10.30 s, where the last may not pass 10.27.
 That payment was traced. It went to an account that does not exist, and waited for shard 0 twice:
 
 | s into the story | |
@@ -36,7 +36,7 @@ An independent review read the record of 2860f222.
 
 That record has no counters, so **it does not show what CPU the provers got, or whether a block was proved twice.** Two blocks took 9.4 and 10.4 s, and the leader of that build replaced a whole proof's prover only after three costs and 3 s, which is 12 s for those.
 
-The story was then told [four times beside busy loops](../../docs/results/starved-provers.txt), with the counters saved. All four broke B22.
+The story was then told [four times beside busy loops](../runs/results/starved-provers.txt), with the counters saved. All four broke B22.
 
 | build | share of a core that each follower's proofs got | longest credits by thirds, s | blocks not final, at most | provers replaced |
 |---|---|---|---|---|

@@ -25,7 +25,7 @@ The step took 4.3 s, which fits the command's 3 s and one second's wait for the 
 Both the system and the check have a part.
 
 - **The system.** `Describe` asked one shard, chosen at random, unless the node had done so in the last half second. If that shard was silent for a second, the node gave the map that it had, however old, and did not say so (`Client::recent_map`).
-  [The API](../../docs/api.md) said that an account lives on the shard that this map names, and gave no warning.
+  [The API](../../docs/integrating/api.md) said that an account lives on the shard that this map names, and gave no warning.
   Even with every shard up, a third shard may not have heard of a move yet, and the count of shards was the node's own.
 - **The check** takes a difference between two nodes' maps for a move, and so blames promises that were kept. It relies on the map being new.
 
@@ -40,7 +40,7 @@ By reading, a caller that signs by an old map can have a batch split between sha
 A finished move is in the maps of both its shards, so it stops when all but one have answered, and a stopped shard costs no wait.
 
 With two silent, nobody else need know of a move between them: the main shard has only their maps' roots. To refuse would let them stop callers who need only the ledger's id (P12).
-So after a second the answer names them, in the new field `silent_shards`. If no shard answers, the call fails. [The API](../../docs/api.md#how-fresh-the-map-is) has the whole rule.
+So after a second the answer names them, in the new field `silent_shards`. If no shard answers, the call fails. [The API](../../docs/integrating/reading.md#the-bucket-map) has the whole rule.
 
 The maps of the newest cut would need no second member. But they need the main shard, and lack a move whose source is silent until its adoption is anchored.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The check of 61dc8030](../../docs/results/promises-61dc8030.txt) reported D64 broken in `unknown_fields`: "an unknown word was passed over". `GET /v1/shards/0/feed/events?at=1` got no answer from shard-0-3, and failed after 0.17 ms.
+[The check of 61dc8030](../runs/results/promises-61dc8030.txt) reported D64 broken in `unknown_fields`: "an unknown word was passed over". `GET /v1/shards/0/feed/events?at=1` got no answer from shard-0-3, and failed after 0.17 ms.
 It went over the connection on which that node had refused `POST /v1/payments?dry_run=true`, 0.1 s before. The story's other 19 calls were refused as they should be.
 
 ## Cause

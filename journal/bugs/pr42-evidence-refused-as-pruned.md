@@ -4,7 +4,7 @@
 
 ## How it showed
 
-With a retention and no fault, `GET /v1/payments/P/N/evidence` gave `pruned`, with a feed's cursor, in 9 and in 11 of about 8,600 calls. [The API](../../docs/api.md#what-is-no-longer-kept) promises `not_kept`.
+With a retention and no fault, `GET /v1/payments/P/N/evidence` gave `pruned`, with a feed's cursor, in 9 and in 11 of about 8,600 calls. [The API](../../docs/integrating/reading.md#what-is-no-longer-kept) promises `not_kept`.
 
 ## Cause
 

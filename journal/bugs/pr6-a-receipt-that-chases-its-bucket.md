@@ -4,7 +4,7 @@
 
 **Found by** the check of the promises.
 
-[The check of 6eba485](../../docs/results/promises-6eba485.txt) found B22 broken. While shard 0's proofs were dear, its slowest payments took 11.5, 16.9 and 31.5 s, by thirds of the story.
+[The check of 6eba485](../runs/results/promises-6eba485.txt) found B22 broken. While shard 0's proofs were dear, its slowest payments took 11.5, 16.9 and 31.5 s, by thirds of the story.
 The last may not pass 25 s, or 1.25 times the longer of the others and 2 s. No answer was wrong, and every payment ended.
 
 ## Cause

@@ -6,7 +6,7 @@
 
 **Found by** an independent tester, on real processes, once.
 
-In [the run of 6f33e459](../../docs/results/promises-6f33e459.txt), `python -m review.promises --half second` ended with a segmentation fault, after 14 of its 33 stories. It gave no verdict, and left its twenty nodes and its callers running.
+In [the run of 6f33e459](../runs/results/promises-6f33e459.txt), `python -m review.promises --half second` ended with a segmentation fault, after 14 of its 33 stories. It gave no verdict, and left its twenty nodes and its callers running.
 
 ## Cause
 

@@ -9,8 +9,8 @@ A call of `one_connection_can_be_kept_full_of_payments_for_one_shard_that_serves
 ## Cause
 
 The test was wrong. It keeps 1,024 payments waiting at a follower's door, and demanded that none be refused however slow the leader is. Two documented rules say otherwise.
-The leader [refuses all of a token's orders](../../docs/limits.md) once more than 512 wait and they have waited a second. The door sends them again, but
-[gives up after 3 s](../../docs/api.md) a payment that has only ever been refused, or that it could not send. The caller is then told so, truly, and may try again.
+The leader [refuses all of a token's orders](../../docs/reference/limits.md) once more than 512 wait and they have waited a second. The door sends them again, but
+[gives up after 3 s](../../docs/integrating/api.md) a payment that has only ever been refused, or that it could not send. The caller is then told so, truly, and may try again.
 
 ## Fix
 

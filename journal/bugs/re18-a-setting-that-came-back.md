@@ -16,7 +16,7 @@ Commands wrote into `node.toml` what the topology had changed, and also every ke
 Commands write only what the topology has changed, and the keys that no node starts without: `node`, `data` and `listen`.
 
 If the folder has no `node.toml` for the node at all, the topology is all that there is to go by. The command now warns of that, and prints the settings.
-[The runbook](../../docs/runbook.md#retention) says to change the topology's number too. Since [RE54](re54-a-fresh-file-had-a-retention.md), such a file has no retention.
+[The runbook](../../docs/operating/retention.md) says to change the topology's number too. Since [RE54](re54-a-fresh-file-had-a-retention.md), such a file has no retention.
 
 ## Cost
 

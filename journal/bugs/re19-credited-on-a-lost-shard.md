@@ -14,7 +14,7 @@ Owners never got that file, and by its nonce the payment looked kept. The check 
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) list every `returned` line, unless a feed or the owner's books show that the payment came back in the old ledger. Owners get their lines.
+[The steps](../../docs/operating/restoring.md) list every `returned` line, unless a feed or the owner's books show that the payment came back in the old ledger. Owners get their lines.
 `kedge restore` points to this.
 
 ## Cost

@@ -4,7 +4,7 @@
 
 **Found by** an independent tester, on real processes, while testing [RE19](re19-credited-on-a-lost-shard.md).
 
-After a backup, one payment was cancelled, and another lost its nonce to another order. Their owners made both anew, as [the API's page](../../docs/api.md#paying) says.
+After a backup, one payment was cancelled, and another lost its nonce to another order. Their owners made both anew, as [the API's page](../../docs/integrating/paying-by-nonce.md) says.
 The shard was then lost. By the runbook's steps, each owner found both attempts in its books and signed both again. The payees got 600 for 300, and 800 for 400.
 
 ## Cause
@@ -14,7 +14,7 @@ Those books also hold payments that never got their nonce, which no feed does. T
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) have owners strike those out too.
+[The steps](../../docs/operating/restoring.md) have owners strike those out too.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The steps gave no order, and owners sign when they like. The code was right.
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) say that a payment which the new ledger declines or returns is still owed, and is signed anew.
+[The steps](../../docs/operating/restoring.md) say that a payment which the new ledger declines or returns is still owed, and is signed anew.
 They also say how `--after-restore` goes with a `returned` line of `settled.csv`, whose nonce is below the one that the flag names.
 
 ## Cost

@@ -13,7 +13,7 @@ The list goes by payer and nonce. A payment that lost its nonce is in no feed, s
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) keep those words for what was declined or returned, and say that the winner stays.
+[The steps](../../docs/operating/restoring.md) keep those words for what was declined or returned, and say that the winner stays.
 
 ## Cost
 

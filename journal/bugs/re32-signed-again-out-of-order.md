@@ -13,7 +13,7 @@ The steps said to sign a declined payment anew once its funds are there, and let
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) have each payer keep the order of its old nonces, and wait at a payment that lacks funds. Payers need no order among themselves:
+[The steps](../../docs/operating/restoring.md) have each payer keep the order of its old nonces, and wait at a payment that lacks funds. Payers need no order among themselves:
 the oldest payment that is still owed has had every credit that it had in the old ledger, and no later debit. Each of the eight loads then ended with the old ledger's balances.
 
 ## Cost

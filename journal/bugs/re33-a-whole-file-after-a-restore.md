@@ -13,7 +13,7 @@ The command's refusal says to take those lines out. Since RE30's fix the page ga
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) say that the command cannot see what was paid before, and that the file may hold only lost payments.
+[The steps](../../docs/operating/restoring.md) say that the command cannot see what was paid before, and that the file may hold only lost payments.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The steps gave such a payment its old place in the order. But it may never have 
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) put it after its payer's other lost payments, unless the operator's list or its payee's books show it.
+[The steps](../../docs/operating/restoring.md) put it after its payer's other lost payments, unless the operator's list or its payee's books show it.
 Six of those loads were restored that way too. Of 928 lost payments, no confirmed one was missed, and none was paid twice, whether or not payees kept books.
 
 ## Cost, and what is left

@@ -13,7 +13,7 @@ The steps named no way to sign again but a file, which pays each reference once.
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) keep the file for payments that came from one, and give plain `kedge pay` for the rest.
+[The steps](../../docs/operating/restoring.md) keep the file for payments that came from one, and give plain `kedge pay` for the rest.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The steps did not allow for a retention. The code was right.
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) say to go on from that cursor, before the old ledger is stopped for good.
+[The steps](../../docs/operating/restoring.md) say to go on from that cursor, before the old ledger is stopped for good.
 
 ## Cost
 

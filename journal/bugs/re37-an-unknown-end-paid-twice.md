@@ -14,7 +14,7 @@ A killed file has printed no nonces, so step 6 could not be applied to it at all
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) say that the exception changes only the order of lost payments, and that a payment whose nonce nobody knows is not signed again.
+[The steps](../../docs/operating/restoring.md) say that the exception changes only the order of lost payments, and that a payment whose nonce nobody knows is not signed again.
 In two more runs of the case, nothing was paid twice.
 
 ## Cost

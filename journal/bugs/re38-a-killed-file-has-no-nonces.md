@@ -5,7 +5,7 @@
 **Found by** an independent tester, on real processes, while fixing [RE37](re37-an-unknown-end-paid-twice.md).
 
 A `kedge pay --file` of three lines was killed after a backup, once its orders were in, and was not run again. Then the shards were lost. The payee kept no books.
-[The steps](../../docs/runbook.md#restoring) paid none of the three again, in two runs of two. With the command left to finish, they paid all.
+[The steps](../../docs/operating/restoring.md) paid none of the three again, in two runs of two. With the command left to finish, they paid all.
 
 ## Cause
 

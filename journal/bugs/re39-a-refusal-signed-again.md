@@ -13,7 +13,7 @@ Their owners made all three anew, with later nonces, and the shard was lost. By 
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) name these two as well. In two more runs every balance came back. Another independent tester reran the case twice, with a feed and without, and every balance came back.
+[The steps](../../docs/operating/restoring.md) name these two as well. In two more runs every balance came back. Another independent tester reran the case twice, with a feed and without, and every balance came back.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Nor did any step stop the clients, so what they paid after the feeds were saved 
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) now begin by stopping the clients. A payment is lost if its nonce is unused in the new ledger's first export.
+[The steps](../../docs/operating/restoring.md) now begin by stopping the clients. A payment is lost if its nonce is unused in the new ledger's first export.
 The one other case is named too: a payment that the restore returned because its payee was opened after the backup.
 
 ## Cost

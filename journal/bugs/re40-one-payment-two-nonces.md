@@ -17,7 +17,7 @@ The steps knew a payment by its payer and nonce, as if it could have only one.
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) count such a payment once, by the nonce with which it was last signed. Each of the three cases was run again, and nothing was paid twice. Another independent tester reran the three, with the same result.
+[The steps](../../docs/operating/restoring.md) count such a payment once, by the nonce with which it was last signed. Each of the three cases was run again, and nothing was paid twice. Another independent tester reran the three, with the same result.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 **Found by** an independent tester, on real processes, while testing [RE37](re37-an-unknown-end-paid-twice.md).
 
 After a restore, a lost payment was signed again, and declined, because the lost payment that brought its funds had not been signed yet. The new ledger was backed up, lost and restored too.
-[Step 6](../../docs/runbook.md#restoring) did not list the payment, and said that no other may be signed again. Its payee stayed unpaid in three runs of three. When the funds came first, it was paid.
+[Step 6](../../docs/operating/restoring.md) did not list the payment, and said that no other may be signed again. Its payee stayed unpaid in three runs of three. When the funds came first, it was paid.
 
 ## Cause
 
@@ -19,7 +19,7 @@ Restores make a tree of ledgers. A backup has what its own ledger had done by th
 > A payment is owed if some ledger may have paid it, and none of its signings took effect in the history that the backup descends from.
 > A signing belongs to one ledger, and is judged only by the first export of the ledger that follows that one on the way to the backup.
 
-A payment is signed again only if that history lacks it, so no history has it twice. [Restoring again](../../docs/runbook.md#restoring-again) applies step 6 to each ledger by itself, and then puts the answers together.
+A payment is signed again only if that history lacks it, so no history has it twice. [Restoring again](../../docs/operating/restoring.md#restoring-again) applies step 6 to each ledger by itself, and then puts the answers together.
 A first restore goes as before.
 
 The rule was tried in a random model before it was worded. The model is not kept. It had four accounts, chains and branches of restores, declines, returns, cancellations, files that were run again, and unknown ends with and without a nonce.

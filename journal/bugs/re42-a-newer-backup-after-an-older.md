@@ -4,7 +4,7 @@
 
 **Found by** an independent tester, on real processes, while testing [RE40](re40-one-payment-two-nonces.md).
 
-A ledger had two backups. The older was restored, and its lost payments were signed again. That ledger was then given up, and the newer backup was restored by [the steps](../../docs/runbook.md#restoring).
+A ledger had two backups. The older was restored, and its lost payments were signed again. That ledger was then given up, and the newer backup was restored by [the steps](../../docs/operating/restoring.md).
 
 - A confirmed payment came after both backups, with nonce 1. It was signed again with nonce 0, which a declined payment had used in the newer backup. Step 6 did not list it, and its payee stayed unpaid.
 - The newer backup held a payment with nonce 0. It was signed again before its funds, declined, and signed anew with nonce 1. Step 6 listed it, and its payee was paid twice.
@@ -19,7 +19,7 @@ Step 6 compared the nonce with which a payment was last signed with the backup's
 
 ## Fix
 
-[Restoring again](../../docs/runbook.md#restoring-again) judges each signing in its own ledger, and counts all of a ledger that was given up as lost. A payment is signed again only if no ancestor of the new ledger holds it.
+[Restoring again](../../docs/operating/restoring.md#restoring-again) judges each signing in its own ledger, and counts all of a ledger that was given up as lost. A payment is signed again only if no ancestor of the new ledger holds it.
 [RE41](re41-still-owed-at-a-second-restore.md) has the rule, and the model and the runs that checked it.
 
 ## Cost

@@ -7,7 +7,7 @@ It was a gap in the fix of [RE38](re38-a-killed-file-has-no-nonces.md), which wa
 **Found by** an independent tester, on real processes, while testing RE38.
 
 Two files of 150 lines, with different payers, were run at once with `2>>pay.log`. In three rounds of three, the log had lines such as `sending : sending 1314//138141`.
-[A restore](../../docs/runbook.md#restoring) goes by those lines if a run is killed, and cannot read a nonce from such a one.
+[A restore](../../docs/operating/restoring.md) goes by those lines if a run is killed, and cannot read a nonce from such a one.
 
 ## Cause
 

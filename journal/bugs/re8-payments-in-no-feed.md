@@ -15,7 +15,7 @@ The steps that mended [RE4](re4-signed-again.md) took the feeds for the whole re
 
 ## Fix
 
-[The steps](../../docs/runbook.md#restoring) have each owner apply the rule of nonces to its own books too. They leave out what was declined or came back,
+[The steps](../../docs/operating/restoring.md) have each owner apply the rule of nonces to its own books too. They leave out what was declined or came back,
 list each payment once, and keep its reference.
 
 ## Cost

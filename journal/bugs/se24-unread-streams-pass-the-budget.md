@@ -35,7 +35,7 @@ A stream whose token has no page left is broken off, and what it had sent is unk
 which is twenty times the orders that a gateway holds. A token can have about 720 relays at a node, and not 768. A relay has 128 KiB of answers on their way from the leader, and not 2 MiB.
 A `PayStream` that is not read keeps its part of `gateway.forwarded_orders` until it is closed. Requests are copied once more, and every connection is pinged each 20 s, even a busy one.
 
-The pages are still [outside a member's budget](../../docs/limits.md#memory), as all of the gateway's limits are.
+The pages are still [outside a member's budget](../../docs/reference/limits.md#memory), as all of the gateway's limits are.
 
 ## Tests
 

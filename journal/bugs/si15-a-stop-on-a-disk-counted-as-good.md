@@ -8,7 +8,7 @@
 
 ## Cause
 
-The member was right. At 4.224 s `BitFlip` struck its log. At 5.825 s `ClockJump` moved its clock on, so that the weekly reading of its log fell due. It found the damage and stopped, as [the runbook](../../docs/runbook.md#a-disk-that-fails-reads) says it does.
+The member was right. At 4.224 s `BitFlip` struck its log. At 5.825 s `ClockJump` moved its clock on, so that the weekly reading of its log fell due. It found the damage and stopped, as [the runbook](../../docs/operating/disks.md#a-disk-that-fails-reads) says it does.
 
 The simulator counted the seat as damaged, but excused a stop only after a failed write or read. A storm lasts seconds, so as a rule only the restart that follows each `BitFlip` finds the damage.
 

@@ -13,7 +13,7 @@ said that the committee needed one of their disks. The simulator's operator stop
 The outlook was wrong, and the committee kept its rules. In that run one roll call ended on a word, and that word was the last resort, seven seconds earlier.
 
 The three that ran had then elected a leader. It could not commit until its second follower had fetched a checkpoint. That follower had a floor, but after
-15 heartbeats below it a member calls the roll again ([rule 5](../../docs/rejoining.md#the-rules)), and the new call waited for the two missing seats. The outlook took
+15 heartbeats below it a member calls the roll again ([rule 5](../../docs/internals/rejoining.md#the-rules)), and the new call waited for the two missing seats. The outlook took
 that for the committee's wait. When the checkpoint came, the follower reached the floor that it had had all along.
 
 No payment was at risk from the committee. But `kedge status` pointed to the last resort for a committee that was recovering by itself, and `kedge last-resort start`

@@ -24,7 +24,7 @@ That margin alone was tried first, and undone: a retention that frees less leave
 
 Work resumes 10 s later if less than half of the reserve was freed. While a checkpoint is written, work goes on with as little as half of the reserve free.
 A disk that really crosses its reserve again and again still stops work each time, though a swing of under half the reserve does so at most once in 10 s. So can a checkpoint of more than half the reserve, which is
-why [the reserve should hold two](../../docs/limits.md).
+why [the reserve should hold two](../../docs/reference/limits.md).
 
 ## Tests
 

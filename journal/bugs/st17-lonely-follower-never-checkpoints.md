@@ -30,4 +30,4 @@ There are two new messages. Such a follower writes each checkpoint up to one int
 
 An independent review read the fix, and found that it keeps [ST2](st2-one-disk-loses-blocks.md)'s induction. A leader names only a checkpoint that it has itself written under
 that rule, and the follower still syncs its own archive. A leader that lies about this can leave a block on one disk, but a lie about what is synced is
-not [an assumed fault](../../docs/guarantees.md).
+not [an assumed fault](../../docs/concepts/guarantees.md).

@@ -14,7 +14,7 @@ No log was lost.
 ## Cause
 
 A member left after 10 s, whether or not anybody could help it. A checkpoint is written only once three archives have its block, and a member archives no block whose signatures it lacks.
-So with three such members there was no checkpoint to fetch. And members that restart together [need every seat that is not excused](../../docs/rejoining.md).
+So with three such members there was no checkpoint to fetch. And members that restart together [need every seat that is not excused](../../docs/internals/rejoining.md).
 
 ## Fix
 

@@ -21,7 +21,7 @@ Until its scrub, a member can still write other files into a folder that has tak
 
 ## Cost
 
-A member that loses `identity` and a part of its log within one pass stops, and its start [needs the operator](../../docs/runbook.md#a-folder-without-its-identity).
+A member that loses `identity` and a part of its log within one pass stops, and its start [needs the operator](../../docs/operating/disks.md#a-folder-without-its-identity).
 So does one whose folder is emptied or unmounted under it, if it writes a checkpoint or an archive file there before it stops. That is as it was before ST52, and was seen with both.
 Nothing is mended while the log cannot be read, which has an alarm.
 

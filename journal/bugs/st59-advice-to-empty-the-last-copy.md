@@ -14,7 +14,7 @@ The message assumed that the colleagues were healthy. A node that refuses to sta
 ## Fix
 
 Only words changed. The message says to delete nothing, and advises a new, empty folder only beside a leader and three healthy members.
-For every other case the runbook has [steps that write the file again](../../docs/runbook.md#a-folder-without-its-identity).
+For every other case the runbook has [steps that write the file again](../../docs/operating/disks.md#a-folder-without-its-identity).
 Other advice to use an empty disk now says to keep the old one, or to prefer it.
 
 ## Cost

@@ -29,7 +29,7 @@ the other committees have shown their newest anchors, and halts again if it lack
 
 A disk shows that an entry has committed only with its next write. If all five stopped after sealing the anchored block and before any further write, the committee stays halted.
 Applying the rest of the log would show that it holds the block. That was not done, because a leader may replace those entries, and a member cannot undo what it has applied.
-[The runbook](../../docs/runbook.md#a-committee-has-gone-back-in-time) still says never to copy over an old folder.
+[The runbook](../../docs/operating/disasters.md#a-committee-has-gone-back-in-time) still says never to copy over an old folder.
 
 ## Cost
 

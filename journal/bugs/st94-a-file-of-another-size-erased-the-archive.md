@@ -4,7 +4,7 @@
 
 **Found by** two independent testers, on real processes.
 
-Four members had a retention, and one kept everything, in files of 8 blocks. Its first file was replaced, as [the runbook](../../docs/runbook.md#lost-history) says, by one from an old disk that had files of 16.
+Four members had a retention, and one kept everything, in files of 8 blocks. Its first file was replaced, as [the runbook](../../docs/operating/retention.md#lost-history) says, by one from an old disk that had files of 16.
 As it started, it deleted all its other files, which were the last copies of 32 blocks. With an old disk that had files of 8, it kept all. So it takes a change of `store.archive_segment_heights`, which no guide suggests.
 
 ## Cause

@@ -18,7 +18,7 @@ the new.
 
 ## Cost
 
-A ledger cannot be upgraded in place. [The changelog](../../CHANGELOG.md#upgrading) says what restoring loses.
+A ledger cannot be upgraded in place. [The changelog](../runs/changes-before-9ce1192c.md#upgrading) says what restoring loses.
 
 ## Tests
 

@@ -40,4 +40,4 @@ they were, and by no setting. On real processes, a bucket of 258,049 lone accoun
 
 It also looked for a way to keep buckets of any size movable. Any bound that a lying leader cannot lift must be a rule, or come with the operator's
 signature, which needs a new kind of entry. Numbers in sequence or at random reach this bound only past a billion accounts, so it was kept, and is
-recorded beside [D21](../../docs/promises.md).
+recorded beside [D21](../runs/promises.md).

@@ -18,7 +18,7 @@ takes just one encoding of each list. No hash or root changes. The same block no
 
 A hash that is not empty stands for at least one real account that the block left alone, so a payer can no longer add any at will. With a
 million such accounts beside the block's own it took 431 MB, and with four million 590 MB. That is up to 70 bytes for each, which [the
-budget](../../docs/limits.md#memory) has no term for.
+budget](../../docs/reference/limits.md#memory) has no term for.
 
 ## Cost
 

@@ -46,4 +46,4 @@ An independent review read the cut and the framing. The pinned bytes of proofs a
 The model test now also requires that `prove_span` gives the bytes of `Segment::cut`, for every block and cut. With the proof copied into its frames again, the first test fails.
 
 The excess in the third row has no expected failure, because no member has been shown to pass its budget by it. It grows with the logarithm of the accounts, and the budget's other terms in proportion to them.
-[The page on limits](../../docs/limits.md#memory) now says that this one term can be passed.
+[The page on limits](../../docs/reference/limits.md#memory) now says that this one term can be passed.

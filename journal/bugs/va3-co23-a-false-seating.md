@@ -52,13 +52,13 @@ Others were not built:
 - The last resort cannot go by the generations that speak. The liar can also say that its entry has committed, and the members then shut one another out and retire.
 - Generations that the operator signs would be that evidence, and need new entries and checkpoints. They would not keep a liar from giving each follower different duties.
 
-Sending different entries at one position is a lie about replication, which [the guarantees](../../docs/guarantees.md#the-faults-that-are-assumed) do not cover. With quorums
+Sending different entries at one position is a lie about replication, which [the guarantees](../../docs/concepts/guarantees.md#the-faults-that-are-assumed) do not cover. With quorums
 of three, a leader can have one entry commit with two followers and another with the other two, and nothing shows which is the true one.
 
 A later look found no plain fix either. Even with every seating checked and signed, a leader can stop its committee with no false entry at all. It ignores two colleagues for a minute, excuses them, and is switched off.
 The other four have then seen just what they see in [CO7](co7-the-price-of-excuses.md), where nobody lies and they must wait. So while seats can be excused, a committee cannot always go on by itself after a liar.
 
-**The operator has a way back** ([the runbook](../../docs/runbook.md#a-leader-has-lied)). One honest log is kept, and stand-ins take the generations that it names. A false seating
+**The operator has a way back** ([the runbook](../../docs/operating/disasters.md#a-leader-has-lied)). One honest log is kept, and stand-ins take the generations that it names. A false seating
 that has machines is as good as a true one. That works also if the liar said that its entry had committed. It does not if the liar left no member active in its own log, or named a generation that none can
 follow. Only a backup helps then.
 
@@ -86,4 +86,4 @@ found nothing wrong. No choice of log avoids that, since a liar can also acknowl
 
 A third followed all six steps with real processes and checkpoints, and the payment was kept. It ran `compare` on main members' folders, running members and damaged files, and found
 [CO70](co70-compare-overlooked-damage.md). The argument about a payment in no honest log was **wrong for one that is overwritten** ([CO71](co71-an-overwritten-payment-was-not-listed.md)).
-It holds for one that the liar gave to nobody, while a client believes one member's acknowledgement. [The guarantees](../../docs/guarantees.md#the-limits) and the threat model admit that loss.
+It holds for one that the liar gave to nobody, while a client believes one member's acknowledgement. [The guarantees](../../docs/concepts/guarantees.md#where-the-promises-stop) and the threat model admit that loss.

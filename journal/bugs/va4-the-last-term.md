@@ -12,7 +12,7 @@ Any term below 2^62 was believed, from Raft's messages, a barrier or an answer t
 
 ## Fix
 
-A message whose term is too far ahead is dropped, and the reach then grows at the next heartbeat ([rule 11](../../docs/rejoining.md#the-rules)). The step was 2^20 at first.
+A message whose term is too far ahead is dropped, and the reach then grows at the next heartbeat ([rule 11](../../docs/internals/rejoining.md#the-rules)). The step was 2^20 at first.
 Since [CO42](co42-one-term-used-twice.md) there are 2^34 elections, of which the first 2^24 are always in reach, and the step is two.
 A fixed bound would not do, because an empty disk knows no term, and must still get to the true one.
 

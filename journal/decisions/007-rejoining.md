@@ -14,7 +14,7 @@ lost an acknowledged entry when one voted. And a member cannot tell that its dis
 | Trust any disk that is not empty | Plain Raft, with the failures above. |
 | Bring a replacement in by a membership change | It helps only when somebody knows that the disk is old. Not built. |
 | Catch up from a leader at every start | After a total power loss there is no leader, and nobody may vote for one. |
-| A leader's barrier, or else a roll call of all five | Chosen. [docs/rejoining.md](../../docs/rejoining.md) has the rules. |
+| A leader's barrier, or else a roll call of all five | Chosen. [docs/internals/rejoining.md](../../docs/internals/rejoining.md) has the rules. |
 
 The prototype ran the chosen protocol for 30.9 million seeds without a violation. Its first draft was wrong
 in three ways, all found by hand, and random search found only one of them even when aimed at it. They became
@@ -101,3 +101,16 @@ No violation in the crate itself. They found these in the tests, and in our expe
   boot. A connection reaches one process, so the harness now lets them take turns.
 - **Often only the leader sees a twin,** because followers do not talk to each other. Whoever watches for the
   alarm must ask every member.
+
+## What goes wrong without rules 9 and 10
+
+Rule 9 does what an empty machine in that seat would do, without the machine. The seats are A to E, and A leads. Each row is a way to
+lose a committed entry.
+
+| If | Story | What prevents it |
+|---|---|---|
+| a named machine is only cut off | B acknowledges an entry, and forgets it. A is named, and C, D and E tell B of no such entry. A then reaches C, and commits on B's old word. | rule 10: C has changed, so A counts afresh |
+| two seats may be named | An entry is on A, B and C. A and B are named, and C has forgotten it. An old disk does not show. | only one may be named |
+| excused seats need not be named | E was excused and readmitted, and an entry is on B, C and E. B and C go back to when E was excused, and A is named. | E must answer, or be named too |
+| answers from before the word count | As in the first story, but A dies after it has committed, and is rightly named. C's answer is from before that. | the word begins the call again |
+| the word outlasts its roll call | An entry is on A, B and C. A is named while B is damaged. Later C is damaged too, and answers. | C's restart ends the word |

@@ -79,7 +79,7 @@ scenario, and both catch the bug: the fault in 2 seeds of 400.
 ## How much it reaches
 
 At 0ae536e, with moving buckets and admissions, `sim --seeds 0..100000` had no failure, in about 12 core-hours.
-[The report](../../docs/results/simulation.json) has every fault and path. The rarest were a piece too large for its block (1 seed),
+[The report](../runs/results/simulation.json) has every fault and path. The rarest were a piece too large for its block (1 seed),
 a dawdling prover replaced (1,488) and a start that fails (2,467). A message that is nonsense was never reached.
 
 The table is from an earlier run:

@@ -4,7 +4,7 @@
 
 The simulator shares its author's beliefs, and leaves out sockets, threads, the gateway and the client.
 We wanted a test of real processes, written from the promises alone, whose verdict rests only on what
-clients were told. [docs/fault-testing.md](../../docs/fault-testing.md) has its rules.
+clients were told. [journal/runs/fault-testing.md](../runs/fault-testing.md) has its rules.
 
 ## Choices
 
@@ -113,7 +113,7 @@ The third spoils only accounts that were idle, and the readers mostly ask about 
 reads every account at each audited height.
 
 Not checked: moves under lost power or on separate machines, buckets of more than one parcel, HTTP, and
-revoked tokens. The runner's docs have [the whole list](../../docs/fault-testing.md#what-this-does-not-test).
+revoked tokens. The runner's docs have [the whole list](../runs/fault-testing.md#what-this-does-not-test).
 [A later check](027-an-independent-check.md#after-the-last-fixes) had all of these.
 
 The review also read the changes to the simulator's and the committee's tests since f000ca0. None is now
@@ -122,7 +122,7 @@ excused every submission. The review overlooked that, and afe566b mended it.
 
 ## On separate machines
 
-[The results](../../docs/fault-testing.md#on-separate-machines) are of four runs at f000ca0, each beside
+[The results](../runs/fault-testing.md#on-separate-machines) are of four runs at f000ca0, each beside
 `peak` at 4,000 a second. None broke a promise, and none was repeated.
 
 | Seed | Seconds | Faults | Operations |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The limits of [limits.md](../../docs/limits.md) were written with the shard, and none had been reached by
+The limits of [limits.md](../../docs/reference/limits.md) were written with the shard, and none had been reached by
 a real ledger. `kedge-lab scenario` reaches them, and `sim/scenarios/overload.rs` does the same in
 simulated time. No run gave a wrong balance. Six things were slow, and one never finished.
 
@@ -81,7 +81,7 @@ there.
 
 On a quiet machine, with real proofs, every target for lagging provers was met at the first attempt, and the
 arithmetic above held: 86% of the provers' work was useful, and credits waited 8.8 s.
-[overload.md](../../docs/overload.md) has every run. What remained had one shape, three times over: a defence that
+[overload.md](../runs/overload.md) has every run. What remained had one shape, three times over: a defence that
 made its own trouble worse.
 
 ### Too few verifiers

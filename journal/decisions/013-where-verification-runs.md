@@ -12,7 +12,7 @@ The targets, from a finished proof to its anchor: a p99 of 100 ms at 64 shards t
 ## How it was measured
 
 `kedge-lab crowd` runs real main members and verifiers, and plays the shards with real proofs that it
-made beforehand. [docs/overload.md](../../docs/overload.md#a-crowded-main-shard) says how, and what is left
+made beforehand. [journal/runs/overload.md](../runs/overload.md#a-crowded-main-shard) says how, and what is left
 out. The commands are those there, with the flag that each row gives, at commit `a82337f`. The measured
 build was made just before that commit was rebased, and had `runtime.workers = 2`, then the default.
 

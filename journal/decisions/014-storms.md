@@ -4,7 +4,7 @@
 
 Load comes in steps, and the clients who make a storm are not polite: they resend at once, and they poll.
 Every queue already had a limit, so memory was safe. `kedge-lab scenario storm` and `floods` showed that
-processor time was not. [docs/overload.md](../../docs/overload.md#a-storm) describes both.
+processor time was not. [journal/runs/overload.md](../runs/overload.md#a-storm) describes both.
 
 All figures are single runs of a one-shard ledger on six cores of a machine that was busy with other work.
 The load average, of 32 cores, is beside each. Trust the large differences and the CPU times, not the waits.
@@ -78,7 +78,7 @@ first burst is spent.
 ## Measured again
 
 At `4755fd9` a storm finished 66% of a capacity of 26,220, on a shared machine. Earlier builds had 94%, 110% and 70%, of 17,909, 17,909 and 31,726.
-We measured again on quiet machines, with slower processors. [docs/overload.md](../../docs/overload.md#a-storm) has the final runs.
+We measured again on quiet machines, with slower processors. [journal/runs/overload.md](../runs/overload.md#a-storm) has the final runs.
 The unchanged code met the target whenever the ramp found less than 20,000, and missed it at 21,669, the most that one found.
 
 Each thread's time during the storm, from `/proc/PID/task/*/schedstat`, showed all six cores busy: signatures 2.7, provers 1.5, the members'

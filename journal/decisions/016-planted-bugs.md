@@ -78,7 +78,7 @@ log is cut behind checkpoints, so in seed 94 one loss of power emptied the logs 
 
 ## Two things that are trusted
 
-[The guarantees](../../docs/guarantees.md) have two limits where a member uses data that it cannot check. We
+[The guarantees](../../docs/concepts/guarantees.md) have two limits where a member uses data that it cannot check. We
 read the code for a way to reach either with the faults that are assumed, and found none.
 
 | | it takes | why a bad disk is not enough |

@@ -120,7 +120,7 @@ code's final p99 was 2,402 ms in one run, and the new code's 1,967 and 2,124 in 
 
 ## What is left
 
-[Beside the peers](../../docs/peers.md), the target is missed narrowly: 1.96 times, and at 400,000 to 412,000 a second the p99
+[Beside the peers](../runs/peers.md), the target is missed narrowly: 1.96 times, and at 400,000 to 412,000 a second the p99
 falls on either side of 2 s. The wait is 500 ms for the seal, 100 for hashing, 1,050 for the proof and 200 for sending and
 verifying it, which leaves 150 for the acknowledgement. That takes 30 ms as a rule, but up to 200 about once a second.
 It is neither the disk nor checkpoints. We think that it is the bursts of each block, when all five members close and hash it at once and

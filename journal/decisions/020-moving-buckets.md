@@ -80,7 +80,7 @@ from the twentieth on, while a payment to a bucket that stayed arrives within a 
 ## What was measured
 
 On a quiet machine, `kedge-lab scenario grow` moves 2,048 buckets in 18.7 s, and a moving account waits at most
-1.6 s. [growing.md](../../docs/growing.md#what-it-costs) has that run, with the one target that it missed.
+1.6 s. [growing.md](../runs/growth.md#what-it-costs) has that run, with the one target that it missed.
 
 The other runs were beside other work. `scripts/grow.py --proof-ms 50` (at commit be99fd2; the scenario replaces it)
 doubles a ledger of 2 shards and a million accounts under `peak` at 2,000 a

@@ -65,7 +65,7 @@ relocated 1,016 nodes in the middle of its storms. Beside them went 1,534 forged
 replayed ones and 712 rivals, of which 251 won, and 2,020 forged rosters. No seed failed.
 
 In `kedge-lab scenario grow`, preparing, starting and admitting two committees under load took 0.39 s.
-[growing.md](../../docs/growing.md#what-it-costs) has the rest, with the one target that was missed.
+[growing.md](../runs/growth.md#what-it-costs) has the rest, with the one target that was missed.
 
 One case is left to the operator. If a main member moves, and the whole main shard then loses power before
 any colleague has written the new roster down, they need all five to start again and cannot find the

@@ -1,6 +1,6 @@
 # 026. From four shards to sixty-four
 
-The results are in [docs/performance.md](../../docs/performance.md). This is how they were come by. Unless it says otherwise,
+The results are in [journal/runs/performance.md](../runs/performance.md). This is how they were come by. Unless it says otherwise,
 each figure is one run of 20 to 30 s on four shards of two-core virtual machines, and two figures are two generators.
 
 ## A prover shares its core while the other is idle

@@ -38,7 +38,7 @@ The first column is the name that a violation is reported under. "The books" are
 | retention | What is pruned is refused by name, and never answered wrongly or in part. Its nonces stay used. The newest blocks are kept, and so is a new account's whole statement. | All five members prune. Clients try old nonces, heights and cursors, and one payout file is run again and again. An answer must be the books', and a refusal must speak of a block that is old enough. |
 | replace | Two lost machines can be replaced, also in the main shard, and three current disks can be vouched for. Until then nothing is done. `kedge replace` refuses a node that answers. | The runbook's steps, under P1 to P3. The three must go on by themselves. |
 | owner | A large bucket arrives whole, though it is in use while it is copied. | One of 70,000 accounts is moved, also to an idle shard. At a chosen parcel, members of both sides are killed, paused, or given empty or old disks, and the operator may give up. Owners must stay, and in the end every account is read, under P8. |
-| bytes | [Evidence](../../docs/evidence.md) can be checked without Kedge's code. | A checker written from that page must find the books' record or balance in each piece, at its place and height, and reject each forgery. |
+| bytes | [Evidence](../../docs/integrating/evidence.md) can be checked without Kedge's code. | A checker written from that page must find the books' record or balance in each piece, at its place and height, and reject each forgery. |
 | replay | At most one answer says that it made an order take its nonce. | No order has two such answers, nor one to a call that began after anybody had seen the order. |
 | salt | A salted transfer is acknowledged only to the batch that took the nonce. | Three callers salt one transfer, and each asks until it has been answered twice. One wins, and no salt executes. |
 | commands | Each `kedge pay` that picks its nonce is a payment of its own, and exits 0 only if it was made. | Three identical commands run at once, and their exit codes are held against the books. |
@@ -112,7 +112,7 @@ rows. Each was run once, and `--quick` caught all 22 falsified records. The thre
 | moves; revocations | 161; 61 |
 
 The virtual machines had 73 faults from outside, among them 20 losses of power, beside 158 moves, 7 rebalances and 55
-revocations. They were [those of the later run](../../docs/fault-testing.md#over-http-while-buckets-move), and twice SIGTERM for a whole committee. The same reviewer ran the fault
+revocations. They were [those of the later run](../runs/fault-testing.md#over-http-while-buckets-move), and twice SIGTERM for a whole committee. The same reviewer ran the fault
 runner with three fresh seeds: [1,891,185 operations](009-what-the-fault-runner-found.md#while-buckets-move), and no violation.
 
 The reviewer also read 353a048, 181fa9f, c1c8156 and 545068d. They change whom a prover asks first, and drop one
@@ -158,11 +158,11 @@ and `--quick` caught all 35 falsified records. The three on one machine had thes
 | a large move struck while it is copied; once it is copied; earlier disks put back in one | 27; 10; 14 |
 | small moves; other large moves; revocations | 236; 167; 98 |
 
-The virtual machines had [71 faults from outside](../../docs/fault-testing.md#over-http-while-buckets-move), among them 20 losses of power, beside 147 small moves,
+The virtual machines had [71 faults from outside](../runs/fault-testing.md#over-http-while-buckets-move), among them 20 losses of power, beside 147 small moves,
 112 large ones, 7 rebalances and 59 revocations. The 71 were drawn from the same seeds as at 5fb9e67, and no step of them failed.
 The recorder's first start there failed before any order or fault, because it was run from a folder with an older copy of the check.
 The record was judged afterwards, on another machine. The same reviewer ran the fault runner with three fresh
-seeds: [1,903,395 operations](../../docs/fault-testing.md#before-that), and no violation.
+seeds: [1,903,395 operations](../runs/fault-testing.md#before-that), and no violation.
 
 The reviewer also read the changes that the checker's author had made to it.
 
@@ -180,7 +180,7 @@ sends whole, though most often in its accounts if it has any. The second makes a
 
 ### With segments and excused seats
 
-[These runs](../../docs/fault-testing.md#with-segments-and-excused-seats) found no broken promise. Three of the new checks were wrong when first tried, and were mended:
+[These runs](../runs/fault-testing.md#with-segments-and-excused-seats) found no broken promise. Three of the new checks were wrong when first tried, and were mended:
 
 - Readers never reached the limit of 1,024 streams, because unread ones are closed sooner than that many can be opened. The member now has a limit of 64.
 - `kedge excuse` refuses a member that is cut off from its colleagues and still answers the operator. It is now paused meanwhile.
@@ -198,7 +198,7 @@ These are the runs after the last fix, in a release build on one busy machine, s
 | `--quick` | 1db213a | 8,424 | 40,887 | 36 | 0 |
 | `--losses`, twice | 1db213a | 253,367; 258,117 | 486,975; 482,238 | 426; 411 | 0; 0 |
 
-[The new faults are counted here](../../docs/fault-testing.md#the-latest-check). By chance no lone replaced leader woke *after* the change in these runs, as some did in earlier ones.
+[The new faults are counted here](../runs/fault-testing.md#the-latest-check). By chance no lone replaced leader woke *after* the change in these runs, as some did in earlier ones.
 A third `--losses` was stopped unjudged, as was one at an earlier commit which had hung: the check put its taps on old machines whose addresses others had taken over.
 
 **The new stories can fail.** With the stall left out, so that a leader and two followers do have three disks, the checker reported 983 acknowledgements under P1.
@@ -240,7 +240,7 @@ So the running one was told that it had been replaced, and the seat stayed empty
 **Where the documents fell short:**
 
 - The bytes of evidence and of the genesis were not described. So nobody could check evidence without Kedge's own
-  code, and this check could not either. [They are now](../../docs/evidence.md), and a checker was written from that page alone.
+  code, and this check could not either. [They are now](../../docs/integrating/evidence.md), and a checker was written from that page alone.
 - Nor was the way from `accounts.seed` to the treasury's key, so the first payment is made with `kedge pay`.
 - The bytes of an `encoded_submissions` input are not described, and had to be taken from the code.
 - `Pay` can say `is_final` of a record with no `anchored_height`, and `/record` answers an unused nonce with an

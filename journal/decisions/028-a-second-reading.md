@@ -1,7 +1,7 @@
 # 028. A second reading
 
 An independent review read the tree at c797282 as somebody who is about to take it over, against the
-[habits](../../CONTRIBUTING.md#habits). Growing, HTTP, backups, revocation, `pay --file` and the Python client had
+[habits](../../CONTRIBUTING.md#code). Growing, HTTP, backups, revocation, `pay --file` and the Python client had
 had the least reading, so those were read for correctness too. Scripts looked for repeated lines, unused public
 items, long functions, and names, paths, links and commits in the docs that do not exist.
 
@@ -43,7 +43,7 @@ when a round is due begins one. This was found by reading, and is shown by a uni
 
 | Found | Done |
 |---|---|
-| There was no glossary. | [There is.](../../docs/glossary.md) |
+| There was no glossary. | [There is.](../../docs/concepts/glossary.md) |
 | Two of the eleven [planted bugs](016-planted-bugs.md) no longer applied. | They do, and seeds 54 and 0 of the simulator caught them at 953cba3. |
 | Five types each had the same two conversions for serde. | `serde_with` derives them. `serde_plain` is smaller, but drops the parser's message and quotes the text, which may be a token. |
 | A lone signature was checked in four places. | `PublicKey::signed` |
@@ -63,7 +63,7 @@ no comment that tells the story of a change.
 
 ## Left
 
-- **Some words have two meanings:** hand-over, round, stranded, `Lookout` and `Standing`. The [glossary](../../docs/glossary.md)
+- **Some words have two meanings:** hand-over, round, stranded, `Lookout` and `Standing`. The [glossary](../../docs/concepts/glossary.md)
   lists them. `MainBlock::registry` is the root of the whole roster.
 - **Cursors are parsed three times,** and most strictly over HTTP.
 - **`host/replica/writer.rs` holds two ideas:** it also judges whether its disk is slow.
@@ -78,7 +78,7 @@ report before and after, and eight the same trace, byte for byte.
 | Found | Done |
 |---|---|
 | In the simulator, a later cut of a link replaced an earlier one, even if it ended sooner. | The longer holds. So a seed with two such cuts now runs differently. |
-| Nobody could check evidence without our code. | [Its bytes are documented,](../../docs/evidence.md) with examples that a test holds the ledger to. A checker in Python that used the page's code passed both, and none of 17,240 flipped bits. |
+| Nobody could check evidence without our code. | [Its bytes are documented,](../../docs/integrating/evidence.md) with examples that a test holds the ledger to. A checker in Python that used the page's code passed both, and none of 17,240 flipped bits. |
 | Commands panicked if nobody read their output. `kedge dev-grow` then stopped half way. | A remark that cannot be written is dropped, and a result that cannot is an error. Clippy forbids `println!` there. |
 | A node's panic hook ended it before a panic of `fjall` could be taken for damage. | See below. |
 | `load` read CSV by hand. | The `csv` crate reads it, so fields may be quoted. It is no shorter, because that crate neither bounds a line nor numbers the ones after a blank. |

@@ -9,7 +9,7 @@ cores idled. [026](026-from-four-shards-to-sixty-four.md) had left it there.
 Figures here are runs of `peak` for 12 to 16 s, on a virtual machine whose host has other tenants. **Stolen** is how many cores they took,
 from `/proc/stat`. It matters more than most of what we changed, so compare only rows where it is alike. Priorities and fixed divisions were tried
 in a throwaway prototype, mostly by `sched_setattr` and `sched_setaffinity` on the running threads. The final figures are in
-[docs/performance.md](../../docs/performance.md#on-one-machine).
+[journal/runs/performance.md](../runs/performance.md#on-one-machine).
 
 ## A processor for each proof
 

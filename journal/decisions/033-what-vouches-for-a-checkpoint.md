@@ -5,7 +5,7 @@
 A member that is far behind takes a colleague's checkpoint, and that colleague may lie. We had thought that every part of one
 was either checked against the main shard's signatures or harmless. Three parts were neither.
 
-**Staged accounts.** Seed 120079, alone of 40,000 at 5fb9e67 ([the report](../../docs/results/simulation-5fb9e67.json)), flipped a bit among
+**Staged accounts.** Seed 120079, alone of 40,000 at 5fb9e67 ([the report](../runs/results/simulation-5fb9e67.json)), flipped a bit among
 the accounts of a bucket that was on its way in. We had reasoned that false accounts are harmless, since they cannot match a
 hand-over. But *whether* they match decides whether a piece executes. The colleague left out a piece that the other four executed.
 It stopped to rebuild when the headers were compared, and nothing false was anchored. Until then it could have answered
@@ -116,5 +116,5 @@ hang together need a reader, or a forger that redoes the hashes, as `kedge-lab t
 - `a_checkpoint_whose_tips_are_old_missing_or_out_of_order_is_refused`
 
 Seed 120079 passes now, which shows little: a longer header moves the bit that it flips. So do all 40,000 at 0eb0138
-([the report](../../docs/results/simulation-0eb0138.json)), in which 5,562 checkpoints were forged and no piece was left out for want of accounts.
-The fixes [cost no time that we can measure](../../docs/performance.md#on-one-machine).
+([the report](../runs/results/simulation-0eb0138.json)), in which 5,562 checkpoints were forged and no piece was left out for want of accounts.
+The fixes [cost no time that we can measure](../runs/performance.md#on-one-machine).

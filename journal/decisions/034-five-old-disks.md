@@ -72,6 +72,6 @@ shard's leader to send it again. The leader now relays each candidate at once. T
 
 ## The window that remains
 
-See [guarantees](../../docs/guarantees.md#the-limits). Payments that were acknowledged and not anchored when
+See [guarantees](../../docs/concepts/guarantees.md#where-the-promises-stop). Payments that were acknowledged and not anchored when
 the disks went back are lost without an alarm, since no other committee has heard of them. And a committee
 that can reach nobody serves from its old state until first contact.

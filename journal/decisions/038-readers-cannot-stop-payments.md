@@ -35,7 +35,7 @@ The price is that reads can take twice the processor time when both sides flood.
 
 A sealed height never changes, so each step may use a later view of the member's memory. A round shares one view, and a question that waits holds none.
 Receipts in flight leave the member about 65,536 at a time, newest first: the rest is the same question about an earlier block, so the protocol did not change.
-[limits.md](../../docs/limits.md#reads-of-the-past) has the numbers.
+[limits.md](../../docs/reference/limits.md#reads-of-the-past) has the numbers.
 
 ## Before and after
 

@@ -4,11 +4,11 @@
 
 A payment between shards waited 1.6 s at the 99th percentile. Of that, 0.5 s was the interval between blocks, and a whole second was one follower
 proving while two others idled. No tuning could get below 1.5 s. Real zkVM provers cut a block into segments and prove them at once, and so does Kedge now.
-[architecture.md](../../docs/architecture.md#segments) has the design and the rules that keep its cost honest, and
-[performance.md](../../docs/performance.md#segments) the results and the commands.
+[architecture.md](../../docs/internals/proofs.md#segments) has the design and the rules that keep its cost honest, and
+[performance.md](../runs/performance.md#segments) the results and the commands.
 
 Figures here are in milliseconds, from 8 shards of two-core virtual machines, with `peak` at 25,000 a second for 20 to 60 s. The runs are in
-[segments.jsonl](../../docs/results/segments.jsonl) and [segments-trials.jsonl](../../docs/results/segments-trials.jsonl). The times of stages came from logs that are not kept.
+[segments.jsonl](../runs/results/segments.jsonl) and [segments-trials.jsonl](../runs/results/segments-trials.jsonl). The times of stages came from logs that are not kept.
 
 ## Three segments or four
 
@@ -47,7 +47,7 @@ Cutting spends CPU to save time. The first rule was to prove whole for 4 s after
 - A rejection still means whole proofs for a while. The alternative is for the gatherer to check each segment against its own cut, which adds to every block's wait
   to guard against a liar. In the simulator, a member that always sends bad segments spoils 8 blocks of 598.
 
-The price of cutting for longer shows on one machine that is short of CPU: there the [hot merchant's tail](../../docs/overload.md#with-and-without-segments) is mostly longer than with whole proofs.
+The price of cutting for longer shows on one machine that is short of CPU: there the [hot merchant's tail](../runs/overload.md#with-and-without-segments) is mostly longer than with whole proofs.
 On separate machines, segments were ahead at every rate up to an overload, in which a fifth of the blocks were proved whole.
 
 ## The rest of the wait

@@ -3,7 +3,7 @@
 ## The problem
 
 With a zone of two seats lost, one clean restart of a survivor stopped its shard until an operator acted. The restarted member
-had no leader to give it a barrier, and its roll call waited for the two that were gone. [docs/seats.md](../../docs/seats.md) has the
+had no leader to give it a barrier, and its roll call waited for the two that were gone. [docs/internals/seats.md](../../docs/internals/seats.md) has the
 rules that mend this, and their price. This entry has the choices that the rules left open.
 
 ## The pause before a seating
@@ -65,3 +65,24 @@ and real processes in `crates/cli/tests/seats.rs`. The pause has not been timed 
 
 - **Generations,** with which a seating would fence a machine that has been replaced. Twins are as dangerous as before.
 - **A way to name machines as switched off** when there is no leader. A machine that dies in a power cut is still waited for. That came [later](046-switched-off.md).
+
+## What goes wrong without each rule
+
+The seats are A to E, and A leads. Each story says what happens *without* its rule. "Forgets" means an old disk.
+They are tests in `crates/committee/tests/committee`, in `seats.rs` and `generations.rs`.
+
+| Rule | Story |
+|---|---|
+| 1 | A starts from a checkpoint that says nothing, and counts all five. Or B keeps a seating that a later leader overwrote. |
+| 2, 3 | A excuses D and E, and only B hears. C, D and E elect C and commit. C forgets, calls only A and B, and the entry is lost. |
+| 2 | D and E are excused. A readmits both, and nobody hears. They elect A. A forgets, calls B and C, and B wins the same term. |
+| 3 | E is called. A excuses it, and nobody hears. B wins, makes E active at once, and commits on B, D and E. B and D forget. A's log is best, and skips E. |
+| 3, 4 | A sends an entry to D while D's log says that it is not active, and loses power before its own sync. The floor is D's log, and D may not lead. |
+| 4, 5 | D and E are excused, but only cut off. They commit an entry with A, or elect it. A forgets, and B and C never knew. |
+| 5 | E is excused, fetches a checkpoint, and stands. A and B vote for it and forget. No roll call asks E, so C wins the same term. |
+| 6 | D and E are back, and commit with A. A returns with a disk from when they were excused, and calls only B and C. |
+| 7 | D and E are replaced, and the old two wake. They elect A, or confirm its read, while B, C and the new two go on. |
+| 7 | An entry is on A, B and the old E. A and B forget. The new E's empty answer is taken for the old one's. |
+
+**No rule stops this one,** which is past the limit of rule 8: A, B and D were once the only active seats, all three go back
+to that time, and they start without C. It does not matter that D has since been replaced. Only [the other committees](../../docs/internals/rejoining.md#five-old-disks) can then tell.

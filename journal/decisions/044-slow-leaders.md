@@ -9,7 +9,7 @@ followers'. A capped disk took 80 to 100 ms.
 
 ## What was chosen
 
-Every member measures what it would cost as the leader, and the leader compares. [failover.md](../../docs/failover.md#a-leader-is-slow) has the
+Every member measures what it would cost as the leader, and the leader compares. [failover.md](../runs/failover.md#a-leader-is-slow) has the
 rule. The alternatives were rejected by argument or in the simulator, and none was timed on separate machines.
 
 - **Fixed limits** move the lead round and round when all five are slow.
@@ -42,7 +42,7 @@ The first version ran on 46 virtual machines, with 8 shards at 25,000 payments a
 | of a shard, with a capped disk | none; see below | acknowledgement 92 to 123 |
 
 The capped disk was mended, and tried twice more: the lead moved each time, and acknowledgements had a p99 of 120, 96, 21 and then of 88, 93, 11. Both runs are in
-[slow-machines.jsonl](../../docs/results/slow-machines.jsonl).
+[slow-machines.jsonl](../runs/results/slow-machines.jsonl).
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 A machine that is paused or cut off looks just like a dead one. If it woke after it had been replaced, two processes voted for one
 seat, and `twins_can_lose_an_entry` shows what follows. All that stood in the way was the operator's word that the old machine was off.
-Rule 7 of [docs/seats.md](../../docs/seats.md#the-rules) mends that. This entry has the choices that the rule left open. None was settled by measurement.
+Rule 7 of [docs/internals/seats.md](../../docs/internals/seats.md#the-rules) mends that. This entry has the choices that the rule left open. None was settled by measurement.
 
 ## Who raises a generation
 

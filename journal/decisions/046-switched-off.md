@@ -12,18 +12,18 @@ roll calls wait for it. The operator could replace each such machine, or vouch f
 | Write an excuse into the logs by hand | A seating that no majority committed breaks seat rule 3, and stays on the disks. |
 | **Let one roll call count the seat as an empty answer** | It has the safety of an empty replacement. Nothing votes in the seat and nothing is stored, so the machine may wake. |
 
-That is [rule 9](../../docs/rejoining.md#the-rules). It adds no message between members, and no new kind of floor.
+That is [rule 9](../../docs/internals/rejoining.md#the-rules). It adds no message between members, and no new kind of floor.
 
 ## The model
 
-We extended the abstract model with which [the seat rules](../../docs/seats.md) were designed. It is not in this repository. A roll call may end without
+We extended the abstract model with which [the seat rules](../../docs/internals/seats.md) were designed. It is not in this repository. A roll call may end without
 seats whose processes have stopped since they were last ready, if those and the damaged seats are two at most. A named process may start again at any step.
 Every state is also checked as if all power were lost there: no such roll call may miss a commit or a term, and if three active seats answer, one of them must hold the floor.
 
 Seventeen exhaustive searches from seven histories of seatings, of 136 million states with overlaps, found nothing. The bounds were small:
 typically one campaign, one or two entries, one or two old disks, and one or two restarts. Two larger searches were stopped at 42 and 59 million states.
 Nor did 303,410 random walks with larger bounds find anything. Each of these changes then lost a committed entry.
-[The stories](../../docs/rejoining.md#machines-that-are-switched-off) are told in `crates/committee/tests/committee/switched_off.rs`.
+[The stories](../../docs/internals/rejoining.md#why-it-works) are told in `crates/committee/tests/committee/switched_off.rs`.
 
 | Change | Steps | Test |
 |---|---|---|
@@ -57,4 +57,4 @@ A shard whose main shard stayed down took 1.05 s, because it first waits `disk.r
 
 With real processes on one busy machine, in a debug build, four shards at 500 payments a second were killed together. Eight nodes stayed dead, and their ports dropped every
 packet. In three runs the command took 3.8 to 3.9 s, of which 3 s are its timeouts on the dead, and an audit then passed. Replay comes on top of that, and was short here.
-On [separate machines](../../docs/failover.md#on-separate-machines), after a real loss of power, it took 6.4 s for nine committees.
+On [separate machines](../runs/failover.md#on-separate-machines), after a real loss of power, it took 6.4 s for nine committees.

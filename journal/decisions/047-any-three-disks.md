@@ -27,7 +27,7 @@ schedules now take checkpoints that are ahead of their logs.
 ## What it gives
 
 In the simulator, a leader whose disk has stalled acknowledges a payment within 10 ms, and sees it credited. A main leader with a throttled disk leaves credit p99 at 1,590 ms against a calm 1,589,
-counted from the first moment. On [separate machines](../../docs/failover.md#on-separate-machines), the seconds in which a capped disk had cost 88 to 120 ms now had a p99 of 11.
+counted from the first moment. On [separate machines](../runs/failover.md#on-separate-machines), the seconds in which a capped disk had cost 88 to 120 ms now had a p99 of 11.
 
 ```sh
 cargo test -p kedge-committee replication

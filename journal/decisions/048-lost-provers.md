@@ -3,7 +3,7 @@
 ## The problem
 
 [Recovery](043-recovery.md) left three targets missed, and [slow leaders](044-slow-leaders.md) one. All figures here are **simulated,** in milliseconds, with proofs that take 105% of their cost.
-[Separate machines](../../docs/failover.md#on-separate-machines) later agreed, except that a zone with every leader in it cost one credit 3,726.
+[Separate machines](../runs/failover.md#on-separate-machines) later agreed, except that a zone with every leader in it cost one credit 3,726.
 
 ```sh
 cargo test -p kedge-lab --lib -- --show-output scenarios::recovery segments::slowness segments::distance
@@ -76,5 +76,5 @@ Segments meet the figure with over 500 to spare.
 
 ## Not done
 
-A leader beside busy neighbours stays, if it is within [the margin](../../docs/failover.md#a-leader-is-slow). Its acknowledgements had a p99 of 16 to 26 against 12, so that target is still missed. The kernel's count of
+A leader beside busy neighbours stays, if it is within [the margin](../runs/failover.md#a-leader-is-slow). Its acknowledgements had a p99 of 16 to 26 against 12, so that target is still missed. The kernel's count of
 time spent waiting for a processor might show it, and only separate machines could tell.

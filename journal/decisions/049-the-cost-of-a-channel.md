@@ -6,7 +6,7 @@ Every block sends a bundle to nearly every other shard. With 256 shards a bundle
 evidence. That is copied seven times: to the destination, to its four followers and to two verifiers. None of them may take another's word for it.
 
 We had only arithmetic for this, so we first built `kedge-lab traffic`. A payment took 1.50 times as many bytes at 256 shards as at 64, and the target is 1.3.
-[The tables](../../docs/performance.md#traffic-between-nodes) have the rest, and [the records](../../docs/results/traffic.jsonl) each kind of message.
+[The tables](../runs/performance.md#traffic-between-nodes) have the rest, and [the records](../runs/results/traffic.jsonl) each kind of message.
 
 ## Shorter evidence
 

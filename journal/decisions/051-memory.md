@@ -28,7 +28,7 @@ keeps its own peak.
 - **A tree's arrays grow by an eighth.** They doubled, so 153 accounts to a bucket had room for 256. A member now starts at 109 MB, not 133.
 - **A checkpoint is also due after 30 s,** once 4 MiB of log are written. The target's load makes one that often anyway. At 1,250 a second the log had gone
   on growing for nearly three minutes, which was much of what `dear-proofs` saw. The price is up to four times as many checkpoints under light loads.
-- **[A budget](../../docs/limits.md#memory),** which each member reports. A simulated test counts what members have allocated while proofs lag:
+- **[A budget](../../docs/reference/limits.md#memory),** which each member reports. A simulated test counts what members have allocated while proofs lag:
   19.4 MB after 15 s and 19.6 after 60, of a budget of 26.0. The index and the allocator are not simulated, so `dear-proofs` checks real processes too.
 
 | not built | why |
@@ -57,7 +57,7 @@ After these changes, with a block a second and the main shard paused for 7 s in 
 | the binary's own mimalloc, with huge pages, the largest of five | 331 | 354 | 359 | | | |
 
 glibc was still creeping by a megabyte a minute. mimalloc gives memory back: that follower held 257 MB after 10 minutes, and 264 after 37.
-The last row is what shipped until [PR1](../bugs/pr1-memory-over-budget.md) was fixed. In a later run of half an hour, with proofs of 4 s on a quiet machine, it [reached 379 MB](../../docs/limits.md#memory), and was still
+The last row is what shipped until [PR1](../bugs/pr1-memory-over-budget.md) was fixed. In a later run of half an hour, with proofs of 4 s on a quiet machine, it [reached 379 MB](../../docs/reference/limits.md#memory), and was still
 gaining about one a minute. So **we have not shown that it ends.**
 
 Our first budget for those runs was 341 to 348 MB, and both glibc and huge pages went over it. It now allows 32 MiB more for huge pages, which makes it 374 for the last row.

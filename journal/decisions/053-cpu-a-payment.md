@@ -8,7 +8,7 @@ checked seven times: by five members and two verifiers.
 We first split the cost by thread, from `/proc/PID/task/*/schedstat`, under `kedge dev --proof-ms 1` and `kedge bench --workload peak` on an
 otherwise idle virtual machine with 8 EPYC cores. Figures are microseconds a payment, over all nodes, from runs of 12 to 20 s. **The same build
 varied by a quarter from minute to minute,** with the host's other tenants, so only neighbouring runs can be compared, and these have no raw record.
-The published figures are in [performance.md](../../docs/performance.md#cpu-a-payment).
+The published figures are in [performance.md](../runs/performance.md#cpu-a-payment).
 
 | threads | 8d2f77b at 3,125 a second a shard | at 30,000 | now at 30,000 |
 |---|--:|--:|--:|
@@ -44,7 +44,7 @@ More than half of a batch check in `ed25519-zebra` is the square root that decom
 It has three prices.
 
 - **What is signed has changed.** The library puts a length before the first part of every message, and has no other way in. So the format's name now has its length
-  before it, where it had a zero after it. Signatures and evidence of earlier builds are not valid, and [clients](../../docs/api.md#signing) need that one change.
+  before it, where it had a zero after it. Signatures and evidence of earlier builds are not valid, and [clients](../../docs/integrating/paying-by-nonce.md#signing) need that one change.
 - **Its authors call it alpha,** and it brings some sixty crates that we do not use. We pin one release. `ed25519-zebra` stays, and `cargo test -p kedge-ledger signatures`
   has both judge every crafted signature, every flipped bit, and one forgery in batches of 2 to 5,000.
 - **Without IFMA it was twice as slow as `ed25519-zebra`,** in one run on a busy machine, so such processors go on using that. They gain nothing here.
@@ -63,8 +63,8 @@ thread that has slept finds none of that memory warm:
 So a batch gains only once it has hundreds, and a quiet shard should not wait for that. After each batch the gateway now pauses for three times as long as the batch took, and at most
 `gateway.batch_wait_us`. At the target's rate that is a fraction of a millisecond. From about 15,000 a second on, batches grow until they are cheap, and acknowledgements wait up to 4 ms longer.
 
-**It gains less than we expected, and may not be worth keeping.** On one machine at 25,000 a second, [alternate runs](../../docs/results/cpu-ifma.jsonl) cost 106, 102 and 107 µs without the pause and 96, 101 and 99 with it.
-On separate machines it [did not raise capacity](../../docs/performance.md#a-shards-capacity). Without IFMA it saved little and nearly doubled the median acknowledgement, so there it is off.
+**It gains less than we expected, and may not be worth keeping.** On one machine at 25,000 a second, [alternate runs](../runs/results/cpu-ifma.jsonl) cost 106, 102 and 107 µs without the pause and 96, 101 and 99 with it.
+On separate machines it [did not raise capacity](../runs/performance.md#a-shards-capacity). Without IFMA it saved little and nearly doubled the median acknowledgement, so there it is off.
 
 ## The rest
 

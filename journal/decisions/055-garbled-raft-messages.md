@@ -15,7 +15,7 @@ Nothing panicked.
 
 ## What broke
 
-| The lie | Runs | What came of it | Is it an [assumed fault](../../docs/guarantees.md#the-faults-that-are-assumed)? |
+| The lie | Runs | What came of it | Is it an [assumed fault](../../docs/concepts/guarantees.md#the-faults-that-are-assumed)? |
 |---|---|---|---|
 | the sender's generation, in any message | 53 storms, which all stalled, and 5 scripts | The seat goes to a machine that does not exist. The liar is shut out, and a roll call can wait for its seat. | It cannot be told. A link drops a message that claims another generation than its own, which the certificate bounds. The simulator has no links. That check had no test, and now has one. |
 | `ReadAt`, with too low an index or too late a question | 4 storms, 1 script | An honest member answers a read from a stale state (P7). | No: it is a lie about what has committed. |

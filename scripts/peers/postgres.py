@@ -36,7 +36,7 @@ def add_arguments(add):
     add("--postgres-set", action="append", default=[], metavar="KEY=VALUE", help="a setting")
     # With it PostgreSQL did 17,657 a second, in one trial of 6 s on an earlier machine. Off by
     # default, because others can then read a balance that a failover would undo. Turn it on only to
-    # see what that guarantee costs PostgreSQL. No journal entry covers it: see docs/peers.md.
+    # see what that guarantee costs PostgreSQL. No journal entry covers it: see journal/runs/peers.md.
     add("--postgres-unlock-early", action="store_true", help="see schema.sql")
 
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs Kedge and its peers in turn, on the same cores, each with five copies of fresh data.
 
-    scripts/peers/run.py --tigerbeetle PATH --results docs/results/peers.jsonl
+    scripts/peers/run.py --tigerbeetle PATH --results journal/runs/results/peers.jsonl
 
-Each run prints one line, and adds its whole record to the results. docs/peers.md says what is
+Each run prints one line, and adds its whole record to the results. journal/runs/peers.md says what is
 compared, and why with these settings. It needs Linux, and PostgreSQL's server programs.
 """
 

@@ -1,4 +1,4 @@
-"""A checker of evidence, written from docs/evidence.md alone. It spells a claim as HTTP does."""
+"""A checker of evidence, written from docs/integrating/evidence.md alone. It spells a claim as HTTP does."""
 
 import json
 import subprocess

@@ -1,4 +1,4 @@
-"""The faults, all within those that docs/guarantees.md assumes.
+"""The faults, all within those that docs/concepts/guarantees.md assumes.
 
 In each round every committee gets one at the same time, while an operator moves buckets and revokes
 tokens. A round ends when all are healthy, so no committee ever has a third damaged seat.

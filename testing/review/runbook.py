@@ -1,4 +1,4 @@
-"""What docs/runbook.md tells an operator to do, while payments, moves and revocations go on."""
+"""What docs/operating/runbook.md tells an operator to do, while payments, moves and revocations go on."""
 
 import random
 import re

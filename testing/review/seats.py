@@ -1,4 +1,4 @@
-"""The stories of docs/seats.md, in which two seats are excused."""
+"""The stories of docs/internals/seats.md, in which two seats are excused."""
 
 import random
 import shutil

@@ -1,4 +1,4 @@
-"""A ledger under `kedge dev`, and a client that knows only what docs/api.md says."""
+"""A ledger under `kedge dev`, and a client that knows only what docs/integrating/api.md says."""
 
 import itertools
 import json

@@ -1,4 +1,4 @@
-"""The HTTP API keeps the promises of docs/api.md."""
+"""The HTTP API keeps the promises of docs/integrating/api.md."""
 
 import hashlib
 import json

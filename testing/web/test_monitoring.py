@@ -77,7 +77,7 @@ def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
 
 
 def test_the_runbook_has_every_alert_and_no_other():
-    runbook = (ROOT / "docs/runbook.md").read_text()
+    runbook = (ROOT / "docs/operating/runbook.md").read_text()
     assert set(re.findall(r"`(Kedge\w+)`", runbook)) == set(RULES)
 
 

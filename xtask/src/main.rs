@@ -29,6 +29,8 @@ enum Task {
         #[arg(value_parser = PossibleValuesParser::new(STEPS.iter().map(|step| step.name)))]
         only: Vec<String>,
     },
+    /// Writes the generated pages of docs/reference, and checks every link.
+    Docs,
     /// Runs rustfmt, clippy and the tests that start no ledger.
     Quick {
         /// Also runs the tests whose names contain one of these, such as `payouts::`.
@@ -45,6 +47,9 @@ fn main() -> Result<()> {
             let chosen = schedule::choose(STEPS, &only);
             schedule::summarise(&schedule::run(&chosen, width, Path::new("target/ci")))
         }
+        Task::Docs => ["cargo build", steps::WRITE_REFERENCE, steps::CHECK_LINKS]
+            .into_iter()
+            .try_for_each(|line| Shell::Terminal.run(line)),
         Task::Quick { also } => quick(&also),
     }
 }

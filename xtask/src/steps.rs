@@ -12,6 +12,9 @@ use crate::{
     shell::Shell,
 };
 
+pub(crate) const WRITE_REFERENCE: &str = ".venv/bin/python scripts/docs/reference.py";
+pub(crate) const CHECK_LINKS: &str = ".venv/bin/python scripts/docs/links.py";
+
 /// Where there are too few cores to start all that are due, an earlier step goes first.
 pub(crate) const STEPS: &[Step] = &[
     // Any other cargo command would quietly bring a stale lock file up to date.
@@ -19,6 +22,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("typos", |shell| shell.run(".venv/bin/typos")),
     busy("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
     busy("mypy", mypy),
+    busy("links", |shell| shell.run(CHECK_LINKS)),
     busy("planted", planted),
     busy("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
     busy("dependencies", dependencies).after("lock"),
@@ -34,6 +38,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("simulation", |shell| simulate(shell, "--seeds 0..2000")).after("build-lab"),
     busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
+    live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
     live("python", python).after("build"),

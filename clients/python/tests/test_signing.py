@@ -11,7 +11,7 @@ import kedge
 from kedge.model import Order
 from kedge.signing import signing_bytes
 
-VECTORS = json.loads((ROOT / "docs/signing-vectors.json").read_text())
+VECTORS = json.loads((ROOT / "docs/integrating/signing-vectors.json").read_text())
 
 
 @pytest.mark.parametrize("vector", VECTORS, ids=lambda vector: vector["name"])
@@ -25,7 +25,9 @@ def test_it_signs_as_the_published_vectors_say(vector):
 
 def test_the_example_in_the_guide_is_the_first_vector():
     example = re.search(
-        r"## Signing.*?```text\n(.*?)```", (ROOT / "docs/api.md").read_text(), re.DOTALL
+        r'<a id="signing-example">.*?```text\n(.*?)```',
+        (ROOT / "docs/integrating/paying-by-nonce.md").read_text(),
+        re.DOTALL,
     )
     digits = "".join(line.split("   ")[0] for line in example[1].splitlines())
     assert digits.replace(" ", "") == VECTORS[0]["signing_bytes"]

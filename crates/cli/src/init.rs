@@ -11,7 +11,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The topology file, which docs/running.md describes
+    /// The topology file, which docs/operating/deploying.md describes
     topology: PathBuf,
     /// The folder to make the ledger in
     #[arg(long, default_value = "ledger")]
@@ -20,13 +20,13 @@ pub(crate) struct Args {
     // It saves carrying 56 bytes for each trial account; the time saved was not measured. Off by
     // default, because `kedge seed` then needs every secret on the shards' machines. Turn it on
     // only for a trial with too many accounts to carry. No journal entry covers it: see
-    // docs/running.md.
+    // docs/operating/deploying.md.
     #[arg(long)]
     no_accounts_files: bool,
     /// Go ahead though a committee has three seats in one zone, or on one host
     // Off by default, because the loss of that zone or host would stop the committee. It gains a
     // ledger on fewer zones or hosts, which was not measured. Turn it on for a trial, or where that
-    // outage is acceptable. No journal entry covers it: see docs/running.md, "Zones".
+    // outage is acceptable. No journal entry covers it: see docs/operating/regions.md.
     #[arg(long)]
     force: bool,
 }

@@ -78,7 +78,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             "no node answered ({why}); is the ledger running?"
         );
         let outages = overview.outages(&connection.client.known_roster());
-        ensure!(outages.is_empty(), "{}; see docs/runbook.md", outages.join("; "));
+        ensure!(outages.is_empty(), "{}; see docs/operating/runbook.md", outages.join("; "));
         Ok(())
     })
 }

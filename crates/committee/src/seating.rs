@@ -1,6 +1,6 @@
 //! Which seats count, which must answer a roll call, and which machine holds each.
 //!
-//! `docs/seats.md` has the rules. Comments in this crate refer to them as "seat rule 1" and so on.
+//! `docs/internals/seats.md` has the rules. Comments in this crate refer to them as "seat rule 1" and so on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

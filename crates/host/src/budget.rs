@@ -1,4 +1,4 @@
-//! How much memory a shard's member should need. `docs/limits.md` explains each term.
+//! How much memory a shard's member should need. `docs/reference/limits.md` explains each term.
 
 use kedge_shard::Footprint;
 
@@ -65,7 +65,7 @@ mod tests {
     /// The first of them is from before the fix of PR1.
     #[test]
     fn the_budget_covers_what_members_held_under_proofs_of_four_seconds() {
-        let record = include_str!("../../../docs/results/memory.jsonl");
+        let record = include_str!("../../../journal/runs/results/memory.jsonl");
         let peaks = record.lines().skip(1).flat_map(|run| {
             let (_, last) = run.rsplit_once(r#""peak_mb": ["#).unwrap();
             last.split_once(']').unwrap().0.split(", ")

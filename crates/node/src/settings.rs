@@ -13,7 +13,7 @@ use crate::{LinkSettings, process};
 const REMOVED: &[&str] = &[];
 
 /// A node's settings, by the table that each is in.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Settings {
     /// `[links]`
     pub links: LinkSettings,
@@ -22,6 +22,7 @@ pub struct Settings {
     /// `[gateway]`
     pub gateway: kedge_gateway::Settings,
     /// All the other tables.
+    #[serde(flatten)]
     pub host: kedge_host::Settings,
 }
 

@@ -15,7 +15,7 @@ pub struct Cost {
     pub cpu_ms: u32,
     /// More CPU time for each order in it.
     // Off (0) by default, because it only adds cost, and gains a ledger nothing: 200 took credit
-    // p99 from 975 ms to 1,084, or from 1,600 to 1,942 with whole proofs (docs/performance.md). Set
+    // p99 from 975 ms to 1,084, or from 1,600 to 1,942 with whole proofs (journal/runs/performance.md). Set
     // it to see how a ledger behaves with a prover whose cost grows with the block.
     // journal/decisions/011-backpressure.md says what that does to sealing.
     pub cpu_us_per_transfer: u32,

@@ -27,7 +27,7 @@ pub enum StoreError {
     TooNew { folder: PathBuf, found: u32 },
 
     /// The folder holds data, but nothing legible says whose.
-    #[error("{} holds data but no legible identity file. Delete nothing, since this may be the last copy. If `kedge status` shows a leader and three healthy members in its committee, start the node on a new, empty folder. If not, see \"A folder without its identity\" in the runbook", folder.display())]
+    #[error("{} holds data but no legible identity file. Delete nothing, since this may be the last copy. If `kedge status` shows a leader and three healthy members in its committee, start the node on a new, empty folder. If not, see docs/operating/disks.md#a-folder-without-its-identity", folder.display())]
     Unidentified { folder: PathBuf },
 
     /// The folder has archive files that hold different numbers of heights.

@@ -13,7 +13,7 @@ use kedge_wire::{Message, Rope, ToVerifier};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// `docs/limits.md` has this for each operation, "with their witnesses and proofs".
+/// `docs/reference/limits.md` has this for each operation, "with their witnesses and proofs".
 const OPERATION_BYTES: u64 = 1500;
 
 struct Free;

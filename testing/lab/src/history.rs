@@ -295,7 +295,7 @@ plain_data! {
         pub received: u128,
     }
 
-    /// What a client can rely on. `docs/fault-testing.md` gives the rule for each.
+    /// What a client can rely on. `journal/runs/fault-testing.md` gives the rule for each.
     #[derive(Copy, Display, PartialOrd, Ord, Serialize)]
     pub enum Promise {
         #[display("P2, final only once anchored")]

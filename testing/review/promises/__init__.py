@@ -1,1 +1,1 @@
-"""Holds real nodes under load and faults against each promise of docs/promises.md."""
+"""Holds real nodes under load and faults against each promise of testing/review/promises.md."""

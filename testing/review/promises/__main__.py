@@ -1,5 +1,5 @@
 """Runs twenty real nodes under load and faults, and holds what clients were told against
-docs/promises.md.
+testing/review/promises.md.
 
 It exits 1 if a promise is broken, 2 if the run itself was at fault, and otherwise 0.
 testing/review/README.md says what it needs.
@@ -42,7 +42,7 @@ def parse():
     add("--half", choices=HALVES, help="tell only its stories; the two can run side by side")
     add("--list", action="store_true", help="name the stories")
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
-    add("--save", action="store_true", help="write the result to docs/results/promises-COMMIT.txt")
+    add("--save", action="store_true", help="write the result to journal/runs/results/promises-COMMIT.txt")
     add("--quick", action="store_true", help="a few stories under `kedge dev`, with no namespaces")
     add("--patience", type=int, help="go on past a limit on time, up to this many times it")
     add("--storm", type=float, default=30, help="how many seconds that story lasts")
@@ -85,7 +85,7 @@ def save(flags, verdict, seconds):
     head = f"{version}\npython -m testing.review.promises {' '.join(options)}\n"
     head += f"{seconds / 60:.0f} minutes on {len(os.sched_getaffinity(0))} cores, "
     head += f"whose load average was {os.getloadavg()[1]:.0f}\n\n"
-    path = ROOT / f"docs/results/promises-{commit}.txt"
+    path = ROOT / f"journal/runs/results/promises-{commit}.txt"
     text = head + verdict.replace(str(flags.dir), "RECORD").replace(f"{ROOT}/", "")
     # Each run is added, so that a later one cannot hide a failure.
     with path.open("a") as file:

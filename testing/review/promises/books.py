@@ -1,7 +1,7 @@
 """The books: the shards' final feeds, replayed in the order of their anchored heights.
 
 A fact is *known* from the moment that any answer showed it, or anything later in its shard or its
-account. Promises are named by their numbers in docs/promises.md.
+account. Promises are named by their numbers in testing/review/promises.md.
 """
 
 import hashlib

@@ -19,7 +19,7 @@ from .http2 import ABUSERS, ABUSES, all_places
 from .stage import second
 from .timing import at_once, nap
 
-#: By docs/limits.md: one token's buffers, a page for each of about 1,500 open calls, and room for the
+#: By docs/reference/limits.md: one token's buffers, a page for each of about 1,500 open calls, and room for the
 #: allocator. With all that token's pages allowed for, a node that kept every frame passed.
 INTRUDERS_BYTES = (36 + 24 + 60) << 20
 

@@ -1,4 +1,4 @@
-"""Holds a record against the promises, by their numbers in docs/promises.md."""
+"""Holds a record against the promises, by their numbers in testing/review/promises.md."""
 
 from bisect import bisect_left
 from collections import Counter, defaultdict

@@ -1,6 +1,6 @@
 """The stories that one ledger is told under load, in this order.
 
-All are within the faults that docs/guarantees.md assumes, and the operator tells only the truth.
+All are within the faults that docs/concepts/guarantees.md assumes, and the operator tells only the truth.
 """
 
 import random

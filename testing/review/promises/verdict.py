@@ -60,7 +60,7 @@ def print_breaches(broken):
 
 
 def print_promises(checks, broken):
-    listed = (ROOT / "docs/promises.md").read_text()
+    listed = (ROOT / "testing/review/promises.md").read_text()
     texts = dict(re.findall(r"^\| ([BD]\d+) \| (.*?) \|", listed, re.M))
     print()
     for key in sorted({*texts, *checks}, key=number):

@@ -1,4 +1,4 @@
-"""Keys, and the bytes that they sign, as "Signing" in docs/api.md gives them."""
+"""Keys, and the bytes that they sign, as docs/integrating/paying-by-nonce.md#signing gives them."""
 
 import os
 import secrets

@@ -107,7 +107,7 @@ pub(crate) struct MergeArgs {
     /// Check every account, given what `kedge audit --json` printed before the run and after it
     // This is `--check` for a run in parts, and likewise gains no speed. Off by default, because it
     // needs an audit from before the run; its cost was not measured. Give it for any figure that
-    // will be quoted. No journal entry covers it: see docs/benchmarking.md.
+    // will be quoted. No journal entry covers it: see docs/operating/load-testing.md.
     #[arg(long, num_args = 2, value_names = ["BEFORE", "AFTER"])]
     audits: Vec<PathBuf>,
     #[command(flatten)]

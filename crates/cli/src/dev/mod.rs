@@ -70,7 +70,7 @@ pub(crate) struct Args {
     /// The most segments that a block is proved in; 1 proves blocks whole [default: 4 if there are
     /// five cores for each shard, or else 1]
     // Four segments took credit p99 from about 1,590 ms to 950, and the CPU a block from 1,016 ms
-    // to 1,448 (docs/performance.md). That CPU is why they are off on a small machine. Turn them on
+    // to 1,448 (journal/runs/performance.md). That CPU is why they are off on a small machine. Turn them on
     // there only if cores are idle. See journal/decisions/041-segments.md.
     #[arg(long, value_name = "N")]
     proof_segments: Option<u32>,

@@ -67,7 +67,7 @@ pub(super) fn run(Args { folders, json }: &Args) -> Result<()> {
         choices.iter().any(|choice| choice.holds_all),
         "no log holds all that the others do, as far as can be seen, so whichever is kept, \
          acknowledged payments can be lost. Keep this list and the disks, and see \
-         \"A leader has lied\" in the runbook"
+         docs/operating/disasters.md#a-leader-has-lied"
     );
     Ok(())
 }

@@ -11,13 +11,13 @@ use crate::output::{self, Explained, Unpaid};
 pub(super) type Mark = [u8; 4];
 
 const OF_OLD_LEDGER: &str = "nothing was sent: this ledger was restored, and that salt is not its \
-    own. The payment may be in the backup, or have been signed again since, so go by the runbook's \
-    list of lost payments, and by your own books";
+    own. The payment may be in the backup, or have been signed again since, so go by the \
+    list of lost payments (docs/operating/restoring.md), and by your own books";
 const OF_ANY_LEDGER: &str = "nothing was sent: this ledger was restored, and a nonce from before that \
     now means something else. Such a payment may be in the backup, or have been signed again since, so \
-    go by the runbook's list of lost payments, and by your own books";
+    go by the list of lost payments (docs/operating/restoring.md), and by your own books";
 const OF_OTHER_LEDGER: &str = "nothing was sent: --ledger names another ledger than this one. If that was \
-    restored as this, go by the runbook's list of lost payments, and by your own books";
+    restored as this, go by the list of lost payments (docs/operating/restoring.md), and by your own books";
 
 pub(super) fn new(genesis: &Genesis) -> [u8; 16] {
     let parts = [mark(genesis), rand::random(), rand::random(), rand::random()];

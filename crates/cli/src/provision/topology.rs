@@ -40,14 +40,14 @@ pub(crate) struct Topology {
     /// The zone that leaders are kept in. Without one, they are spread over all zones.
     // Off by default, because losing that zone loses every leader at once: the longest credit was
     // then 3,726 ms. With zones 30 to 60 ms apart and the clients in that one, credit p99 was 1,811
-    // ms, against 2,059 with leaders spread (docs/failover.md). Set it if zones are far apart and
+    // ms, against 2,059 with leaders spread (journal/runs/failover.md). Set it if zones are far apart and
     // the clients are in one. See journal/decisions/048-lost-provers.md.
     pub(crate) preferred_zone: Option<String>,
     /// What account 0 starts with. The operator's copy always has it.
     pub(crate) treasury: Option<Amount>,
     // None by default, because whoever has one seed has all of their keys. They give a load test
     // funded accounts with no openings; the time saved was not measured. Ask for them only in a
-    // ledger for trials. No journal entry covers the choice: see docs/running.md.
+    // ledger for trials. No journal entry covers the choice: see docs/operating/deploying.md.
     #[serde(default)]
     pub(crate) trial: TrialAccounts,
     #[serde(default)]
@@ -68,7 +68,7 @@ pub(crate) struct TrialAccounts {
     pub(crate) accounts: u64,
     pub(crate) balance: Amount,
     // It lets one signature cover many payers: one shard did 398,660 and 432,555 payments a second
-    // in `bulk`, and about 38,000 singly signed (docs/peers.md). Off by default, because one key
+    // in `bulk`, and about 38,000 singly signed (journal/runs/peers.md). Off by default, because one key
     // then spends from every trial account. Turn it on to run `bulk`. No journal entry covers the
     // switch, but journal/decisions/019-indexing-blocks.md covers that workload.
     #[serde(default)]

@@ -38,7 +38,7 @@ impl Stays {
         );
         let why = match error {
             Error::Refused(Refusal::TooLarge) => {
-                "it is too large ever to move (see docs/growing.md)"
+                "it is too large ever to move (see docs/operating/growing.md)"
             }
             Error::Refused(Refusal::Moving) => &format!("it was not ready to go in time. {advice}"),
             Error::Unknown => {

@@ -1,4 +1,4 @@
-//! A real ledger, as an integrator with only the schema and docs/api.md meets it. Nothing here uses
+//! A real ledger, as an integrator with only the schema and docs/integrating/api.md meets it. Nothing here uses
 //! the Rust client, or the ledger's own code for signing.
 
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};

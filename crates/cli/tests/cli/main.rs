@@ -13,6 +13,7 @@ mod false_seating;
 mod former_homes;
 mod grow;
 mod grpc;
+mod guides;
 mod index;
 mod interruptions;
 mod intruders;

@@ -11,6 +11,7 @@ use kedge_service::{Cursor, Query, Refusal, Request};
 
 use crate::{
     common::{self, BALANCE, Dev, eventually, kedge, succeed},
+    guides::RESTORING,
     proxy::{Ending, Proxy, Treatment, balance, run},
 };
 
@@ -93,8 +94,7 @@ fn the_runbook_saves_what_is_left_of_a_pruned_feed_before_a_restore() {
     forget_shard_0_so_far(&dev);
     dev.ask("pay 1 2 300");
 
-    let goes_on =
-        include_str!("../../../../docs/runbook.md").contains("the `--from` that it names");
+    let goes_on = RESTORING.has_rule("resume-a-pruned-feed");
     let mut from = "0".to_owned();
     let saved = eventually("the feed is read, or given up", || {
         let ending = say(&dev, &format!("follow 0 --json --limit 1 --from {from}"));

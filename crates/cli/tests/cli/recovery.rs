@@ -8,8 +8,9 @@ use kedge_service::{Cursor, List, Query, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{
-    self, BALANCE, Dev, Node, Process, eventually, glance, kedge, refuse, succeed,
+use crate::{
+    common::{self, BALANCE, Dev, Node, Process, eventually, glance, kedge, refuse, succeed},
+    guides::RESTORING,
 };
 
 fn run(dev: &Dev, line: &str) -> Output {
@@ -195,8 +196,7 @@ fn payments_that_are_signed_again_as_the_runbook_says_are_each_paid_once() {
     let feed = succeed(&mut old.command_line("follow 0 --from 0 --json --limit 2"));
     let new = restored(old.into_folder().path());
 
-    let runbook = include_str!("../../../../docs/runbook.md");
-    assert!(runbook.contains("at or past its payer's `nonce` in `kedge export --at 0`"));
+    assert!(RESTORING.has_rule("lost-by-nonce"));
     let export = succeed(&mut new.command_line("export --at 0"));
     let next_nonce = |payer: &Value| -> u64 {
         let row = export.lines().find(|row| row.starts_with(&format!("{payer},"))).unwrap();
@@ -230,9 +230,8 @@ fn the_runbook_finds_the_payments_that_no_feed_shows_and_passes_over_those_that_
     assert_eq!(kinds, ["sent", "returned", "sent"]);
     let new = restored(old.into_folder().path());
 
-    let runbook = include_str!("../../../../docs/runbook.md");
-    for rule in ["the feeds or your own records", "in its own books", "`returned` or `sent back`"] {
-        assert!(runbook.contains(rule), "the runbook does not say: {rule}");
+    for rule in ["reopen-accounts", "search-own-books", "skip-declined"] {
+        assert!(RESTORING.has_rule(rule), "the guide lacks the rule {rule}");
     }
     new.ask("open 5001");
     let books = [(1, 0, 3, 7000), (1, 1, 3, 30), (2, 0, 5001, 500), (2, 1, 5001, 500)];
@@ -272,9 +271,8 @@ fn the_runbook_finds_a_payment_that_only_a_lost_shard_credited_and_the_restore_r
     new.ask("open 5001");
     assert_eq!(new.ask("balance 2")["accounts"][0]["nonce"], 1, "its nonce shows it as lost");
 
-    let runbook = include_str!("../../../../docs/runbook.md");
-    for rule in ["`returned`, whatever its nonce, and even if no feed", "their lines of `settled"] {
-        assert!(runbook.contains(rule), "the runbook does not say: {rule}");
+    for rule in ["lost-by-return", "give-owners-their-lines"] {
+        assert!(RESTORING.has_rule(rule), "the guide lacks the rule {rule}");
     }
     let settled = fs::read_to_string(new.path().join("settled.csv")).unwrap();
     for line in settled.lines() {
@@ -302,8 +300,7 @@ fn the_runbook_passes_over_payments_that_never_got_their_nonce() {
     let new = restored(old.into_folder().path());
 
     // By their nonces, all four are lost.
-    let runbook = include_str!("../../../../docs/runbook.md");
-    let is_struck_out = runbook.contains("cancelled, or as having lost its nonce to another order");
+    let is_struck_out = RESTORING.has_rule("skip-conflicts");
     for (code, line) in books {
         if !(is_struck_out && code == Some(4)) {
             new.ask(&line);
@@ -325,7 +322,7 @@ fn the_runbook_makes_a_lost_payment_whose_funds_another_lost_payment_brings() {
     // Each owner signs when it likes.
     assert_eq!(run(&new, onward).status.code(), Some(3));
     new.ask(funds);
-    if include_str!("../../../../docs/runbook.md").contains("it is still owed, so sign it anew") {
+    if RESTORING.has_rule("still-owed") {
         new.ask(onward);
     }
     assert_eq!(balance(&new, 2), 2 * BALANCE + 500);
@@ -341,8 +338,7 @@ fn the_runbook_keeps_the_payment_that_took_a_nonce_from_another() {
     let new = restored(old.into_folder().path());
 
     // The operator's list has 1/0, and the owner's books say that 1/0 lost its nonce.
-    if include_str!("../../../../docs/runbook.md").contains("is another one, and stays on the list")
-    {
+    if RESTORING.has_rule("keep-the-winner") {
         new.ask("pay 1 2 50");
     }
     assert_eq!(balance(&new, 2), BALANCE + 50);
@@ -359,7 +355,7 @@ fn the_runbook_lets_no_later_payment_spend_the_funds_of_an_earlier_one() {
     owed.iter().for_each(|line| drop(old.ask(line)));
     let new = restored(old.into_folder().path());
 
-    if !include_str!("../../../../docs/runbook.md").contains("in the order of their old nonces") {
+    if !RESTORING.has_rule("sign-in-order") {
         owed.reverse();
     }
     for _ in payments {
@@ -382,7 +378,7 @@ fn the_runbook_repeats_no_line_of_a_file_that_the_backup_holds() {
     pay(&old, &lines, "--wait=final");
     let new = restored(old.into_folder().path());
 
-    let is_cut = include_str!("../../../../docs/runbook.md").contains("nothing but lost payments");
+    let is_cut = RESTORING.has_rule("only-lost-lines");
     pay(&new, &lines[usize::from(is_cut)..], "--after-restore=1/1");
     assert_eq!([2, 3].map(|it| balance(&new, it)), [BALANCE + 100; 2]);
 }
@@ -397,9 +393,7 @@ fn the_runbook_lets_no_payment_of_unknown_end_displace_one_that_was_paid() {
     assert_eq!(owed.each_ref().map(|line| run(&old, line).status.code()), [3, 0].map(Some));
     let new = restored(old.into_folder().path());
 
-    if include_str!("../../../../docs/runbook.md")
-        .contains("after that payer's other lost payments")
-    {
+    if RESTORING.has_rule("unknown-goes-last") {
         owed.reverse();
     }
     let held_at = owed.iter().find(|line| !run(&new, line).status.success());
@@ -436,8 +430,7 @@ fn the_runbook_makes_a_payment_of_unknown_end_that_was_paid_and_that_no_books_sh
     assert!(order.iter().all(|&(payer, payee, amount)| pay(&old, payer, payee, amount)));
     let new = restored(old.into_folder().path());
 
-    let runbook = include_str!("../../../../docs/runbook.md");
-    if runbook.contains("after that payer's other lost payments") {
+    if RESTORING.has_rule("unknown-goes-last") {
         order.rotate_left(1);
     }
     let mut paper = [0, 1, 2, 3].map(|it| balance(&new, it));
@@ -447,7 +440,7 @@ fn the_runbook_makes_a_payment_of_unknown_end_that_was_paid_and_that_no_books_sh
         paper[payee] += amount;
         true
     });
-    if runbook.contains("play them through on paper") && left_on_paper.contains(&order[0]) {
+    if RESTORING.has_rule("rehearse-on-paper") && left_on_paper.contains(&order[0]) {
         order.rotate_right(1);
     }
     let owed = left_waiting(&order, |payer, payee, amount| pay(&new, payer, payee, amount));
@@ -481,9 +474,7 @@ fn the_runbook_repeats_no_payment_of_unknown_end_that_the_backup_holds() {
     old.ask("backup backup");
     let new = restored(old.into_folder().path());
 
-    if !include_str!("../../../../docs/runbook.md")
-        .contains("only to payments that are lost by step 6")
-    {
+    if !RESTORING.has_rule("unknown-only-if-lost") {
         new.ask("pay 1 2 100");
     }
     assert_eq!(balance(&new, 2), BALANCE + 100);
@@ -503,7 +494,7 @@ fn the_runbook_repeats_no_line_of_a_killed_file_that_the_backup_holds() {
     old.ask("backup backup");
     let new = restored(old.into_folder().path());
 
-    if !include_str!("../../../../docs/runbook.md").contains("whose nonce nobody knows") {
+    if !RESTORING.has_rule("unknown-nonce") {
         pay(&new, "--after-restore=1/1");
     }
     assert_eq!(balance(&new, 2), BALANCE + 100);
@@ -537,7 +528,7 @@ fn the_runbook_makes_a_lost_line_of_a_killed_file_that_no_feed_shows() {
     let new = restored(old.into_folder().path());
 
     let is_lost = |number: usize| {
-        include_str!("../../../../docs/runbook.md").find("go by the highest that any run")?;
+        RESTORING.has_rule("nonces-of-a-killed-file").then_some(())?;
         let last = printed.rsplit_once(&format!("line {number}: sending "))?.1;
         let (payer, nonce) = last.split(',').next()?.split_once('/')?;
         Some(nonce.parse::<u64>().ok()? >= next_nonce(&new, payer.parse().ok()?))
@@ -566,11 +557,10 @@ fn the_runbook_passes_over_a_lookalike_and_a_refusal_that_were_made_anew() {
     owed[1..].iter().for_each(|line| drop(old.ask(line)));
     let new = restored(old.into_folder().path());
 
-    let runbook = include_str!("../../../../docs/runbook.md");
-    if !runbook.contains("a lookalike that was another's") {
+    if !RESTORING.has_rule("skip-lookalikes") {
         owed.push("pay 1 2 400");
     }
-    if !runbook.contains("whose every attempt was refused") {
+    if !RESTORING.has_rule("skip-refused") {
         owed.push("pay 3 4 300");
     }
     owed.iter().for_each(|line| drop(new.ask(line)));
@@ -606,9 +596,8 @@ fn first_nonce(dev: &Dev) -> u64 {
 /// Whether the runbook has a payment signed again. `ancestors` are oldest first, each with the
 /// `first_nonce` of the ledger that follows it.
 fn is_lost(books: &[Signing], ancestors: &[(&str, u64)]) -> bool {
-    let runbook = include_str!("../../../../docs/runbook.md");
-    if !runbook.contains("Apply step 6 to each earlier ledger by itself") {
-        let is_last = runbook.contains("with which it was last signed");
+    if !RESTORING.has_rule("list-each-ledger") {
+        let is_last = RESTORING.has_rule("use-the-last-nonce");
         let (from, (_, next)) =
             (if is_last { books.len() - 1 } else { 0 }, ancestors.last().unwrap());
         return books[from..].iter().any(|it| !it.had_no_effect && it.nonce >= *next);
@@ -743,7 +732,7 @@ fn the_runbook_makes_both_of_two_lost_payments_that_share_a_reference() {
     let new = restored(old.into_folder().path());
 
     fs::write(new.path().join("due.csv"), "payer,payee,amount,reference\n1,2,100,rent\n").unwrap();
-    let is_single = include_str!("../../../../docs/runbook.md").contains("that came from a file");
+    let is_single = RESTORING.has_rule("files-only-for-files");
     (0..2).for_each(|_| drop(new.ask(if is_single { rent } else { "pay --file due.csv" })));
     assert_eq!(balance(&new, 2), BALANCE + 200);
 }

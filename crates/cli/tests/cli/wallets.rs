@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 
 use crate::{
     common::{BALANCE, Dev, Lines, PATIENCE, Process, eventually},
+    guides::PAYING_BY_NONCE,
     proxy::{Proxy, Treatment, balance},
 };
 
@@ -193,8 +194,7 @@ fn a_program_that_dies_while_its_wallet_is_paying_settles_the_payment_by_what_it
 fn whoever_resubmits_a_saved_batch_as_the_guide_says_does_not_pay_again() {
     let dev = Dev::start(&["--shards", "1"]);
     let (key, (disk, saved)) = (dev.cluster().trial.unwrap().key(account(1)), mpsc::channel());
-    let guide = include_str!("../../../../docs/api.md");
-    let heeds_the_salt = !guide.contains("only by the events whose `index` is 0");
+    let heeds_the_salt = !PAYING_BY_NONCE.has_rule("ignore-the-salt-event");
     Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&dev.cluster()).unwrap();
         let client = client.with_timeout(PATIENCE).with_patience(PATIENCE);

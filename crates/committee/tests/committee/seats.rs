@@ -1,4 +1,4 @@
-//! Excusing seats: what it gains, what it costs, and the story of each rule in `docs/seats.md`.
+//! Excusing seats: what it gains, what it costs, and the story of each rule in `docs/internals/seats.md`.
 
 use kedge_committee::Duty::{self, Active, Called, Excused};
 use kedge_committee::MessageKind::{Append, HandOver, PreVote};

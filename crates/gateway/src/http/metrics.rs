@@ -176,7 +176,7 @@ fn build(out: &mut DescriptorEncoder, build: &Build) -> fmt::Result {
 
 fn limits(out: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
     for (name, help, is_use) in [
-        ("kedge_limit_used", "How much of a limit is in use. docs/limits.md gives its unit.", true),
+        ("kedge_limit_used", "How much of a limit is in use, in its setting's unit.", true),
         ("kedge_limit_size", "Where the node starts to refuse, wait or drop.", false),
     ] {
         let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;

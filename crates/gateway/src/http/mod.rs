@@ -54,7 +54,8 @@ const JSON_COST: usize = 3;
     info(
         title = "Kedge",
         description = "A sharded payments ledger. Any node answers for the whole of it. \
-            docs/api.md is the guide, and gives the bytes that are signed."
+            docs/integrating/api.md is the guide, and \
+            docs/integrating/paying-by-nonce.md#signing gives the bytes that are signed."
     ),
     components(schemas(Problem)),
     security(("token" = []))

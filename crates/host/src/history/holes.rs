@@ -85,7 +85,7 @@ impl History {
         let lost = &self.holes.lock().lost;
         let first = lost.first_from(self.pruned().next().0)?;
         let last = lost.first_absent_from(first).saturating_sub(1);
-        let advice = "see \"Lost history\" in the runbook";
+        let advice = "see docs/operating/retention.md#lost-history";
         Some(format!("no member has records {first} to {last} of the archive; {advice}"))
     }
 

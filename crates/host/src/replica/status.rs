@@ -32,7 +32,7 @@ impl Replica {
         }
         if committee.has_lost_majority {
             let alarm = "three disks are empty, and may have held the only copies of a payment. Look \
-                         for the true disks, and see \"A lost majority\" in the runbook";
+                         for the true disks, and see docs/operating/outages.md#a-lost-majority";
             status.alarms.push(alarm.to_owned());
         }
         if committee.is_contradicted {
@@ -52,7 +52,7 @@ impl Replica {
             status.alarms.push("the disk is nearly full".to_owned());
         }
         if self.writer.is_unreadable {
-            let advice = "see \"A disk that fails reads\" in the runbook";
+            let advice = "see docs/operating/disks.md#a-disk-that-fails-reads";
             status
                 .alarms
                 .push(format!("it cannot read its log back, or mend a small file; {advice}"));
@@ -128,7 +128,7 @@ impl Replica {
     }
 
     fn alarm_for_empty_disks(&self) -> String {
-        let advice = "see \"A committee has gone back in time\" in the runbook";
+        let advice = "see docs/operating/disasters.md#a-committee-has-gone-back-in-time";
         match self.rollback.outstanding() {
             Some(landmark) => {
                 format!("all five disks are empty, yet {landmark} is final; {advice}")

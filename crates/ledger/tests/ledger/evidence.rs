@@ -157,10 +157,11 @@ fn a_listing_marks_only_the_newest_header_of_each_shard() {
     );
 }
 
-/// If this fails, docs/evidence.md needs changing too. `KEDGE_PIN=1` then writes the file afresh.
+/// If this fails, docs/integrating/evidence.md needs changing too. `KEDGE_PIN=1` then writes the file afresh.
 #[test]
 fn the_published_examples_are_what_the_ledger_gives() {
-    const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/evidence-vectors.json");
+    const FILE: &str =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/integrating/evidence-vectors.json");
     let (ledger, state, block, anchor) = paid();
     let payment = block.prove_record(1).unwrap().anchored(anchor.clone());
     let balance = state.sealed().prove_balance(account(3 * 4096)).unwrap().anchored(anchor);

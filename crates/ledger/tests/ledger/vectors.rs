@@ -1,4 +1,4 @@
-//! The test vectors that docs/api.md gives to the writers of clients are what the ledger checks.
+//! The test vectors that docs/integrating/api.md gives to the writers of clients are what the ledger checks.
 
 use hex::FromHex;
 use kedge_ledger::{
@@ -10,7 +10,7 @@ use serde_json::Value;
 
 #[test]
 fn the_published_vectors_are_what_the_ledger_signs_and_accepts() {
-    let vectors = include_str!("../../../../docs/signing-vectors.json");
+    let vectors = include_str!("../../../../docs/integrating/signing-vectors.json");
     let vectors: Vec<Value> = serde_json::from_str(vectors).unwrap();
     assert!(!vectors.is_empty());
     for vector in &vectors {

@@ -1,4 +1,4 @@
-//! The figures of a run. `docs/benchmarking.md` defines each.
+//! The figures of a run. `docs/operating/load-testing.md` defines each.
 //!
 //! A payment that never reached a stage is infinitely late for it, and a quantile that falls among
 //! such payments is `None`. Leaving them out would make a ledger look faster the more it dropped.

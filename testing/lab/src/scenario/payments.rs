@@ -1,5 +1,5 @@
 //! Choosing some of a run's payments, and measuring them. The waits are those of
-//! `docs/benchmarking.md`, but exact.
+//! `docs/operating/load-testing.md`, but exact.
 
 use std::{fmt, ops::Range};
 

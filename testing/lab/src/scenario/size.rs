@@ -30,7 +30,7 @@ pub struct Flags {
     /// The most segments that a block is proved in; 1 proves blocks whole [default: 4 if there are
     /// five cores for each shard, and otherwise 1].
     // Four segments took credit p99 from about 1,590 ms to 950, and the CPU a block from 1,016 ms
-    // to 1,448 (docs/performance.md). That CPU is why they are off on a small machine. Turn them on
+    // to 1,448 (journal/runs/performance.md). That CPU is why they are off on a small machine. Turn them on
     // there to try a scenario's segments, and not its targets. See journal/decisions/041-segments.md.
     #[arg(long, global = true)]
     segments: Option<u8>,

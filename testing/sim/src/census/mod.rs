@@ -55,7 +55,7 @@ pub struct Options {
     /// The most segments in a proof. With 1, every block is proved whole.
     // Off (1) by default here, though a node's default is 4; no reason is recorded. Give 4 to count
     // what a node does by default. Four segments took credit p99 from about 1,590 ms to 950, and
-    // the CPU a block from 1,016 ms to 1,448 (docs/performance.md). See journal/decisions/041-segments.md.
+    // the CPU a block from 1,016 ms to 1,448 (journal/runs/performance.md). See journal/decisions/041-segments.md.
     #[arg(long, default_value_t = 1)]
     pub segments: u8,
     /// Simulated seconds of load before the count begins.

@@ -1,0 +1,103 @@
+# The journal
+
+The journal says how Kedge came to be as it is. Entries describe the code of their time, and [the documentation](../docs/README.md) describes today's.
+
+- `decisions/` has a file for each key design decision: the problem, every option that was tried with its numbers, why one was chosen, and the wrong guesses. When you add one, list it below.
+- [`bugs/`](bugs/README.md) has a file for each bug, and a table of how each ended.
+- [`runs/`](runs/README.md) has the reports and raw records of past benchmarks and fault tests.
+
+## Money and payments
+
+- 002 [Signature rules](decisions/002-signature-rules.md)
+- 035 [Whose payment is it?](decisions/035-whose-payment-is-it.md)
+- 083 [One reader, and where an amount ends](decisions/083-one-reader-and-whole-amounts.md)
+- 084 [References that a spreadsheet has saved again](decisions/084-references-that-were-saved-again.md)
+- 085 [A resend with no salt cannot tell](decisions/085-a-resend-with-no-salt.md)
+- 098 [Answers that scripts act on](decisions/098-answers-that-scripts-act-on.md)
+
+## Proofs and trees
+
+- 001 [The tree](decisions/001-the-tree.md)
+- 003 [The proof stand-in](decisions/003-the-proof-stand-in.md)
+- 013 [Where verification runs](decisions/013-where-verification-runs.md)
+- 018 [A second of CPU is not a second](decisions/018-slow-provers.md)
+- 036 [Accounts with sparse numbers](decisions/036-sparse-numbers.md)
+- 041 [Proving a block in segments](decisions/041-segments.md)
+- 048 [Lost provers, slow members and distant zones](decisions/048-lost-provers.md)
+
+## Consensus and recovery
+
+- 004 [The Raft library, and how much of it we use](decisions/004-raft-library.md)
+- 006 [Acknowledging log entries, or whole sealed blocks](decisions/006-acknowledging-entries-or-blocks.md)
+- 007 [Rejoining, and what it costs](decisions/007-rejoining.md)
+- 010 [What goes in a shard's log, and what does not](decisions/010-what-goes-in-the-log.md)
+- 033 [What vouches for a checkpoint](decisions/033-what-vouches-for-a-checkpoint.md)
+- 034 [When all five disks are empty, or old](decisions/034-five-old-disks.md)
+- 042 [Excusing seats](decisions/042-excusing-seats.md)
+- 043 [Recovery must not stall payments](decisions/043-recovery.md)
+- 045 [Generations](decisions/045-generations.md)
+- 046 [Naming machines as switched off](decisions/046-switched-off.md)
+- 047 [Committing on any three disks](decisions/047-any-three-disks.md)
+- 055 [Which garbled Raft messages break a promise](decisions/055-garbled-raft-messages.md)
+- 096 [A second bootstrap keeps the ledger's id](decisions/096-a-second-bootstrap.md)
+- 097 [Overwritten entries are saved beside the log](decisions/097-overwritten-entries.md)
+
+## Leadership, links and regions
+
+- 029 [Half-broken links](decisions/029-half-broken-links.md)
+- 044 [Slow leaders, and where the lead belongs](decisions/044-slow-leaders.md)
+
+## Shards and channels
+
+- 012 [Pushing receipts, or pulling them](decisions/012-push-or-pull.md)
+- 020 [Moving buckets](decisions/020-moving-buckets.md)
+- 021 [Admitting nodes to a running ledger](decisions/021-admitting-nodes.md)
+- 049 [The cost of a channel](decisions/049-the-cost-of-a-channel.md)
+
+## Storage and history
+
+- 005 [The log and history stores](decisions/005-log-and-history-stores.md)
+- 019 [Indexing a block at a time, and what else held `bulk` back](decisions/019-indexing-blocks.md)
+- 023 [Backups](decisions/023-backups.md)
+- 030 [Retention](decisions/030-retention.md)
+- 039 [A disk reserve that holds](decisions/039-disk-reserve.md)
+- 051 [A member's memory](decisions/051-memory.md)
+- 094 [A backup holds every payment that was acknowledged before it began](decisions/094-what-a-backup-holds.md)
+
+## Upgrades
+
+- 080 [Ledgers that the release wrote are committed, and CI opens them](decisions/080-frozen-ledgers.md)
+- 082 [Later upgrades roll, by levels](decisions/082-levels.md)
+
+## Clients, security and overload
+
+- 011 [Backpressure: what the limits did when they were first reached](decisions/011-backpressure.md)
+- 014 [Storms](decisions/014-storms.md)
+- 022 [HTTP, metrics and the console](decisions/022-http-and-console.md)
+- 024 [Revoking tokens](decisions/024-revoking-tokens.md)
+- 025 [The Python client](decisions/025-the-python-client.md)
+- 037 [Requests that are signed and hostile](decisions/037-hostile-requests.md)
+- 038 [Readers cannot stop payments, and reads of the past take turns](decisions/038-readers-cannot-stop-payments.md)
+- 050 [Storms and fairness](decisions/050-storms-and-fairness.md)
+- 093 [No command publishes a secret, or overwrites a file by mistake](decisions/093-secrets-and-files.md)
+- 095 [Real money, the treasury's key, and what `init` fixes for good](decisions/095-real-money-and-the-treasurys-key.md)
+
+## Speed
+
+- 015 [The baseline](decisions/015-baseline.md)
+- 017 [The first bottleneck: threads that wake](decisions/017-threads-that-wake.md)
+- 026 [From four shards to sixty-four](decisions/026-from-four-shards-to-sixty-four.md)
+- 031 [Sharing one machine](decisions/031-sharing-one-machine.md)
+- 032 [Packets and laggards](decisions/032-packets-and-laggards.md)
+- 052 [A cheaper generator](decisions/052-a-cheaper-generator.md)
+- 053 [The CPU that a payment costs](decisions/053-cpu-a-payment.md)
+- 054 [Fewer wake-ups in a round of the log](decisions/054-fewer-wake-ups.md)
+
+## Testing and tools
+
+- 008 [What the simulator found](decisions/008-what-the-simulator-found.md)
+- 009 [What the fault runner found](decisions/009-what-the-fault-runner-found.md)
+- 016 [Planted bugs](decisions/016-planted-bugs.md)
+- 027 [An independent check](decisions/027-an-independent-check.md)
+- 028 [A second reading](decisions/028-a-second-reading.md)
+- 040 [Tests that were loosened, and records that were lost](decisions/040-the-record.md)
