@@ -46,6 +46,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 
 - 029 [Half-broken links](decisions/029-half-broken-links.md)
 - 044 [Slow leaders, and where the lead belongs](decisions/044-slow-leaders.md)
+- 060 [Splitting the replica](decisions/060-splitting-the-replica.md)
+- 061 [One policy for who leads and who proves](decisions/061-one-policy.md)
 
 ## Shards and channels
 
@@ -101,3 +103,4 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 027 [An independent check](decisions/027-an-independent-check.md)
 - 028 [A second reading](decisions/028-a-second-reading.md)
 - 040 [Tests that were loosened, and records that were lost](decisions/040-the-record.md)
+- 150 [The docs are a manual, and the reference is generated](decisions/150-docs-as-a-manual.md)

@@ -30,11 +30,11 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// How many serve peers and clients. A second one mostly wakes the first, so add it only if the
-    /// first is always busy.
+    /// How many threads serve peers and clients. A second one mostly wakes the first, so add it
+    /// only if the first is always busy.
     pub workers: NonZeroUsize,
-    /// How many share the signatures of a proof that is being verified, and the hashes of a large
-    /// block. With one, each of the verifier's threads checks its own.
+    /// How many threads share the signatures of a proof that is being verified, and the hashes of
+    /// a large block. With one, each of the verifier's threads checks its own.
     pub signature_threads: NonZeroUsize,
     /// For nodes that share a machine: how many of its processors their provers may claim between
     /// them. Give each node the same number.

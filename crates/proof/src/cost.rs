@@ -11,9 +11,9 @@ use crate::{MAX_SEGMENTS, Span};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cost {
-    /// CPU time for each block.
+    /// The CPU time that each block's proof burns.
     pub cpu_ms: u32,
-    /// More CPU time for each order in it.
+    /// More CPU time for each order in the block.
     // Off (0) by default, because it only adds cost, and gains a ledger nothing: 200 took credit
     // p99 from 975 ms to 1,084, or from 1,600 to 1,942 with whole proofs (journal/runs/performance.md). Set
     // it to see how a ledger behaves with a prover whose cost grows with the block.

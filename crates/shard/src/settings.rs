@@ -55,7 +55,7 @@ pub struct LimitSettings {
     pub pending_orders: u64,
     /// Orders that wait for an earlier nonce, and how far ahead one may be. More are refused.
     pub early_orders: u64,
-    /// How long they wait before they are refused.
+    /// How long an order waits for an earlier nonce before it is refused.
     pub early_ms: u32,
     /// The part of a proof's cost that grows with its block. It caps the orders in a block.
     pub transfer_proof_ms: u32,
@@ -65,11 +65,11 @@ pub struct LimitSettings {
     pub unanchored_bytes: u64,
     /// How long past its proof's cost a block may stay unanchored before orders are refused.
     pub unanchored_ms: u32,
-    /// How late two provers may be at once, or by their proofs' cost if that is more, before they
-    /// count as starved. They give way to orders, and a storm leaves them little.
+    /// The provers count as starved of CPU when two are this late at once, or late by their proofs'
+    /// whole cost if that is more.
     pub prover_lag_ms: u32,
-    /// The most orders that the open block takes while they are. It is also what counts as a heavy
-    /// block, and those come half as often while proofs are slow.
+    /// The most orders that the open block takes while the provers are starved. Blocks with this
+    /// many orders also come half as often while proofs are slow.
     pub starved_orders: u64,
     /// Anchored receipts that one destination has not credited. Past this, payments to it are
     /// declined as busy.

@@ -593,7 +593,7 @@ fn first_nonce(dev: &Dev) -> u64 {
     row.split(',').nth(2).unwrap().parse().unwrap()
 }
 
-/// Whether the runbook has a payment signed again. `ancestors` are oldest first, each with the
+/// Whether the guide has a payment signed again. `ancestors` are oldest first, each with the
 /// `first_nonce` of the ledger that follows it.
 fn is_lost(books: &[Signing], ancestors: &[(&str, u64)]) -> bool {
     if !RESTORING.has_rule("list-each-ledger") {
