@@ -95,6 +95,18 @@ pub(crate) fn write<W: std::io::Write, T: Format>(mut buffer: W, value: &T) -> W
     buffer
 }
 
+/// Writes `fields`, which take exactly `BYTES`, at once. A writer checks its room at every write,
+/// which for a transfer or an account costs more than the copying does.
+#[inline(always)]
+pub(crate) fn write_at_once<const BYTES: usize>(
+    fields: impl BorshSerialize,
+    writer: &mut impl std::io::Write,
+) -> std::io::Result<()> {
+    let mut bytes = [0; BYTES];
+    fields.serialize(&mut &mut bytes[..])?;
+    writer.write_all(&bytes)
+}
+
 /// How many bytes `value` takes up inside an encoding.
 pub fn encoded_length(value: &impl BorshSerialize) -> u64 {
     borsh::object_length(value).expect("no list has 2^32 items") as u64

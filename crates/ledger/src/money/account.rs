@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Tree};
 
 use crate::{
-    AccountId, Amount, BucketId, Currency, Decline, Format, Nonce, PublicKey, Terms, formats,
+    AccountId, Amount, BucketId, Currency, Decline, Format, Nonce, PublicKey, Terms,
+    format::write_at_once, formats,
 };
 
 /// An account. Once opened it is never deleted.
@@ -30,7 +31,7 @@ impl BorshSerialize for Account {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { owner, balance, nonce, terms } = self;
         if terms.is_plain() {
-            (owner, balance, nonce).serialize(writer)
+            write_at_once::<48>((owner.0, balance.0, nonce.0), writer)
         } else {
             (owner, balance, nonce.0 | HAS_TERMS, terms).serialize(writer)
         }

@@ -5,7 +5,9 @@ use std::{borrow::Borrow, collections::BTreeSet, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{Account, AccountId, Amount, Currency, Nonce, PublicKey, at_most, formats};
+use crate::{
+    Account, AccountId, Amount, Currency, Nonce, PublicKey, at_most, format::write_at_once, formats,
+};
 
 /// The most orders, or openings, under one signature.
 pub const MAX_BATCH: usize = 4096;
@@ -63,7 +65,8 @@ impl BorshSerialize for Transfer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { payer, nonce, payee, amount, reference, currency } = self;
         let payer = payer.get() | u64::from(currency.0) << CURRENCY_SHIFT;
-        (payer, nonce, payee, amount, reference).serialize(writer)
+        let words = (payer, nonce.0, payee.get(), amount.0, u128::from_le_bytes(reference.0));
+        write_at_once::<48>(words, writer)
     }
 }
 
