@@ -1,10 +1,6 @@
 //! The longest proof that any block can need fits in a message, and so does the block itself.
 
-use kedge_ledger::{
-    BUCKETS, BucketId, BucketWitness, Change, Hash, Limits, MAX_OPERATIONS, MAX_SHARDS, Record,
-    Sealed, ShardId, Stamp, encoded_length,
-    testing::{Setup, shard, transfer},
-};
+use kedge_ledger::{testing::*, *};
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment};
 use kedge_wire::{MAX_ANSWER_BYTES, MAX_COLLEAGUE_BYTES, Traffic};
 
@@ -17,7 +13,8 @@ fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
     let Sealed { block, mut witness, .. } = ledger.block(&mut ledger.origin(shard(0)), [payment]);
 
     // What every segment has again: all the channels, all the buckets, and a hash above each.
-    let entry = witness.accounts.remove(0);
+    let (id, found) = witness.accounts.remove(0);
+    let entry = (id, found.map(|account| Account { terms: longest_terms(), ..account }));
     witness.books.channels =
         ShardId::first(MAX_SHARDS).map(|it| witness.books.channel(it)).collect();
     witness.proof.siblings = [Hash([1; 32]); BUCKETS].into_iter().collect();
@@ -42,11 +39,39 @@ fn the_largest_block_fits_in_a_message_in_any_number_of_segments() {
     assert!(longest + envelope <= Traffic::Bulk.max_message_bytes() as u64, "{longest} bytes");
 }
 
-/// No item is longer on the wire than in memory, but for the mark before a record.
 #[test]
 fn the_largest_block_reaches_a_colleague_behind_a_full_answer_from_the_archive() {
-    let operation = 1 + size_of::<Record>() + size_of::<Stamp>() + 2 * size_of::<Change>();
-    let block = Limits::MAX.block_bytes + (MAX_OPERATIONS * operation) as u64;
+    let block = Limits::MAX.block_bytes + MAX_OPERATIONS as u64 * longest_operation();
     let (longest, buckets_and_envelope) = (MAX_ANSWER_BYTES + block, 1 << 20);
     assert!(longest + buckets_and_envelope <= MAX_COLLEAGUE_BYTES as u64, "{longest} bytes");
+}
+
+/// The most that one operation adds to a block besides its input. A step never has a stamp of its
+/// own, since its batch's lane is an operation too.
+fn longest_operation() -> u64 {
+    let marked = |record| 1 + encoded_length(&record);
+    let (id, owner, transfer) = (account(0), PublicKey([0; 32]), transfer(0, 0, 0, 1));
+    let ticket = Ticket { source: shard(0), destination: shard(0), sequence: Sequence(0) };
+    let (key, outcome) = (key(0, ""), Outcome::Declined { step: 0, why: Decline::Expired });
+    let requested =
+        Requested { id: key, second_key: Some(key.key), digest: Digest([0; 8]), outcome };
+    let change = |prior| {
+        let after = Standing::default();
+        encoded_length(&Change { id, before: Some(after), after, prior })
+    };
+    let (plain, altered) = (change(None), change(Some(Box::new((owner, longest_terms())))));
+    let (paid, stamp) = (marked(Record::Paid(transfer)), size_of::<Stamp>() as u64);
+
+    // No record is longer on the wire than in memory.
+    let with_one_record = 1 + size_of::<Record>() as u64 + stamp + 2 * plain;
+    let payment =
+        marked(Record::Sent(transfer, ticket)) + marked(Record::Requested(requested)) + 2 * plain;
+    let opening = marked(Record::Opened(Opening { account: id, owner })) + paid + stamp + 2 * plain;
+    let altering = paid + marked(Record::Changed(id)) + plain + altered;
+    with_one_record.max(payment).max(opening).max(altering)
+}
+
+fn longest_terms() -> Terms {
+    let role = Role::Hold { payer_slot: 0, payee: account(0), expires: Timestamp(0) };
+    Terms { role, name: Some(AccountName([0; 16])), ..Terms::default() }
 }
