@@ -11,7 +11,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from .ledger import Json, Ledger
-from .questions import differences
+from .questions import differences, get, omit
+
+LOAD = "bench --workload peak --rate 200 --seconds 30 --drain-seconds 200 --json"
+CHECK = "node --check --config ledger/nodes/shard-0-0 --data ledger/data/shard-0-0"
 
 
 def main() -> None:
@@ -28,34 +31,37 @@ def main() -> None:
 def rehearse(old: Ledger, new: Ledger) -> Json:
     """Returns the seconds from stopping the old build until each thing works again."""
     report: Json = {}
-    bench = "bench --workload peak --rate 200 --seconds 30 --drain-seconds 200 --json"
     with ExitStack() as clients:
         with old.running():
-            payer = old.http("/v1/shards/0/feed?from=0.0&limit=1")["records"][0]["transfer"][
-                "payer"
-            ]
-            path = f"/v1/accounts/{payer}/statement?limit=100"
-            lines = old.http(path)["lines"]
-            load = clients.enter_context(old.start(bench))
+            answers = {path: get(old, path) for path in oldest_questions(old)}
+            load = clients.enter_context(old.start(LOAD))
             time.sleep(10)
             if new.binary != old.binary:
                 began = time.monotonic()
-                new.kedge(
-                    "node --check --config ledger/nodes/shard-0-0 --data ledger/data/shard-0-0"
-                )
+                new.kedge(CHECK)
                 report["check_s"] = since(began)
             stopped = time.monotonic()
         with new.running():
-            old.ask("pay 0 1 1 --wait final")
+            old.ask("pay 0 1 1")
             report["payment_s"] = since(stopped)
-            assert not list(differences(lines, old.http(path)["lines"][: len(lines)], path))
-            report["oldest_statement_s"] = since(stopped)
+            for path, before in answers.items():
+                after = get(old, path)
+                assert not list(differences(omit(before, "next more"), after, path)), after
+            report["oldest_history_s"] = since(stopped)
             new.ask("wait")
             report["healthy_s"] = since(stopped)
             counts = json.loads(load.communicate()[0])
             assert load.returncode == 0, counts
             assert old.ask("audit")["ok"]
+    report["longest_final_ms"] = counts["final_ms"]["max"]
     return report | {name: counts[name] for name in ("offered", "credited", "unknown")}
+
+
+def oldest_questions(ledger: Ledger) -> list[str]:
+    """The outcome of the first payment, and the first line of its payer's statement."""
+    first = ledger.http("/v1/shards/0/feed?from=0.0&limit=1")["records"][0]["transfer"]
+    payer, nonce = first["payer"], first["nonce"]
+    return [f"/v1/payments/{payer}/{nonce}", f"/v1/accounts/{payer}/statement?limit=1"]
 
 
 def since(moment: float) -> float:
