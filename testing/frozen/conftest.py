@@ -26,9 +26,11 @@ class Thawed(Ledger):
         self.record = json.loads((folder / "record.json").read_text())
 
     @contextmanager
-    def resumed(self):
+    def resumed(self, teller=False):
         """Runs the ledger, once it has finished by itself whatever was in flight."""
-        with self.running():
+        # A teller opens accounts of its own. The first release has neither tellers nor this flag.
+        is_left_out = not teller and "--no-teller" in self.kedge("dev --help")
+        with self.running("--no-teller" if is_left_out else ""):
             settle(self)
             yield self
 

@@ -1,12 +1,15 @@
-"""A node tries a start on a released build's folder before it migrates it."""
+"""A node tries a start on a released build's folder before it migrates it, and then has keys."""
 
+import json
 import re
 import shutil
 import subprocess
 
 import pytest
+import requests
 
 from .conftest import FROZEN, HERE, KEDGE
+from .ledger import eventually
 
 
 def node(ledger, name, *flags):
@@ -76,3 +79,30 @@ def test_every_setting_of_the_release_still_loads(thaw):
     file.write_text(own + (HERE / "9ce1192c/settings.toml").read_text())
     checked = node(ledger, "shard-0-0", "--check")
     assert checked.returncode == 0, checked.stderr
+
+
+def pay_by_key(ledger, payer):
+    teller = json.loads((ledger.folder / "ledger/teller.json").read_text())
+    headers = {"Authorization": f"Bearer {teller['token']}", "Idempotency-Key": "order-1"}
+    body = {"from": str(payer), "to": "7", "amount": "250"}
+
+    def attempt():
+        url = teller["url"] + "/v1/transfers"
+        response = requests.post(url, headers=headers, json=body, timeout=120)
+        return response.status_code < 429 and response.json()
+
+    paid = eventually("the teller answers", attempt)
+    return paid["status"], paid["replayed"]
+
+
+@pytest.mark.parametrize("name", FROZEN)
+def test_a_key_pays_once_on_a_migrated_ledger_whatever_history_it_lacks(thaw, name):
+    # Account 6 has moved to another shard in some of the ledgers.
+    ledger, payers = thaw(name), [2, 3, 6]
+    with ledger.resumed(teller=True):
+        before = ledger.balance(7)
+        assert {pay_by_key(ledger, payer) for payer in payers} == {("credited", False)}
+        ledger.kill("")
+    with ledger.resumed(teller=True):
+        assert {pay_by_key(ledger, payer) for payer in payers} == {("credited", True)}
+        assert ledger.balance(7) == before + 3 * 250
