@@ -38,6 +38,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("simulation", |shell| simulate(shell, "--seeds 0..2000")).after("build-lab"),
     busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
+    busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
