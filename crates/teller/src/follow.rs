@@ -82,17 +82,17 @@ impl Teller {
         if is_whole { self.catch_up(id) } else { self.enqueue(Topic::Content, id.into()) }
     }
 
-    /// This teller's batch has used the key.
+    /// This teller's batch has used the key. It is `replayed` if another teller had sent the very same.
     pub(crate) fn handle_executed(
         &mut self,
         id: ItemId,
         shard: ShardId,
-        row: KeyUse,
-        later: &[Debit],
+        (row, later): (KeyUse, &[Debit]),
+        replayed: bool,
     ) {
         let Some(item) = self.calls.get(id) else { return };
         let key = item.work.key().expect("it was sent with its key");
-        item.used = Some(Used::new(key, shard, row, later));
+        item.used = Some(Used { replayed, ..Used::new(key, shard, row, later) });
         self.calls.leave_backlog(id);
         self.pursue(id);
     }

@@ -165,10 +165,14 @@ impl Teller {
             {
                 self.shard(shard).obstacle = None;
                 self.lanes.keep(route, moved_on(next_nonce));
-                items
-                    .into_iter()
-                    .zip(ran.fates)
-                    .for_each(|(id, it)| self.handle_fate(id, shard, it));
+                for (id, fate) in items.into_iter().zip(ran.fates) {
+                    match fate {
+                        Fate::Used { row, later } => {
+                            self.handle_executed(id, shard, (row, &later), ran.replayed)
+                        }
+                        Fate::Unused(why) => self.handle_unused(id, shard, why),
+                    }
+                }
             }
             Some(Ok(Reply::Batch(BatchAnswer { next_nonce, ran: None }))) => {
                 if lane.is_known {
@@ -231,12 +235,8 @@ impl Teller {
         }
     }
 
-    fn handle_fate(&mut self, id: ItemId, shard: ShardId, fate: Fate) {
+    fn handle_unused(&mut self, id: ItemId, shard: ShardId, why: Unused) {
         let Some(item) = self.calls.get(id) else { return };
-        let why = match fate {
-            Fate::Used { row, later } => return self.handle_executed(id, shard, row, &later),
-            Fate::Unused(why) => why,
-        };
         item.in_doubt -= 1;
         let failure = match why {
             Unused::Repeated | Unused::Stale | Unused::Moved => {
