@@ -43,6 +43,7 @@ impl Run {
         for height in 0..=self.world.oracle.main_height().0 {
             self.add_up(MainHeight(height), &mut snapshots)?;
         }
+        self.tellers.judge(&mut self.world, &feeds)?;
         self.world.oracle.judge(feeds, &mut self.world.paths)
     }
 

@@ -100,6 +100,7 @@ pub(crate) enum Path {
     HaltsOnDivergence,
     HeightsAudited,
     HeightsAuditedWithABucketInFlight,
+    KeysPaid,
     MessagesMisaddressed,
     RecordsAdopted,
     RecordsBusy,
@@ -112,11 +113,18 @@ pub(crate) enum Path {
     RecordsOpened,
     RecordsPaid,
     RecordsRefunded,
+    RecordsRequested,
     RecordsReturned,
     RecordsSent,
     SimulatedSeconds,
     StartsFailed,
     SubmissionsGivenUp,
+    TellerBatchesUnknown,
+    TellerCallsLost,
+    TellerKeysRetraced,
+    TellerLanesLost,
+    TellerReplays,
+    TellerRequestsSkipped,
 }
 
 impl From<Counter> for Path {

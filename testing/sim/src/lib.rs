@@ -8,6 +8,7 @@
 //! | `plan` | what a seed draws: the ledger's shape, its limits, the load, and which faults occur |
 //! | `world` | the machines, with their disks, clocks and job lanes, and the network between them |
 //! | `clients` | payments, each pursued until it is complete, and every kind of read |
+//! | `tellers` | in a second storm on some seeds: real tellers that crash, and callers that retry by key |
 //! | `nemesis` | the faults, at random times or at the worst ones |
 //! | `liars` | what a dishonest member or verifier makes of the messages that it sends |
 //! | `harsh` | on top of those, if asked for: longer faults, the operator's acts, and faults that never heal |
@@ -38,6 +39,7 @@ mod report;
 mod run;
 #[cfg(test)]
 mod scenarios;
+mod tellers;
 mod world;
 
 use std::{
@@ -130,7 +132,7 @@ pub fn fuzz(script: &[u8]) {
 }
 
 fn play_storm(seed: u64, trace: bool) -> Outcome {
-    Run::new(Plan::draw(seed), trace).play()
+    Run::new(Plan::draw(seed).with_tellers(20), trace).play()
 }
 
 fn play_in_regions(seed: u64, trace: bool) -> Outcome {

@@ -37,6 +37,8 @@ pub(super) struct Plan {
     pub(super) fault_gap: Duration,
     /// Whether one shard stays without a majority for a while after the storm.
     pub(super) siege: bool,
+    /// Whether a last storm follows all the others, in which callers also pay through tellers.
+    pub(super) tellers: bool,
     /// Whether two members of every committee then die, and stay dead.
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
@@ -99,6 +101,7 @@ impl Plan {
             faults: Vec::new(),
             fault_gap: Duration::ZERO,
             siege: false,
+            tellers: false,
             attrition: false,
             divergence: false,
             growth: Vec::new(),
@@ -153,6 +156,7 @@ impl Plan {
             siege: shards > 1 && dice.percent(15),
             divergence: dice.percent(8),
             attrition: dice.percent(15),
+            tellers: false,
             growth: growth(dice),
             move_gap,
             priorities: [0; SEATS],
@@ -166,6 +170,10 @@ impl Plan {
         // A member with a false entry must not come to lead, as it could by its priority.
         let round_trips = [20, 60, 70].map(millis);
         Self { round_trips, priorities: PRIORITIES, divergence: false, ..self }
+    }
+
+    pub(super) fn with_tellers(self, percent: u64) -> Self {
+        Self { tellers: Dice::new(self.setup.seed.rotate_right(17)).percent(percent), ..self }
     }
 
     fn with_placement(mut self, dice: &mut Dice) -> Self {

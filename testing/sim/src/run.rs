@@ -23,6 +23,7 @@ use super::{
     oracle::{Check, broken, require},
     plan::Plan,
     report::Outcome,
+    tellers::Tellers,
     world::{Committee, Cue, Notice, Response, Soundness, Stop, World},
 };
 
@@ -36,6 +37,7 @@ const REFUSAL_TIME: Duration = seconds(2);
 pub(super) struct Run {
     pub(super) world: World,
     pub(super) clients: Clients,
+    pub(super) tellers: Tellers,
     pub(super) operator: Operator,
     pub(super) dice: Dice,
     pub(super) nemesis: Nemesis,
@@ -52,7 +54,8 @@ impl Run {
         let clients = Clients::new(&plan, &world, dice.split());
         let nemesis = Nemesis::new(&plan, dice.split());
         let operator = Operator::new(&plan, Dice::new(plan.setup.seed.rotate_right(1)));
-        Self { world, clients, operator, nemesis, dice, plan }
+        let tellers = Tellers::new(Dice::new(plan.setup.seed.rotate_right(19)));
+        Self { world, clients, tellers, operator, nemesis, dice, plan }
     }
 
     pub(super) fn play(mut self) -> Outcome {
@@ -92,13 +95,14 @@ impl Run {
         end: Time,
         mut wanted: impl FnMut(&Notice) -> bool,
     ) -> Check<Option<Notice>> {
-        let Self { world, clients, operator, nemesis, .. } = self;
+        let Self { world, clients, tellers, operator, nemesis, .. } = self;
         loop {
             while let Some(notice) = world.notices.pop_front() {
                 match &notice {
                     Notice::Response(id, response) => {
                         operator.handle(world, *id, response)?;
                         clients.handle(world, *id, response)?;
+                        tellers.handle(world.now, *id, response);
                     }
                     &Notice::Cue(cue, node) => nemesis.handle_cue(world, cue, node)?,
                 }
@@ -107,12 +111,13 @@ impl Run {
                 }
             }
             let next = [world.next_at(), clients.next_at(), nemesis.next_at(), operator.next_at()];
-            world.now = next.into_iter().fold(end, Time::min);
+            world.now = next.into_iter().fold(end.min(tellers.next_at()), Time::min);
             if world.now == end {
                 return world.oracle.check_patience(end).map(|()| None);
             }
             world.step()?;
             clients.step(world);
+            tellers.step(world)?;
             operator.step(world);
             nemesis.step(world)?;
         }
@@ -146,6 +151,9 @@ impl Run {
     pub(super) fn unfinished(&mut self) -> Option<String> {
         if let Some(growth) = self.operator.unfinished() {
             return Some(format!("the operator still waits for {growth:?}"));
+        }
+        if let Some(what) = self.tellers.unfinished() {
+            return Some(format!("a teller's caller still waits for {what}"));
         }
         let world = &mut self.world;
         let edition = world.roster.edition();
@@ -204,7 +212,31 @@ impl Run {
             self.diverge()?;
             self.calm()?;
         }
+        if self.plan.tellers {
+            self.tellers_storm()?;
+        }
         if self.plan.keepers == 0 { self.audit_the_present() } else { self.audit() }
+    }
+
+    fn tellers_storm(&mut self) -> Check {
+        self.open_tellers_accounts(self.plan.setup.balances.len())?;
+        let payees = (0..16).map(|_| self.clients.wallets.any_account()).collect();
+        self.tellers.apply_load(&self.world, payees, self.world.now + self.plan.storm);
+        self.nemesis.begin(self.world.now);
+        self.run_loaded(self.plan.storm)?;
+        self.calm()?;
+        self.tellers.settle_every_key(self.world.now);
+        self.calm()?;
+        // No caller waits for the block of a credit, and the audit needs every block to be final.
+        for shard in self.world.shards() {
+            let feed = self.feed(Committee::Shard(shard).members()[0])?;
+            let last = feed.last().map(|recorded| recorded.place.height).unwrap_or_default();
+            self.wait_for(|run| {
+                let is_open = run.world.oracle.final_height(shard) < last;
+                is_open.then(|| format!("block {last} of shard {shard} is not final"))
+            })?;
+        }
+        self.calm()
     }
 
     fn siege(&mut self) -> Check {

@@ -150,7 +150,8 @@ impl Wallets {
 
     pub(super) fn opened(&mut self, openings: &[Opening], results: &[Opened]) {
         for (&Opening { account, owner }, result) in openings.iter().zip(results) {
-            if *result == Opened::Open && self.wallets.iter().all(|it| it.account != account) {
+            let is_ours = *result == Opened::Open && self.keys.contains_key(&owner);
+            if is_ours && self.wallets.iter().all(|it| it.account != account) {
                 self.wallets.push(Wallet { account, owner, next_nonce: Nonce(0) });
             }
         }

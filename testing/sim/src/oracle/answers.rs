@@ -101,6 +101,7 @@ impl Judge<'_> {
             (Request::Delivery(ticket) | Request::AwaitDelivery(ticket), Reply::Record(found)) => {
                 self.lookup(self.shard.arrivals.get(ticket), *found)
             }
+            (Request::Keys(lookup), Reply::Keys(report)) => self.keys(lookup, report),
             (Request::Bulk(bulk), Reply::Bulk(reply)) => self.bulk(bulk, reply),
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
@@ -217,6 +218,7 @@ impl Judge<'_> {
                 };
                 signed.body.0.iter().zip(results).map(opening).collect()
             }
+            (Input::Requests(batch), Reply::Batch(answer)) => return self.batch(batch, answer),
             (Input::Move(order), Reply::Done) => {
                 let Move { destination, buckets } = &order.signed.body;
                 let has_left = |&(bucket, epoch): &(_, Epoch)| match self.shard.stay(bucket, epoch)
@@ -250,6 +252,7 @@ impl Judge<'_> {
             (&Query::Statement { account, from, limit }, Reply::Statement(page)) => {
                 self.statement((account, from, limit), page)
             }
+            (Query::Requests { .. }, Reply::Requests(found)) => self.executed(found),
             (&Query::Map(height), Reply::Map { map, .. }) => self.map(height, map),
             (&Query::Departure(bucket, epoch), &Reply::Departure(shown)) => {
                 self.departure((bucket, epoch), shown)

@@ -3,7 +3,7 @@
 use kedge_ledger::{Account, AccountId, Home, Ticket};
 use kedge_service::{Arrival, Bulk, BulkReply};
 
-use super::{answers::Judge, model::Instant};
+use super::{answers::Judge, model::Instant, requests::latest};
 
 impl Judge<'_> {
     pub(super) fn bulk(&self, bulk: &Bulk, reply: &BulkReply) -> Option<Instant> {
@@ -25,7 +25,7 @@ impl Judge<'_> {
             }
             _ => return None,
         };
-        parts.into_iter().try_fold(0, |latest, part| Some(part?.max(latest)))
+        latest(parts)
     }
 
     fn whereabouts(&self, id: AccountId, shown: Result<Option<Account>, Home>) -> Option<Instant> {

@@ -6,17 +6,20 @@ use bytes::Bytes;
 use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, MAJORITY, NodeId,
-    OrderId, Record, Sequence, ShardId, Ticket,
+    OrderId, Record, ScopedKey, Sequence, ShardId, Ticket,
 };
 use kedge_service::Request;
 
-use super::{Anchors, Check, Question, broken, require};
+use super::{Anchors, Check, Question, broken, requests::legs_of, require};
 use crate::{liars, world::Committee};
 
 /// Something that an entry can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
     Order(OrderId),
+    Key(ScopedKey),
+    /// A leg has no nonce until it runs, so it is known by its payer and its reference.
+    Leg(AccountId, [u8; 16]),
     Opening(AccountId),
     Receipt(Ticket),
     Header(Hash),
@@ -81,12 +84,13 @@ impl Logs {
             Record::Opened(opening) => Item::Opening(opening.account),
             Record::Cancelled(id) => Item::Order(id),
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
-                Item::Order(it.id())
+                let leg = Item::Leg(it.payer, it.reference.0);
+                let is_leg = self.positions.contains_key(&(Committee::Shard(shard), leg));
+                if is_leg { leg } else { Item::Order(it.id()) }
             }
             Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
-            Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
-                unreachable!("no client sends keyed requests")
-            }
+            Record::Requested(it) => Item::Key(it.id),
+            Record::Changed(_) | Record::Issued(..) => unreachable!("requests only pay"),
             Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
         };
         self.check_item(shard, item)
@@ -165,9 +169,12 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             .iter()
             .map(|&(it, epoch)| Item::Move(it, epoch.next()))
             .collect(),
-        Input::Homes(_) | Input::Requests(_) | Input::Appointments(_) | Input::Amended(_) => {
-            Vec::new()
+        Input::Requests(batch) => {
+            let keys = batch.signed.body.requests.iter().map(|it| Item::Key(it.id));
+            let legs = legs_of(batch).map(|it| Item::Leg(it.payer, it.reference.0));
+            keys.chain(legs).chain([Item::Order(batch.signed.body.lane)]).collect()
         }
+        Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => Vec::new(),
         Input::Bundle(bundle) => {
             let source = bundle.source;
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };

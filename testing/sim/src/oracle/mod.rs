@@ -24,6 +24,7 @@ mod burns;
 mod logs;
 mod model;
 mod moves;
+mod requests;
 mod rosters;
 
 use std::{
@@ -219,6 +220,12 @@ impl Oracle {
             };
             let orders = signed.body.0.iter().enumerate().filter(|(at, _)| !is_passed_over(*at));
             self.unrefused.extend(orders.map(|(_, it)| order_key(it, signed.signer)));
+        }
+        if let Request::Submit(input) = &question.request
+            && let Ok(Input::Requests(batch)) = input.sound()
+            && !matches!(response, Some(Err(Failure::Refused(_))))
+        {
+            self.unrefused.extend(requests::wishes_of(batch));
         }
         let Some(answer) = response else { return Ok(()) };
         count(answer, paths);

@@ -9,7 +9,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Counters, Recorded};
 
-use super::{Check, Logs, broken, order_key, require};
+use super::{Check, Logs, broken, order_key, requests::wish_as_leg, require};
 use crate::coverage::Path;
 
 /// A point in a shard's history: how many records there are before it.
@@ -238,9 +238,11 @@ impl Shard {
                 let onward = record.departure().map_or(self.id, |it| it.0.destination);
                 self.receive((receipt, ticket), onward, place.height)?
             }
-            Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
-                unreachable!("no client sends keyed requests")
+            Record::Requested(it) => {
+                require!(self.account(it.id.scope).is_some(), "rules", "{record:?} has no scope");
+                record
             }
+            Record::Changed(_) | Record::Issued(..) => unreachable!("requests only pay"),
             Record::HandedOver(it, ticket) => {
                 self.hand_over((it, ticket), place.height, departures)?
             }
@@ -259,7 +261,8 @@ impl Shard {
         let id = order.id();
         let Some(payer) = self.account(id.payer) else { broken!("rules", "{id} has no payer") };
         require!(id.nonce == payer.nonce, "P6", "{id} applies in place of nonce {}", payer.nonce);
-        let is_wanted = unrefused.contains(&order_key(&order, payer.owner));
+        let is_wanted = unrefused.contains(&order_key(&order, payer.owner))
+            || wish_as_leg(&order, payer.owner).is_some_and(|it| unrefused.contains(&it));
         require!(is_wanted, "refusals", "{order:?} applies, and was refused or never signed");
         self.set(id.payer, Account { nonce: id.nonce.next(), ..payer });
         self.orders.insert(id, self.feed.len());
@@ -384,8 +387,9 @@ fn path(record: &Record) -> Path {
         Record::Received(.., Delivery::Forwarded(_)) => Path::RecordsForwarded,
         Record::HandedOver(..) => Path::RecordsHandedOver,
         Record::Adopted(..) => Path::RecordsAdopted,
-        Record::Declined(..) | Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
-            unreachable!("no client sends keyed requests")
+        Record::Requested(_) => Path::RecordsRequested,
+        Record::Declined(..) | Record::Changed(_) | Record::Issued(..) => {
+            unreachable!("requests only pay")
         }
     }
 }

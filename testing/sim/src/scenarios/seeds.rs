@@ -8,6 +8,7 @@ use super::{Check, Plan, Run, committee};
 use crate::{
     Options,
     agenda::{Time, seconds},
+    coverage::Path,
     hostile, play_harsh, play_hostile, play_storm, run,
 };
 
@@ -25,6 +26,27 @@ fn every_promise_holds_in_a_few_dozen_storms() {
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
     assert!(report.paths.contains_key("leads_passed_for_placement"), "{report}");
     assert!(report.paths.contains_key("switched_off_exits"), "{report}");
+}
+
+#[test]
+fn tellers_pay_each_key_once_in_a_dozen_storms() {
+    let play = |seed| Run::new(Plan::draw(seed).with_tellers(100), false).play();
+    let outcomes = Vec::from_iter((0..12).map(play));
+    for (seed, outcome) in outcomes.iter().enumerate() {
+        assert_eq!(outcome.failure, None, "seed {seed}");
+    }
+    for path in [
+        Path::KeysPaid,
+        Path::TellerBatchesUnknown,
+        Path::TellerCallsLost,
+        Path::TellerKeysRetraced,
+        Path::TellerLanesLost,
+        Path::TellerReplays,
+        Path::TellerRequestsSkipped,
+    ] {
+        assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
+    }
+    assert_eq!(outcomes[0], play(0));
 }
 
 #[test]

@@ -1,0 +1,162 @@
+//! Stateless backends. Several send the same key at once, or much later, to any teller, and each goes
+//! on until it has a definite answer. Some cancel the key, misuse it, or only ask about it.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{AccountId, Amount, Key, Reference, ScopedKey, Timestamp};
+use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, Transfer, WaitFor};
+
+use super::payers;
+use crate::{
+    agenda::Time,
+    dice::Dice,
+    oracle::{Check, broken, require},
+    world::World,
+};
+
+/// Callers bring no new key while this many attempts have yet to end.
+const MAX_UNFINISHED: usize = 60;
+
+/// One caller's wish about one key.
+#[derive(Clone, Debug)]
+pub(super) struct Attempt {
+    id: ScopedKey,
+    wish: Wish,
+    /// Whether some caller had been told the key's outcome when this one last called.
+    was_told: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Wish {
+    /// With the content at this position.
+    Pay(usize),
+    Cancel,
+    /// A cancellation that waits for whatever outcome the key has to be settled.
+    Settle,
+    Read,
+}
+
+/// All that callers have done with one key, and been told of it.
+#[derive(Debug, Default)]
+pub(super) struct Story {
+    pub(super) contents: Vec<Payment<Vec<Payout>>>,
+    /// Each with the content that its caller sent, if it sent one.
+    pub(super) outcomes: Vec<(Option<usize>, Transfer)>,
+    /// The contents for which the key was called reused.
+    pub(super) reused: Vec<usize>,
+    /// Whether any write ended without word that it had no effect.
+    pub(super) may_be_used: bool,
+}
+
+pub(super) struct Callers {
+    pub(super) payees: Vec<AccountId>,
+    pub(super) stories: BTreeMap<ScopedKey, Story>,
+    unfinished: usize,
+    dice: Dice,
+}
+
+impl Callers {
+    pub(super) fn new(dice: Dice) -> Self {
+        Self { payees: Vec::new(), stories: BTreeMap::new(), unfinished: 0, dice }
+    }
+
+    /// Thinks of a new key, and gives what will be tried with it, and when.
+    pub(super) fn begin(&mut self, world: &World) -> Vec<(Time, Attempt)> {
+        if self.unfinished >= MAX_UNFINISHED {
+            return Vec::new();
+        }
+        // Each payer counts from 0, so the same key is in use in every scope.
+        let scope = self.dice.pick(&Vec::from_iter(payers()));
+        let count = self.stories.keys().filter(|id| id.scope == scope).count();
+        let id = ScopedKey { scope, key: Key::of(&count.to_le_bytes()) };
+        let first = self.content(world, id);
+        let other = Payment { metadata: b"other".into(), ..self.content(world, id) };
+        self.stories.insert(id, Story { contents: vec![first, other], ..Story::default() });
+
+        let more =
+            [Wish::Pay(0), Wish::Pay(0), Wish::Pay(0), Wish::Pay(1), Wish::Cancel, Wish::Read];
+        let mut attempts = vec![(world.now, Attempt { id, wish: Wish::Pay(0), was_told: false })];
+        for _ in 0..self.dice.within(0..4) {
+            let (wish, most_ms) = (self.dice.pick(&more), self.dice.pick(&[1, 20, 500, 6000]));
+            attempts.push((
+                world.now + self.dice.millis(0..most_ms),
+                Attempt { id, wish, was_told: false },
+            ));
+        }
+        self.unfinished += attempts.len();
+        attempts
+    }
+
+    pub(super) fn last_attempts(&mut self) -> Vec<Attempt> {
+        self.unfinished += self.stories.len();
+        self.stories.keys().map(|&id| Attempt { id, wish: Wish::Settle, was_told: false }).collect()
+    }
+
+    pub(super) fn call(&mut self, attempt: &mut Attempt) -> Call {
+        let story = &self.stories[&attempt.id];
+        attempt.was_told = !story.outcomes.is_empty();
+        let task = match attempt.wish {
+            Wish::Pay(content) => Task::pay(story.contents[content].clone()).expect("it is valid"),
+            Wish::Cancel | Wish::Settle => Task::cancel(attempt.id),
+            Wish::Read => Task::read_key(attempt.id, self.dice.percent(50)),
+        };
+        let waits = [WaitFor::Acknowledged, WaitFor::Final, WaitFor::Credited, WaitFor::Settled];
+        let most_ms = self.dice.pick(&[30, 2000, 10_000, 10_000]);
+        let wait_for =
+            if let Wish::Settle = attempt.wish { WaitFor::Settled } else { self.dice.pick(&waits) };
+        Call { tasks: vec![task], wait_for, timeout: self.dice.millis(1..most_ms) }
+    }
+
+    /// Notes an answer, and gives whether it is a definite one.
+    pub(super) fn hear(&mut self, attempt: &Attempt, answer: Answer) -> Check<bool> {
+        let story = self.stories.get_mut(&attempt.id).expect("each key has its story");
+        let sent = if let Wish::Pay(content) = attempt.wish { Some(content) } else { None };
+        let is_definite = match &answer {
+            Answer::Failed(failure) => !failure.is_transient(),
+            answer => matches!(answer, Answer::Transfer(_)),
+        };
+        match (answer, attempt.wish) {
+            (Answer::Transfer(it) | Answer::Unfinished(it), wish) => {
+                story.may_be_used |= !matches!(wish, Wish::Read);
+                story.outcomes.push((sent, it));
+            }
+            (Answer::Failed(Failure::Unknown), _) => story.may_be_used = true,
+            (Answer::Failed(Failure::KeyReused), Wish::Pay(content)) => story.reused.push(content),
+            (Answer::Failed(Failure::NotFound), Wish::Read) => {
+                require!(!attempt.was_told, "P7", "{attempt:?} is not found, after {story:?}");
+            }
+            (Answer::Failed(Failure::NoSuchPayee(_)), Wish::Pay(_)) => {}
+            (answer, _) if is_definite => broken!("keys", "{attempt:?} gets {answer:?}"),
+            _ => {}
+        }
+        self.unfinished -= usize::from(is_definite);
+        Ok(is_definite)
+    }
+
+    /// The attempt's teller has crashed.
+    pub(super) fn note_doubt(&mut self, attempt: &Attempt) {
+        self.stories.entry(attempt.id).or_default().may_be_used |=
+            !matches!(attempt.wish, Wish::Read);
+    }
+
+    fn content(&mut self, world: &World, id: ScopedKey) -> Payment<Vec<Payout>> {
+        let payees = self.payees.iter().copied().chain(payers());
+        let payees = Vec::from_iter(payees.filter(|&payee| payee != id.scope));
+        let (count, dice) = (self.dice.pick(&[1, 1, 1, 2, 3]), &mut self.dice);
+        let mut payout = |_| Payout {
+            to: dice.pick(&payees),
+            amount: Amount(dice.pick(&[1, 1, 1, 1, 1, 2, 2, 3, 3, 1 << 60])),
+            reference: reference_of(id),
+        };
+        let legs = (0..count).map(&mut payout).collect();
+        let clock = &world.machines.values().next().expect("there are nodes").clock;
+        let soon = Timestamp(clock.read(world.now).wall.0 + dice.within(0..500_000));
+        let deadline = dice.percent(15).then_some(soon);
+        Payment { from: id.scope, key: id.key, legs, deadline, metadata: vec![7; dice.index(3)] }
+    }
+}
+
+/// Marks a key's legs, so that they can be counted without the records of keys.
+pub(super) fn reference_of(id: ScopedKey) -> Reference {
+    Reference((u128::from_le_bytes(id.key.0) ^ u128::from(id.scope.get())).to_le_bytes())
+}

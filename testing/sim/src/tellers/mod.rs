@@ -1,0 +1,268 @@
+//! Real tellers, which crash, on a network that delays and loses their calls to the nodes.
+
+mod callers;
+mod check;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kedge_ledger::{
+    AccountId, BUCKETS, Input, NodeId, Opening, Openings, Seat, SecretKey, check_inputs,
+    testing::account,
+};
+use kedge_service::{Reply, Request, RequestId};
+use kedge_teller::{
+    CallId, Custodian, Event, Keyring, Output, Question, QuestionId, Setup, Teller,
+};
+
+use self::callers::{Attempt, Callers};
+use crate::{
+    agenda::{Agenda, Time, millis},
+    coverage::Path,
+    dice::Dice,
+    oracle::Check,
+    run::Run,
+    world::{Response, World},
+};
+
+const TELLERS: usize = 3;
+/// The tellers' payers and lanes share buckets with the first accounts, and so move with them.
+const FIRST_PAYER: u64 = 3 * BUCKETS as u64;
+const PAYERS: u64 = 4;
+const FIRST_LANE: u64 = 5 * BUCKETS as u64;
+
+/// One life of one teller.
+type Process = u64;
+
+enum Due {
+    Begin,
+    Crash,
+    Attempt(Attempt),
+    Deliver(Process, QuestionId, NodeId, Request),
+    Respond(Process, QuestionId, Response),
+}
+
+pub(super) struct Tellers {
+    callers: Callers,
+    running: BTreeMap<Process, Teller>,
+    started: Process,
+    /// So few that tellers take each other's nonces, and some shards have none.
+    lanes: u64,
+    /// The mean time between two new keys, and between two crashes.
+    gaps: (Duration, Duration),
+    /// How many in a hundred messages are lost, and how many are held up for seconds.
+    trouble_percent: u64,
+    storm_until: Time,
+    agenda: Agenda<Due>,
+    questions: BTreeMap<RequestId, (Process, QuestionId)>,
+    calls: BTreeMap<(Process, CallId), Attempt>,
+    dice: Dice,
+}
+
+fn custodian_key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+/// The first payer has a key of its own, and so is its own lane.
+fn own_key(payer: AccountId) -> Option<SecretKey> {
+    (payer.get() == FIRST_PAYER).then(|| SecretKey::from_seed([2; 32]))
+}
+
+fn payers() -> impl Iterator<Item = AccountId> {
+    (FIRST_PAYER..FIRST_PAYER + PAYERS).map(account)
+}
+
+impl Tellers {
+    pub(super) fn new(mut dice: Dice) -> Self {
+        Self {
+            callers: Callers::new(dice.split()),
+            running: BTreeMap::new(),
+            started: 0,
+            lanes: dice.pick(&[2, 5, 12]),
+            gaps: (millis(dice.pick(&[30, 100])), millis(dice.pick(&[200, 1000, 5000]))),
+            trouble_percent: dice.pick(&[0, 1, 5]),
+            storm_until: Time::ZERO,
+            agenda: Agenda::default(),
+            questions: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            dice,
+        }
+    }
+
+    /// Has callers bring new keys, and tellers crash, from now until `until`.
+    pub(super) fn apply_load(&mut self, world: &World, payees: Vec<AccountId>, until: Time) {
+        (self.storm_until, self.callers.payees) = (until, payees);
+        while self.running.len() < TELLERS {
+            self.start(world);
+        }
+        self.agenda.add(world.now, Due::Begin);
+        self.agenda.add(world.now, Due::Crash);
+    }
+
+    /// Has each key cancelled, or its outcome followed to the end, so that nothing is left on its way.
+    pub(super) fn settle_every_key(&mut self, now: Time) {
+        for attempt in self.callers.last_attempts() {
+            self.agenda.add(now, Due::Attempt(attempt));
+        }
+    }
+
+    pub(super) fn next_at(&self) -> Time {
+        self.running.values().filter_map(Teller::deadline).fold(self.agenda.next_at(), Time::min)
+    }
+
+    /// What a caller still waits for, or what is still on its way to a node.
+    pub(super) fn unfinished(&self) -> Option<String> {
+        let due = self.agenda.items().find_map(|due| match due {
+            Due::Attempt(attempt) => Some(format!("{attempt:?}")),
+            Due::Deliver(.., request) => Some(format!("{request:?}")),
+            _ => None,
+        });
+        self.calls.values().next().map(|attempt| format!("{attempt:?}")).or(due)
+    }
+
+    pub(super) fn handle(&mut self, now: Time, id: RequestId, response: &Response) {
+        if let Some((process, question)) = self.questions.remove(&id) {
+            self.carry(now, Due::Respond(process, question, response.clone()));
+        }
+    }
+
+    pub(super) fn step(&mut self, world: &mut World) -> Check {
+        let (now, mut woken) = (world.now, None);
+        match self.agenda.pop_due(now) {
+            Some(Due::Begin) if now < self.storm_until => {
+                for (at, attempt) in self.callers.begin(world) {
+                    self.agenda.add(at, Due::Attempt(attempt));
+                }
+                self.agenda.add(now + self.dice.up_to(2 * self.gaps.0), Due::Begin);
+            }
+            Some(Due::Crash) if now < self.storm_until => self.crash(world),
+            Some(Due::Attempt(mut attempt)) => {
+                let (process, call) = (self.any_process(), self.callers.call(&mut attempt));
+                let teller = self.running.get_mut(&process).expect("it was just picked");
+                self.calls.insert((process, teller.handle_call(now, call)), attempt);
+                woken = Some(process);
+            }
+            Some(Due::Deliver(process, question, node, request)) => {
+                self.questions.insert(world.ask(node, request), (process, question));
+            }
+            Some(Due::Respond(process, question, response)) => {
+                if let Some(teller) = self.running.get_mut(&process) {
+                    teller.handle_response(now, question, response);
+                    woken = Some(process);
+                }
+            }
+            _ => {}
+        }
+        let is_due = |teller: &Teller| teller.deadline().is_some_and(|at| at <= now);
+        let due =
+            self.running.iter().filter(|&(&process, it)| woken == Some(process) || is_due(it));
+        Vec::from_iter(due.map(|(&process, _)| process))
+            .into_iter()
+            .try_for_each(|process| self.advance(world, process))
+    }
+
+    fn advance(&mut self, world: &mut World, process: Process) -> Check {
+        let teller = self.running.get_mut(&process).expect("it is running");
+        teller.advance(world.now);
+        for output in Vec::from_iter(std::iter::from_fn(|| teller.poll())) {
+            match output {
+                Output::Ask(id, node, question) => {
+                    let request = match question {
+                        Question::Read(request) => request,
+                        Question::Submit(batch) => Request::Submit(
+                            check_inputs(&world.fixture.genesis, [batch.sign()]).remove(0),
+                        ),
+                    };
+                    self.carry(world.now, Due::Deliver(process, id, node, request));
+                }
+                Output::Answer(call, mut answers) => {
+                    let attempt =
+                        self.calls.remove(&(process, call)).expect("a call is answered once");
+                    let answer = answers.next().expect("it has one task");
+                    world.trace("a caller", format_args!("gets {answer:?} for {attempt:?}"));
+                    if !self.callers.hear(&attempt, answer)? {
+                        self.agenda
+                            .add(world.now + self.dice.millis(0..200), Due::Attempt(attempt));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn carry(&mut self, now: Time, message: Due) {
+        let trouble = if now < self.storm_until { self.trouble_percent } else { 0 };
+        let most_ms = if self.dice.percent(trouble) { 6000 } else { 3 };
+        if !self.dice.percent(trouble) {
+            self.agenda.add(now + self.dice.millis(0..most_ms), message);
+        }
+    }
+
+    /// What it has sent still arrives. Its callers get no answer, and try again.
+    fn crash(&mut self, world: &mut World) {
+        let victim = self.any_process();
+        count_events(world, &self.running.remove(&victim).expect("it was just picked"));
+        for (_, attempt) in self.calls.extract_if(.., |&(process, _), _| process == victim) {
+            world.paths.count(Path::TellerCallsLost);
+            self.callers.note_doubt(&attempt);
+            self.agenda.add(world.now + self.dice.millis(0..200), Due::Attempt(attempt));
+        }
+        self.start(world);
+        self.agenda.add(world.now + self.dice.up_to(2 * self.gaps.1), Due::Crash);
+    }
+
+    /// It knows only the map of the genesis.
+    fn start(&mut self, world: &World) {
+        let genesis = Arc::new(world.fixture.genesis.clone());
+        let custodian =
+            Custodian { key: custodian_key(), lanes: FIRST_LANE..FIRST_LANE + self.lanes };
+        let keyring = Keyring { custodian: Some(custodian), own_key: Box::new(own_key) };
+        let (map, seed) = (genesis.map(), self.dice.any());
+        let mut teller = Teller::new(Setup { genesis, map, keyring, accepts_restore: false, seed });
+        teller.handle_shard_count(world.shards().len());
+        self.started += 1;
+        self.running.insert(self.started, teller);
+    }
+
+    fn any_process(&mut self) -> Process {
+        self.dice.pick(&Vec::from_iter(self.running.keys().copied()))
+    }
+}
+
+fn count_events(world: &mut World, teller: &Teller) {
+    for (event, path) in [
+        (Event::BatchesUnknown, Path::TellerBatchesUnknown),
+        (Event::LanesLost, Path::TellerLanesLost),
+        (Event::Skipped, Path::TellerRequestsSkipped),
+        (Event::Retraced, Path::TellerKeysRetraced),
+        (Event::Replays, Path::TellerReplays),
+    ] {
+        world.paths.add(path, teller.counters().get(event));
+    }
+}
+
+impl Run {
+    /// Opens the tellers' payers and lanes, and has the richest of the `first` accounts fund the payers.
+    pub(super) fn open_tellers_accounts(&mut self, first: usize) -> Check {
+        let lanes = (FIRST_LANE..FIRST_LANE + self.tellers.lanes).map(account);
+        for id in payers().chain(lanes) {
+            let (fixture, owner) = (&self.world.fixture, own_key(id).unwrap_or_else(custodian_key));
+            let openings = Openings(vec![Opening { account: id, owner: owner.public() }]);
+            let input = Input::Openings(fixture.sign(openings, &fixture.keys.operator()));
+            let checked = check_inputs(&fixture.genesis, [input]).remove(0);
+            self.clients.submit(self.world.now, (self.clients.wallets.home(id), checked));
+        }
+        let mut richest = (0, account(0));
+        for id in (0..first as u64).map(account) {
+            let member = NodeId::Shard(self.clients.home_of(id.bucket()).shard, Seat::ALL[0]);
+            if let Reply::Account(Some(found)) = self.insist(member, Request::Account(id))? {
+                richest = richest.max((found.balance.0, id));
+            }
+        }
+        let share = (richest.0 / (PAYERS + 1)).clamp(1, 1000);
+        for payer in payers() {
+            let funding = self.clients.wallets.pay(richest.1, payer, share);
+            self.clients.submit(self.world.now, funding);
+        }
+        self.calm()
+    }
+}
