@@ -231,6 +231,18 @@ impl Calls {
     }
 }
 
+impl Answers {
+    /// The limit that the first task ran into, if every task ran into one.
+    pub fn limit_on_all(&self) -> Option<Limit> {
+        let limit = |item: &Item| match item.end {
+            Some(End::Failed(Failure::Full(limit))) => Some(limit),
+            _ => None,
+        };
+        let mut limits = self.0.as_slice().iter().map(limit);
+        limits.next()?.filter(|_| limits.all(|it| it.is_some()))
+    }
+}
+
 impl Iterator for Answers {
     type Item = Answer;
 

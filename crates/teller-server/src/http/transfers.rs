@@ -4,12 +4,12 @@ use std::borrow::Cow;
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Key, Reference, ScopedKey, Timestamp};
-use kedge_teller::{Answer, Call, Payment, Payout, Status, Task, Transfer, WaitFor};
+use kedge_teller::{Answer, Call, Failure, Payment, Payout, Status, Task, Transfer, WaitFor};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
 use super::{
-    App, Caller, Problem,
+    App, Caller, Problem, Reason,
     fields::{self, Text, Timeout},
     parse, respond,
     views::{TRANSFER_BYTES, TransferView, status_word},
@@ -117,7 +117,13 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     }
 
     let call = Call { tasks, wait_for: wait_for.0, timeout: timeout_ms.0 };
-    let answers = keys.into_iter().zip(caller.app.teller.call(call).await);
+    let answers = caller.app.teller.call(call).await;
+    // A thousand problems cost more to write than a thousand payments, just when there is least to spare.
+    if let Some(limit) = answers.limit_on_all() {
+        caller.app.metrics.note_writes(Reason::Overloaded.into(), count);
+        return Err(Failure::Full(limit).into());
+    }
+    let answers = keys.into_iter().zip(answers);
     let transfers = Vec::from_iter(answers.map(|(key, it)| BatchResult(key, transfer_in(it))));
     for alike in transfers.chunk_by(|one, next| result_word(&one.1) == result_word(&next.1)) {
         caller.app.metrics.note_writes(result_word(&alike[0].1), alike.len());
