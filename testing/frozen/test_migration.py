@@ -1,6 +1,7 @@
 """A node tries a start on a released build's folder before it migrates it, and then has keys."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -62,6 +63,21 @@ def test_a_folder_that_this_build_cannot_start_from_is_not_migrated(thaw):
     assert (checked.returncode, started.returncode) == (1, 1)
     assert re.search("has failed the check.*checkpoint", checked.stderr)
     assert re.search("was not migrated.*checkpoint", started.stderr)
+    assert files(ledger) == before
+
+
+def test_a_disk_without_room_for_the_new_index_is_not_migrated(thaw):
+    ledger, no_room = thaw("9ce1192c/whole"), f"--set=disk.reserve_bytes={2**60}"
+    old_index = ledger.folder / "ledger/data/shard-0-0/index"
+    (old_index / "tree/large").write_bytes(os.urandom(2**20))
+    assert "about 1 MiB" in node(ledger, "shard-0-0", "--check", no_room).stdout
+
+    shutil.rmtree(old_index)
+    before = files(ledger)
+    for flags in (["--check"], []):
+        refused = node(ledger, "shard-0-0", no_room, *flags)
+        assert refused.returncode == 1
+        assert "enlarge the disk" in refused.stderr
     assert files(ledger) == before
 
 

@@ -48,15 +48,19 @@ fn start(args: &Args) -> Result<()> {
 
 fn check(config: Config) -> Result<()> {
     let node = config.node;
-    let Trial { format_version, would_migrate, log_entries } =
+    let Trial { format_version, would_migrate, log_entries, index_bytes } =
         kedge_node::check(config).with_context(|| format!("{node} has failed the check"))?;
     let migration = if would_migrate {
         "A start will migrate it, and the earlier build will then refuse it."
     } else {
         "It needs no migration."
     };
+    let index = match index_bytes.div_ceil(1 << 20) {
+        0 => String::new(),
+        size => format!(" Its new history index will take about {size} MiB."),
+    };
     output::print_line(format!(
         "ok: this build can start {node}, and reads all {log_entries} entries of its log. \
-         Its data folder is in format {format_version}. {migration}"
+         Its data folder is in format {format_version}. {migration}{index}"
     ))
 }

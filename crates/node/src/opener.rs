@@ -6,6 +6,8 @@
 
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
+    path::Path,
     sync::Arc,
     thread,
     time::{Instant, SystemTime},
@@ -33,6 +35,8 @@ pub struct Trial {
     pub would_migrate: bool,
     /// How many entries of the log were read.
     pub log_entries: usize,
+    /// About how large the index is that a migration would build.
+    pub index_bytes: u64,
 }
 
 /// Tries whether this build can start the node, and changes nothing. The node may be running, on
@@ -46,11 +50,41 @@ pub fn check(config: Config) -> Result<Trial, NodeError> {
 
 fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, NodeError> {
     let format_version = folder.found_version();
-    let disk = Arc::new(OverlayDisk::over(folder)?);
+    let disk = Arc::new(OverlayDisk::over(folder.clone())?);
     migrate(&*disk, &owner(config))?;
     let log_entries = kedge_host::check_log(config.node, &*disk)?;
-    Opener::on(config.clone(), disk).open()?;
-    Ok(Trial { format_version, would_migrate: format_version < FORMAT_VERSION, log_entries })
+    Opener::on(config.clone(), disk.clone()).open()?;
+    let would_migrate = format_version < FORMAT_VERSION;
+    let mut index_bytes = 0;
+    if would_migrate && matches!(config.node, NodeId::Shard(..)) {
+        index_bytes = kedge_host::estimate_index_bytes(disk, &config.settings.host)?;
+        ensure_room(&folder, config.settings.host.disk.reserve_bytes, index_bytes)?;
+    }
+    Ok(Trial { format_version, would_migrate, log_entries, index_bytes })
+}
+
+/// All five members build the index at once. If it filled their disks, the shard would refuse orders.
+fn ensure_room(
+    folder: &FolderDisk,
+    reserve_bytes: u64,
+    needed_bytes: u64,
+) -> Result<(), NodeError> {
+    let free_bytes = folder.free_bytes().map_err(NodeError::System)?;
+    let freed_bytes = used_bytes(&folder.path().join(OLD_INDEX_FOLDER));
+    match needed_bytes.saturating_sub(free_bytes.saturating_sub(reserve_bytes) + freed_bytes) {
+        0 => Ok(()),
+        missing_bytes => Err(NodeError::NoRoomForIndex { needed_bytes, missing_bytes }),
+    }
+}
+
+/// The disk that the files under `folder` take, as far as they can be seen.
+fn used_bytes(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => used_bytes(&entry.path()),
+        found => found.map_or(0, |it| it.blocks() * 512),
+    };
+    entries.map(size).sum()
 }
 
 /// An old machine that is given its successor's folder must not start as that one's twin.

@@ -1,15 +1,23 @@
-//! Whether this build can read a log that another build wrote.
-//!
-//! An entry that does not decode is applied as nothing. That is safe only while every member reads
-//! alike, and a build that misread a committed entry would undo acknowledged payments.
+//! What a trial start checks of another build's disk, beyond opening it.
+
+use std::sync::Arc;
 
 use kedge_committee::Seating;
 use kedge_ledger::{Format, NodeId};
-use kedge_store::{Disk, Log};
+use kedge_shard::AnchoredBlock;
+use kedge_store::{Archive, Disk, Log, Spot};
 
-use crate::OpenError;
+use crate::{OpenError, Settings};
+
+/// How many blocks are read to tell how large an archive's index will be.
+const SAMPLED_BLOCKS: u64 = 256;
+/// Four workloads took 70 to 109 bytes. See journal/decisions/081-upgrading-in-place.md.
+const INDEX_BYTES_PER_RECORD: u64 = 128;
 
 /// Decodes every entry of the log on `node`'s disk, and tells how many there are.
+///
+/// An entry that does not decode is applied as nothing. That is safe only while every member reads
+/// alike, and a build that misread a committed entry would undo acknowledged payments.
 pub fn check_log(node: NodeId, disk: &dyn Disk) -> Result<usize, OpenError> {
     let entries = Log::written_entries(disk)?;
     for entry in &entries {
@@ -22,6 +30,22 @@ pub fn check_log(node: NodeId, disk: &dyn Disk) -> Result<usize, OpenError> {
         decoded.map_err(|source| OpenError::Entry { index: entry.position.index.0, source })?;
     }
     Ok(entries.len())
+}
+
+/// About how much disk the index of a shard's archive needs, by blocks from all over its history.
+pub fn estimate_index_bytes(disk: Arc<dyn Disk>, settings: &Settings) -> Result<u64, OpenError> {
+    let archive = Archive::open(disk, &settings.store)?;
+    let (Some(first), Some(last)) = (archive.first_from(1), archive.last()) else { return Ok(0) };
+    let step = last.abs_diff(first).div_ceil(SAMPLED_BLOCKS).max(1);
+    let mut records = 0;
+    for height in (first..=last).step_by(step as usize) {
+        if let Some(part) = archive.get(Spot::start_of(height))? {
+            let decoded = AnchoredBlock::decode(&part.bytes);
+            records +=
+                decoded.map_err(|source| OpenError::Block { height, source })?.block.records.len();
+        }
+    }
+    Ok((records as u64).saturating_mul(step).saturating_mul(INDEX_BYTES_PER_RECORD))
 }
 
 #[cfg(test)]
