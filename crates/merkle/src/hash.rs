@@ -65,9 +65,11 @@ pub(crate) struct Family(Block);
 
 impl Family {
     /// The node at `index` and its sibling.
+    #[inline]
     pub(crate) fn of(index: u32, node: Hash, sibling: Hash) -> Self {
-        let halves =
-            if index.is_multiple_of(2) { [node.0, sibling.0] } else { [sibling.0, node.0] };
+        // Which side a node is on cannot be predicted, so this takes no branch.
+        let mut halves = [sibling.0; 2];
+        halves[index as usize % 2] = node.0;
         Self(halves.as_flattened().try_into().expect("two hashes fill a block"))
     }
 

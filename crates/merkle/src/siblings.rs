@@ -4,30 +4,31 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, at_most};
+use crate::{BYTES_ON_TRUST, Hash, at_most};
 
 /// More than any block can need.
 const MAX_SIBLINGS: usize = 1 << 25;
 
 /// The hashes of a [`Multiproof`](crate::Multiproof). In a sparse tree nearly all are [`Hash::EMPTY`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Siblings {
     count: u32,
     /// A bit for each, from the lowest on, which is set unless the hash is empty.
     marks: Vec<u8>,
-    /// Those that are not empty.
-    hashes: Vec<Hash>,
+    /// Those that are not empty, as bytes so that they can be read and written in one go.
+    hashes: Vec<[u8; 32]>,
 }
 
 impl Siblings {
     /// Adds one at the end.
+    #[inline]
     pub fn push(&mut self, hash: Hash) {
         if self.count.is_multiple_of(u8::BITS) {
             self.marks.push(0);
         }
         if hash != Hash::EMPTY {
             self.marks[(self.count / u8::BITS) as usize] |= 1 << (self.count % u8::BITS);
-            self.hashes.push(hash);
+            self.hashes.push(hash.0);
         }
         self.count += 1;
     }
@@ -56,20 +57,44 @@ impl FromIterator<Hash> for Siblings {
     }
 }
 
+impl BorshSerialize for Siblings {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.count, &self.marks, self.hashes.len() as u32).serialize(writer)?;
+        writer.write_all(self.hashes.as_flattened())
+    }
+}
+
 /// It takes only what [`Siblings::push`] could have made, so a list has one encoding.
 impl BorshDeserialize for Siblings {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let count = u32::deserialize_reader(reader)?;
         let marks = at_most::<{ MAX_SIBLINGS / 8 }, u8>(reader)?;
-        let hashes = at_most::<MAX_SIBLINGS, Hash>(reader)?;
+        let hashes = read_hashes(reader)?;
         let in_last = count % u8::BITS;
         let is_sound = marks.len() == count.div_ceil(u8::BITS) as usize
             && (in_last == 0 || marks.last().is_some_and(|last| last >> in_last == 0))
             && marks.iter().map(|it| it.count_ones() as usize).sum::<usize>() == hashes.len()
-            && !hashes.contains(&Hash::EMPTY);
+            && !hashes.contains(&Hash::EMPTY.0);
         let error = || io::Error::new(io::ErrorKind::InvalidData, "hashes and their marks differ");
         is_sound.then_some(Self { count, marks, hashes }).ok_or_else(error)
     }
+}
+
+/// Memory grows only with the bytes that are really there.
+fn read_hashes(reader: &mut impl io::Read) -> io::Result<Vec<[u8; 32]>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_SIBLINGS {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "more hashes than any proof needs"));
+    }
+    let mut hashes = Vec::new();
+    while hashes.len() < count {
+        let start = hashes.len();
+        let more = (count - start).min(start.max(BYTES_ON_TRUST / size_of::<Hash>()));
+        hashes.reserve_exact(more);
+        hashes.resize(start + more, [0; 32]);
+        reader.read_exact(hashes[start..].as_flattened_mut())?;
+    }
+    Ok(hashes)
 }
 
 /// What [`Siblings::iter`] gives.
@@ -77,16 +102,24 @@ impl BorshDeserialize for Siblings {
 pub struct SiblingsIter<'a> {
     marks: &'a [u8],
     places: std::ops::Range<u32>,
-    hashes: std::slice::Iter<'a, Hash>,
+    hashes: std::slice::Iter<'a, [u8; 32]>,
+}
+
+impl<'a> SiblingsIter<'a> {
+    /// The next hash where it lies. An `Option<Hash>` is not aligned, and is slow to copy out of.
+    #[inline]
+    pub(crate) fn next_ref(&mut self) -> Option<&'a [u8; 32]> {
+        let place = self.places.next()?;
+        let is_marked = self.marks[(place / u8::BITS) as usize] >> (place % u8::BITS) & 1 == 1;
+        if is_marked { self.hashes.next() } else { Some(&Hash::EMPTY.0) }
+    }
 }
 
 impl Iterator for SiblingsIter<'_> {
     type Item = Hash;
 
     fn next(&mut self) -> Option<Hash> {
-        let place = self.places.next()?;
-        let is_marked = self.marks[(place / u8::BITS) as usize] >> (place % u8::BITS) & 1 == 1;
-        if is_marked { self.hashes.next().copied() } else { Some(Hash::EMPTY) }
+        self.next_ref().copied().map(Hash)
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

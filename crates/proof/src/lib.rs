@@ -15,8 +15,10 @@
 #![cfg_attr(not(test), deny(clippy::wildcard_enum_match_arm))]
 
 mod cost;
+mod directory;
 mod prover;
 mod rejection;
+mod replay;
 mod segment;
 mod verifier;
 mod witness;

@@ -85,7 +85,7 @@ pub fn prove_span(
         if span == Span::whole(block) {
             encode(&(None::<Hash>, &block.pieces, witness))
         } else {
-            encode(&Segment::cut(genesis, block, witness, flaws, span))
+            encode(&Segment::cut_on(cpu, genesis, (block, witness, flaws), span))
         }
     })
 }

@@ -59,6 +59,7 @@ pub fn verify_on(
                 return Err(Rejection::BrokenChain);
             }
             block.begin_segment();
+            block.reserve(next.witness.accounts.len(), 0);
         }
     }
 

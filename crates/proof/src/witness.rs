@@ -1,15 +1,16 @@
 //! A witness in the role of the prior state.
 
-use std::ops::Range;
-
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, BUCKETS, Books, BucketId, BucketSummary, BucketWitness,
-    Channel, Format, Genesis, Hash, OpenBlock, PriorState, Surplus, Tally, Threads, Touched,
-    Witness, runs_of_buckets,
+    Account, AccountId, Accounts, Amount, Books, BucketId, BucketSummary, BucketWitness, Channel,
+    Format, Genesis, Hash, OpenBlock, PriorState, Surplus, Tally, Threads, Touched, Witness,
+    runs_of_buckets,
 };
 use kedge_merkle::{Leaf, Multiproof, ProofError};
 
-use crate::Rejection;
+use crate::{
+    Rejection,
+    directory::{Directory, by_bucket},
+};
 
 /// No counter gets this far in a million years, and one that is below it cannot overflow in a block.
 const COUNTER_END: u64 = 1 << 63;
@@ -21,10 +22,7 @@ pub(crate) const EAGERNESS: usize = 8;
 /// A witness that is known to be part of the state with the prior root.
 pub(crate) struct Prior<'a> {
     witness: &'a Witness,
-    /// Each account's slot. They are searched here, where many share a line of the cache.
-    slots: Vec<u32>,
-    /// For each bucket, where its accounts are.
-    ranges: Vec<Range<usize>>,
+    directory: Directory,
     /// In order.
     buckets: Vec<(BucketId, BucketSummary)>,
 }
@@ -68,14 +66,8 @@ impl<'a> Prior<'a> {
             && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
             && witness.books.channels.iter().all(is_possible);
 
-        let (mut slots, mut ranges) = (Vec::new(), vec![0..0; BUCKETS]);
-        for group in groups() {
-            ranges[group[0].0.bucket().index()] = slots.len()..slots.len() + group.len();
-            slots.extend(group.iter().map(|it| it.0.slot()));
-        }
-        possible
-            .then_some(Self { witness, slots, ranges, buckets })
-            .ok_or(Rejection::ImpossibleState)
+        let directory = Directory::of(witness);
+        possible.then_some(Self { witness, directory, buckets }).ok_or(Rejection::ImpossibleState)
     }
 
     /// The root over the buckets after `block`, which must have looked at exactly these accounts.
@@ -88,7 +80,7 @@ impl<'a> Prior<'a> {
     ) -> Result<Hash, Rejection> {
         let touched = block.touched();
         if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
-            let missing = touched.iter().find(|account| self.find(account.id).is_none());
+            let missing = touched.iter().find(|account| self.directory.find(account.id).is_none());
             return Err(
                 missing.map_or(Rejection::UnusedAccount, |it| Rejection::MissingAccount(it.id))
             );
@@ -108,19 +100,14 @@ impl<'a> Prior<'a> {
             .proof
             .root_after(&bucket_leaves(block.books(), &Vec::from_iter(buckets)))?)
     }
-
-    fn find(&self, id: AccountId) -> Option<Option<Account>> {
-        let range = self.ranges[id.bucket().index()].clone();
-        let index = range.start + self.slots[range].binary_search(&id.slot()).ok()?;
-        Some(self.witness.accounts[index].1)
-    }
 }
 
 /// An account that the witness leaves out reads as absent for now, and is caught by
 /// [`Prior::buckets_after`].
 impl Accounts for Prior<'_> {
+    #[inline]
     fn account(&self, id: AccountId) -> Option<Account> {
-        self.find(id).flatten()
+        self.witness.accounts[self.directory.find(id)?].1
     }
 }
 
@@ -152,10 +139,6 @@ fn bucket_roots<T: Sync>(
         roots(&Vec::from_iter(buckets.iter().map(|bucket| &bucket.proof).zip(own)))
     });
     Ok(roots.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
-}
-
-fn by_bucket<T>(accounts: &[(AccountId, T)]) -> impl Iterator<Item = &[(AccountId, T)]> {
-    accounts.chunk_by(|left, right| left.0.bucket() == right.0.bucket())
 }
 
 /// A bucket that is empty, or lives elsewhere, has no leaf. So the prior root says nothing of the

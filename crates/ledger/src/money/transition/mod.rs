@@ -198,10 +198,17 @@ impl OpenBlock {
         Ok(voids)
     }
 
-    /// Forgets the accounts that have been looked at. The pieces that follow must be executed over
-    /// a prior state that has the changes so far. The block must move no bucket.
-    pub fn begin_segment(&mut self) {
-        self.overlay = Overlay::default();
+    /// Gives up the accounts that have been looked at, in no order. The pieces that follow must be
+    /// executed over a prior state that has the changes so far. The block must move no bucket.
+    pub fn begin_segment(&mut self) -> Vec<Touched> {
+        std::mem::take(&mut self.overlay).touched
+    }
+
+    /// Forgets the pieces and records so far, for a caller who wants only the accounts and the
+    /// books. The block can then never be sealed.
+    pub fn forget_lists(&mut self) {
+        self.pieces.clear();
+        self.records.clear();
     }
 
     /// The books as they stand, with this block's height.
