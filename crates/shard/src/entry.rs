@@ -43,6 +43,11 @@ impl Entry<Checked> {
         matches!(payload, [_version, 0 | 3 | 4 | 8, ..])
     }
 
+    /// Whether `payload` is a seal, going by its tag.
+    pub(crate) fn is_seal(payload: &[u8]) -> bool {
+        matches!(payload, [_version, 1])
+    }
+
     /// The encoding of the same entry unchecked, which is how the other members will read it.
     pub(crate) fn payload(&self) -> Bytes {
         let bytes = borsh::to_vec(&(<Entry>::VERSION, self));
@@ -127,6 +132,7 @@ mod tests {
             (Entry::Warranted(Warrant::Order(order), Vec::new()), true),
         ] {
             assert_eq!(Entry::can_wait(&entry.payload()), can_wait, "{entry:?}");
+            assert_eq!(Entry::is_seal(&entry.payload()), entry == Entry::Seal, "{entry:?}");
         }
     }
 }
