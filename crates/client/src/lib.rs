@@ -19,6 +19,7 @@
 //! first it is reported **unknown**.
 
 mod access;
+mod account_reads;
 mod allowance;
 mod anchored;
 mod client;
