@@ -26,11 +26,11 @@ pub struct Settings {
     pub host: kedge_host::Settings,
 }
 
-/// A node's threads, besides the core and the lanes.
+/// A node's threads, besides the core, the lanes and the one for peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// How many threads serve peers and clients. A second one mostly wakes the first, so add it
+    /// How many threads serve clients. A second one mostly wakes the first, so add it
     /// only if the first is always busy.
     pub workers: NonZeroUsize,
     /// How many threads share the signatures of a proof that is being verified, and the hashes of
