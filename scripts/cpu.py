@@ -6,6 +6,9 @@
 `nodes` is all that the nodes' processes used, in the kernel too, less what `proofs` burned. It is
 taken over a stretch of steady load, which leaves out making the ledger and checking it, and is divided
 by the payments offered meanwhile. So it means nothing if the ledger fell behind. It needs Linux.
+
+On a ledger of `kedge dev` it also splits `nodes` by role and thread, and counts page faults. What no
+other thread accounts for is put down to the provers' work outside the burn.
 """
 
 import json
@@ -15,7 +18,9 @@ import sys
 import time
 from pathlib import Path
 
-EVERY_S = 5
+import threads
+
+EVERY_S = 2
 # A proof is counted when it ends, so the stretch must begin with as many under way as it ends with.
 SETTLE_S = 3
 
@@ -28,11 +33,16 @@ def sample(kedge, cluster, pid):
         ledger = json.loads(printed)
         ticks = Path("/proc", pid, "stat").read_text().rpartition(")")[2].split()[11:13]
         counters = [node["status"]["counters"] for node in nodes_in(ledger)]
+        folder, leaders = Path(cluster).parent, {shard["leader"] for shard in ledger["shards"]}
+        split = threads.used(folder, leaders) if (folder / "nodes.json").exists() else {}
     except (OSError, TypeError, ValueError):
         return None
     proofs = sum(each["proof_cpu_us"] for each in counters)
-    return time.time(), {
-        "nodes": sum(each["process_cpu_us"] for each in counters) - proofs,
+    nodes = sum(each["process_cpu_us"] for each in counters) - proofs
+    if split:
+        split["followers.prove"] = nodes - sum(us for name, us in split.items() if "." in name)
+    return time.time(), split | {
+        "nodes": nodes,
         "generator": sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK"),
         "proofs": proofs,
     }
@@ -55,7 +65,7 @@ def per_payment(samples, report):
         return None
     (first_s, first), (last_s, last) = steady[0], steady[-1]
     payments = report["offered"] / seconds * (last_s - first_s)
-    costs = {name: round((last[name] - first[name]) / payments, 1) for name in first}
+    costs = {name: round((last[name] - first.get(name, 0)) / payments, 2) for name in last}
     return costs | {"over_s": round(last_s - first_s, 1)}
 
 

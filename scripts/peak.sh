@@ -44,5 +44,7 @@ for wait in ("ack_ms", "final_ms", "credit_ms"):
     print(*(f"{wait}_{name}={value}" for name, value in report[wait].items()))
 if cpu:
     print(*(f"cpu_us_{name}={cpu[name]}" for name in ("nodes", "generator", "proofs")))
+    busiest = sorted((name for name in cpu if "." in name), key=cpu.get, reverse=True)[:16]
+    print(*(f"{name}={cpu[name]}" for name in [*busiest, "faults"]))
 PYTHON
 exit "$status"
