@@ -145,7 +145,7 @@ impl Threads for Burner {
 }
 
 impl Cpu for Burner {
-    fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
+    fn check_pieces(&self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
         self.checkers.check_pieces(genesis, pieces)
     }
 

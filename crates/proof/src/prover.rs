@@ -17,7 +17,7 @@ pub trait Cpu: Threads {
 
     /// Does what [`check_pieces`] does, on as many threads as it likes. Signatures are most of what
     /// verifying costs, and they are valid or not however they are grouped.
-    fn check_pieces(&mut self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
+    fn check_pieces(&self, genesis: &Genesis, pieces: Vec<Piece>) -> Vec<Piece<Checked>> {
         check_pieces(genesis, pieces)
     }
 }

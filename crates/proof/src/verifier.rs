@@ -41,34 +41,46 @@ pub fn verify_on(
     let size = check_shape(genesis, &segments)?;
     let lengths = Vec::from_iter(segments.iter().map(|segment| segment.pieces.len()));
     let pieces = segments.iter_mut().flat_map(|segment| mem::take(&mut segment.pieces)).collect();
-    let mut priors = Vec::new();
-    for Segment { intermediate_root, witness, .. } in &segments {
-        priors.push(Prior::open(cpu, genesis, intermediate_root.unwrap_or(prior_root), witness)?);
-    }
-
-    let mut pieces = cpu.check_pieces(genesis, pieces).into_iter();
-    let mut block = OpenBlock::after(&segments[0].witness.books);
-    block.reserve(segments[0].witness.accounts.len(), size.operations as usize);
-    let mut surplus = Surplus::default();
-    for (index, (prior, length)) in priors.iter().zip(lengths).enumerate() {
-        execute(genesis, &mut block, prior, pieces.by_ref().take(length))?;
-        if let Some(next) = segments.get(index + 1) {
-            let buckets = prior.buckets_after(cpu, &block, &mut surplus)?;
-            let root = block.books().summary(buckets).root();
-            if next.intermediate_root != Some(root) {
-                return Err(Rejection::BrokenChain);
-            }
-            block.begin_segment();
-            block.reserve(next.witness.accounts.len(), 0);
-        }
-    }
-
-    let prior = priors.last().expect("there is a segment");
-    // The roots of the block's lists need not wait for the root over its buckets.
     let threads: &dyn Threads = cpu;
+    let hashes = EAGERNESS * segments.iter().map(|it| it.witness.accounts.len()).sum::<usize>();
+    let open = |index: usize| {
+        let Segment { intermediate_root, witness, .. } = &segments[index];
+        Prior::open(threads, genesis, intermediate_root.unwrap_or(prior_root), witness)
+    };
+    let (priors, pieces) = threads.both(
+        hashes,
+        || threads.map(hashes, (0..segments.len()).collect(), &open),
+        || cpu.check_pieces(genesis, pieces),
+    );
+    let priors: Vec<_> = priors.into_iter().collect::<Result<_, _>>()?;
+
+    let mut pieces = pieces.into_iter();
+    let mut block = OpenBlock::after(&segments[0].witness.books);
+    block.reserve(0, size.operations as usize);
+    let mut execute = |block: &mut OpenBlock, index: usize| {
+        block.reserve(segments[index].witness.accounts.len(), 0);
+        execute(genesis, block, &priors[index], pieces.by_ref().take(lengths[index]))
+    };
+    let mut surplus = Surplus::default();
+    execute(&mut block, 0)?;
+    for (index, segment) in segments.iter().enumerate().skip(1) {
+        // A segment is executed while the one before is hashed. Its witness was found possible
+        // under its own books, so it is executed under no others.
+        let (touched, books) = (block.begin_segment(), block.books().clone());
+        let (buckets, executed) = threads.both(
+            hashes,
+            || priors[index - 1].buckets_after(threads, &books, touched, &mut surplus),
+            || (segment.witness.books == books).then(|| execute(&mut block, index)),
+        );
+        let is_chained = segment.intermediate_root == Some(books.summary(buckets?).root());
+        executed.filter(|_| is_chained).ok_or(Rejection::BrokenChain)??;
+    }
+
+    // The roots of the block's lists need not wait for the root over its buckets.
+    let (prior, touched) = (priors.last().expect("there is a segment"), block.begin_segment());
     let (buckets, lists) = threads.both(
-        EAGERNESS * block.records().len(),
-        || prior.buckets_after(threads, &block, &mut surplus),
+        hashes.max(EAGERNESS * block.records().len()),
+        || prior.buckets_after(threads, block.books(), touched, &mut surplus),
         || block.header(threads, genesis, prior_root, header.checkpoint),
     );
     compare(&header, &Header { state: block.books().summary(buckets?), ..lists })?;

@@ -2,8 +2,7 @@
 
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, Books, BucketId, BucketSummary, BucketWitness, Channel,
-    Format, Genesis, Hash, OpenBlock, PriorState, Surplus, Tally, Threads, Touched, Witness,
-    runs_of_buckets,
+    Format, Genesis, Hash, PriorState, Surplus, Tally, Threads, Touched, Witness, runs_of_buckets,
 };
 use kedge_merkle::{Leaf, Multiproof, ProofError};
 
@@ -70,15 +69,16 @@ impl<'a> Prior<'a> {
         possible.then_some(Self { witness, directory, buckets }).ok_or(Rejection::ImpossibleState)
     }
 
-    /// The root over the buckets after `block`, which must have looked at exactly these accounts.
-    /// What they gained is added to `surplus`.
+    /// The root over the buckets after a segment that has left these `books`, and that must have
+    /// `touched` exactly these accounts. What they gained is added to `surplus`.
     pub(crate) fn buckets_after(
         &self,
         threads: &dyn Threads,
-        block: &OpenBlock,
+        books: &Books,
+        mut touched: Vec<Touched>,
         surplus: &mut Surplus,
     ) -> Result<Hash, Rejection> {
-        let touched = block.touched();
+        touched.sort_by_cached_key(|it| it.id.tree_order());
         if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
             let missing = touched.iter().find(|account| self.directory.find(account.id).is_none());
             return Err(
@@ -95,10 +95,7 @@ impl<'a> Prior<'a> {
         };
         let buckets =
             Touched::by_bucket(&touched).zip(&self.witness.buckets).zip(roots).map(summary);
-        Ok(self
-            .witness
-            .proof
-            .root_after(&bucket_leaves(block.books(), &Vec::from_iter(buckets)))?)
+        Ok(self.witness.proof.root_after(&bucket_leaves(books, &Vec::from_iter(buckets)))?)
     }
 }
 
