@@ -14,8 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster, Trial};
 use kedge_files::{OutputKind, starts_with};
 use kedge_load::{
-    Bench, Counts, Expected, KeyedBench, Measurements, OUTCOMES, Options, Part, Plan, Recipe,
-    Standings, Workload,
+    Bench, Counts, Expected, KeyedBench, Measurements, OUTCOMES, Options, Part, Plan, Reads,
+    Recipe, Standings, Workload,
 };
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -70,6 +70,9 @@ pub(crate) struct Args {
     /// How long to go on retrying and waiting after the last payment was due
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     drain_seconds: Duration,
+    /// Add B balance reads, S status checks and P statement pages for each payment
+    #[arg(long, value_name = "B,S,P")]
+    reads: Option<Reads>,
     /// Write a CSV row for each payment
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
@@ -125,6 +128,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let (plan, shards) = (args.plan()?, args.target.load()?.genesis.map().shards());
     let workers =
         plan.workers(args.part.unwrap_or(Part::WHOLE), shards).max(args.keyed.workers(&plan));
+    let workers = workers + args.reads.map_or(0, |reads| reads.workers(&plan));
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {
@@ -193,6 +197,7 @@ impl Args {
             start_at: self.start_at.map(|time| UNIX_EPOCH + time),
             give_up: self.give_up_ms.map(|ms| Duration::from_millis(ms.into())),
             drain: self.drain_seconds,
+            reads: self.reads,
             step: Duration::from_millis(self.timeline_ms.into()),
         };
         // No file is replaced until the plan has been found sound.

@@ -40,6 +40,13 @@ fn waits(report: &Report) -> String {
         ("due to credited, cross-shard", report.credit_ms),
         ("acknowledged to credited", report.ack_to_credit_ms),
     ];
+    let reads = [
+        ("a balance read", report.balance_ms),
+        ("a status check", report.status_ms),
+        ("a statement page", report.statement_ms),
+    ];
+    let reads = reads.into_iter().filter_map(|(name, waits)| Some((name, waits?)));
+    let stages = stages.into_iter().chain(reads);
     table(["ms", ">min", ">p50", ">p99", ">p99.9", ">max", ">worst shard's p99"], stages.map(row))
 }
 

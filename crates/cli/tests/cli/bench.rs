@@ -356,3 +356,21 @@ fn a_ledger_grows_under_load_and_every_balance_is_right_at_every_height() {
     let has_blocks = |shard: &Value| shard["anchored"].as_u64() > Some(0);
     assert_eq!(status["shards"].as_array().unwrap().iter().filter(|it| has_blocks(it)).count(), 4);
 }
+
+#[test]
+fn each_payment_brings_its_share_of_reads_and_all_are_answered() {
+    let dev = Dev::start(&["--custodial"]);
+    for way in ["", " --keyed"] {
+        let flags = "--workload peak --rate 100 --seconds 1 --reads 2,1,0.1 --check";
+        let report = ask(&dev, &format!("bench {flags}{way}"));
+        let offered = report["offered"].as_f64().unwrap();
+        for (kind, share) in [("balance_ms", 2.0), ("status_ms", 1.0), ("statement_ms", 0.1)] {
+            assert_eq!(
+                report[kind]["count"].as_f64(),
+                Some((offered * share).round()),
+                "{kind}{way}"
+            );
+            assert!(report[kind]["max"].is_number(), "{kind}{way}: {report}");
+        }
+    }
+}

@@ -16,6 +16,7 @@ mod keys;
 mod nonces;
 mod payers;
 mod plan;
+mod reads;
 mod sender;
 mod submissions;
 mod watch;
@@ -36,6 +37,8 @@ use driver::{Driver, LAST_WORDS};
 pub use keyed::{Keyed, KeyedBench, TellerAddress};
 pub use plan::Plan;
 use plan::Prepared;
+use reads::Schedule;
+pub use reads::{BadReads, Reads};
 use sender::{Sender, Terms};
 use watch::Watch;
 
@@ -61,6 +64,8 @@ pub struct Options {
     pub drain: Duration,
     /// The length of a step of the timeline, which is at least a millisecond.
     pub step: Duration,
+    /// The reads that come with each payment.
+    pub reads: Option<Reads>,
 }
 
 /// Why a bench could not run, or had to stop.
@@ -145,6 +150,11 @@ impl Bench {
         let deadline = end + options.drain.max(MIN_DRAIN);
         let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
 
+        let reading = options.reads.map(|reads| {
+            let (payments, map) = (prepared.for_reads, prepared.map.clone());
+            let schedule = Schedule { reads, payments, map, clock, deadline };
+            schedule.start_by_nonce(client.clone(), prepared.learning.nonces.clone())
+        });
         let rules = Rules {
             map: prepared.map,
             clock,
@@ -181,6 +191,9 @@ impl Bench {
         measurements.counts.refusals = pipeline.refusals();
         let patience = deadline.max(Instant::now() + LAST_WORDS).into();
         measurements.settled = settle::await_anchoring(&client, &heights, patience).await;
+        if let Some(reading) = reading {
+            measurements.reads = reading.finish().await?;
+        }
         if let Some(watch) = watch {
             measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         }

@@ -32,6 +32,8 @@ pub(super) type Payments = Box<dyn Iterator<Item = Result<Payment, FileError>> +
 /// One part of a plan, which has been read through once and found sound.
 pub(super) struct Drawn {
     pub(super) payments: Payments,
+    /// The same payments again.
+    pub(super) for_reads: Payments,
     pub(super) count: u64,
     pub(super) length_us: u64,
     pub(super) map: BucketMap,
@@ -43,6 +45,8 @@ pub(super) struct Drawn {
 /// A [`Drawn`] plan, with its payers' keys and nonces.
 pub(super) struct Prepared {
     pub(super) payments: Payments,
+    /// The same payments again.
+    pub(super) for_reads: Payments,
     pub(super) count: u64,
     /// How long the whole plan goes on sending.
     pub(super) length_us: u64,
@@ -81,12 +85,12 @@ impl Plan {
         trial: Trial,
         part: Part,
     ) -> Result<Prepared, BenchError> {
-        let Drawn { payments, count, length_us, map, times_paid, regulars } =
+        let Drawn { payments, for_reads, count, length_us, map, times_paid, regulars } =
             self.draw(client, trial, part).await?;
         let keys = spawn_blocking(move || Keys::derive(trial, &regulars));
         let learning = payers::learn(client, &map, &times_paid).await?;
         let keys = keys.await.expect("deriving keys does not panic");
-        Ok(Prepared { payments, count, length_us, learning, keys, map })
+        Ok(Prepared { payments, for_reads, count, length_us, learning, keys, map })
     }
 
     pub(super) async fn draw(
@@ -97,14 +101,14 @@ impl Plan {
     ) -> Result<Drawn, BenchError> {
         let map = client.refresh_map().await;
         let shards = map.shards();
-        let [survey, payments]: [Payments; 2] = match self {
+        let [survey, payments, for_reads]: [Payments; 3] = match self {
             Self::Trace(path) => {
                 let open = || Trace::open(path, trial.accounts).map(Box::new);
-                [open()?, open()?]
+                [open()?, open()?, open()?]
             }
             Self::Workload(recipe) => {
                 let traffic = traffic(client, &map, trial, *recipe).await?.for_part(part);
-                [Box::new(traffic.clone().map(Ok)), Box::new(traffic.map(Ok))]
+                [(); 3].map(|()| Box::new(traffic.clone().map(Ok)) as Payments)
             }
         };
         let homes = map.clone();
@@ -125,10 +129,13 @@ impl Plan {
                 count += 1;
             }
         }
+        let ours = |all: Payments| -> Payments {
+            let is_ours = is_ours.clone();
+            Box::new(all.filter(move |it| it.as_ref().map_or(true, &is_ours)))
+        };
         Ok(Drawn {
-            payments: drawn_ahead(Box::new(
-                payments.filter(move |it| it.as_ref().map_or(true, &is_ours)),
-            )),
+            payments: drawn_ahead(ours(payments)),
+            for_reads: ours(for_reads),
             count,
             length_us: self.recipe().map_or(last_due_us, |it| (it.seconds * 1e6) as u64),
             times_paid,

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::Fingerprint;
 use crate::Part;
+pub(crate) use measurements::ReadWaits;
 pub use measurements::{Counts, Measurements, MergeError, Observed, Run};
 use measurements::{ShardWaits, TimelineStep};
 pub(crate) use waits::Waits;
@@ -44,6 +45,15 @@ pub struct Report {
     pub credit_ms: Quantiles,
     /// From acknowledged to credited, of those of them that were debited.
     pub ack_to_credit_ms: Quantiles,
+    /// From due to answered, of balance reads, if the run had reads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub balance_ms: Option<Quantiles>,
+    /// From due to answered, of status checks, if the run had reads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status_ms: Option<Quantiles>,
+    /// From due to answered, of statement pages, if the run had reads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statement_ms: Option<Quantiles>,
     /// For each shard, the longest wait for an acknowledgement since the last, or since the start.
     pub longest_ack_gap_ms: Vec<f64>,
     /// How well the generator kept time.
@@ -109,6 +119,10 @@ impl Measurements {
         let span_us = span_us.map_or(0, |(last, first)| last.saturating_sub(first)).max(1);
         let gap_ms = |shard: &ShardWaits| shard.longest_ack_gap_us as f64 / 1e3;
         let lag_p99_ms = self.lag.quantile_ms(990);
+        let [balance_ms, status_ms, statement_ms] = [0, 1, 2].map(|kind| {
+            (!self.reads.is_empty()).then(|| quantiles(self.reads.iter().map(|it| &it[kind])))
+        });
+        let of_payments = |pick: fn(&ShardWaits) -> &Waits| quantiles(self.shards.iter().map(pick));
         Report {
             run: self.run.clone(),
             part: self.part,
@@ -117,10 +131,13 @@ impl Measurements {
             admitted_share: share(self.counts.admitted),
             observed: self.observed,
             final_per_s: self.counts.applied_and_final as f64 * 1e6 / span_us as f64,
-            ack_ms: self.quantiles(|shard| &shard.ack),
-            final_ms: self.quantiles(|shard| &shard.finality),
-            credit_ms: self.quantiles(|shard| &shard.credit),
-            ack_to_credit_ms: self.quantiles(|shard| &shard.ack_to_credit),
+            ack_ms: of_payments(|shard| &shard.ack),
+            final_ms: of_payments(|shard| &shard.finality),
+            credit_ms: of_payments(|shard| &shard.credit),
+            ack_to_credit_ms: of_payments(|shard| &shard.ack_to_credit),
+            balance_ms,
+            status_ms,
+            statement_ms,
             longest_ack_gap_ms: self.shards.iter().map(gap_ms).collect(),
             generator: Generator {
                 lag_p99_ms,
@@ -130,22 +147,6 @@ impl Measurements {
             settled: self.settled,
             effect: self.effect,
             timeline: (0..).zip(&self.timeline).map(|(at, step)| self.point(at, step)).collect(),
-        }
-    }
-
-    fn quantiles(&self, pick: fn(&ShardWaits) -> &Waits) -> Quantiles {
-        let shards = || self.shards.iter().map(pick).filter(|waits| waits.count() > 0);
-        let mut all = Waits::default();
-        shards().for_each(|waits| all.merge(waits));
-        let by_shard: Option<Vec<_>> = shards().map(|waits| waits.quantile_ms(990)).collect();
-        Quantiles {
-            count: all.count(),
-            min: all.min_ms(),
-            p50: all.quantile_ms(500),
-            p99: all.quantile_ms(990),
-            p999: all.quantile_ms(999),
-            max: all.quantile_ms(1000),
-            worst_shard_p99: by_shard.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
         }
     }
 
@@ -162,6 +163,22 @@ impl Measurements {
             credit_p99_ms: step.credit.quantile_ms(990),
             ack_to_credit_p99_ms: step.ack_to_credit.quantile_ms(990),
         }
+    }
+}
+
+fn quantiles<'a>(by_shard: impl Iterator<Item = &'a Waits> + Clone) -> Quantiles {
+    let shards = || by_shard.clone().filter(|waits| waits.count() > 0);
+    let mut all = Waits::default();
+    shards().for_each(|waits| all.merge(waits));
+    let by_shard: Option<Vec<_>> = shards().map(|waits| waits.quantile_ms(990)).collect();
+    Quantiles {
+        count: all.count(),
+        min: all.min_ms(),
+        p50: all.quantile_ms(500),
+        p99: all.quantile_ms(990),
+        p999: all.quantile_ms(999),
+        max: all.quantile_ms(1000),
+        worst_shard_p99: by_shard.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
     }
 }
 

@@ -144,7 +144,8 @@ async fn prepare(ledger: &Ledger, load: &Load) -> Result<Bench> {
     load.write_trace(&trace)?;
     let trial = ledger.cluster.trial.context("the ledger has trial accounts")?;
     let (give_up, step) = (load.give_up, Duration::from_secs(1));
-    let options = Options { part: Part::WHOLE, start_at: None, give_up, drain: DRAIN, step };
+    let options =
+        Options { part: Part::WHOLE, start_at: None, give_up, drain: DRAIN, step, reads: None };
     let client = Client::connect(&ledger.cluster)?.with_timeout(DRAIN);
     Ok(Bench::prepare(&client, trial, Plan::Trace(trace), options).await?)
 }

@@ -8,10 +8,19 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hyper::StatusCode;
+use kedge_ledger::AccountId;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Deserialize;
 
 use super::connections::{Lost, Tellers};
-use crate::{Outcome, Payment, Row, bench::clock::Clock};
+use crate::{
+    Outcome, Payment, Row,
+    bench::{
+        clock::Clock,
+        reads::{PAGE_LINES, Read},
+    },
+};
 
 /// The rest before the first retry. Each later one is twice the last, up to a limit.
 const BACKOFF: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
@@ -25,14 +34,22 @@ pub(super) struct Caller {
     deadline: Instant,
     give_up: Option<Duration>,
     calls: AtomicUsize,
+    reads: AtomicUsize,
     pub(super) refusals: AtomicU64,
 }
 
 /// A payment that has no outcome yet.
 struct Open {
     row: usize,
-    key: [u8; 32],
+    key: Key,
 }
+
+/// An idempotency key, in hexadecimal.
+#[derive(Clone, Copy)]
+pub(super) struct Key([u8; 32]);
+
+/// A run's keys, in the order of its payments. Status checks draw them again from the same seed.
+pub(super) struct Keys(StdRng);
 
 #[derive(Deserialize)]
 struct BatchResponse<'a> {
@@ -63,17 +80,32 @@ impl Caller {
         deadline: Instant,
         give_up: Option<Duration>,
     ) -> Self {
-        let (calls, refusals) = Default::default();
-        Self { tellers, wait_for, clock, deadline, give_up, calls, refusals }
+        let (calls, reads, refusals) = Default::default();
+        Self { tellers, wait_for, clock, deadline, give_up, calls, reads, refusals }
     }
 
-    pub(super) async fn pay(self: Arc<Self>, payments: Vec<Payment>) -> Vec<Row> {
-        let mut rows = Vec::from_iter(payments.into_iter().map(Row::unsent));
-        let mut open = Vec::from_iter((0..rows.len()).map(Open::new));
+    /// Tells whether a teller answered. That it does not know a key yet is an answer too.
+    pub(super) async fn read(self: Arc<Self>, payer: AccountId, read: Read<Key>) -> bool {
+        let path = match read {
+            Read::Balance => format!("/v1/accounts/{payer}"),
+            Read::Status(key) => format!("/v1/accounts/{payer}/keys/{}", key.as_str()),
+            Read::Statement => format!("/v1/accounts/{payer}/statement?limit={PAGE_LINES}"),
+        };
+        let turn = self.reads.fetch_add(1, Ordering::Relaxed);
+        match self.tellers.get(turn, &path, Instant::now() + CALL_TIMEOUT).await {
+            Ok(StatusCode::NOT_FOUND) => matches!(read, Read::Status(_)),
+            answer => matches!(answer, Ok(StatusCode::OK)),
+        }
+    }
+
+    pub(super) async fn pay(self: Arc<Self>, payments: Vec<(Payment, Key)>) -> Vec<Row> {
+        let begin = |(row, (payment, key))| (Row::unsent(payment), Open { row, key });
+        let (mut rows, mut open): (Vec<_>, Vec<_>) =
+            payments.into_iter().enumerate().map(begin).unzip();
         let (mut turn, mut backoff) = (self.calls.fetch_add(1, Ordering::Relaxed), BACKOFF.0);
         while Instant::now() < self.deadline {
             let end = self.deadline.min(Instant::now() + CALL_TIMEOUT);
-            let key = if let [only] = &open[..] { Some(only.key()) } else { None };
+            let key = if let [only] = &open[..] { Some(only.key.as_str()) } else { None };
             let response = self.tellers.post(turn, key, self.body(&open, &rows), end).await;
             let mut answers =
                 read(response.as_deref().map_err(|lost| *lost), open.len()).into_iter();
@@ -100,7 +132,7 @@ impl Caller {
             let Payment { payer, payee, amount, .. } = rows[it.row].payment;
             if is_batch {
                 let opening = if position == 0 { r#""transfers":[{"# } else { "},{" };
-                body.extend([opening, r#""key":""#, it.key(), r#"","#]);
+                body.extend([opening, r#""key":""#, it.key.as_str(), r#"","#]);
             }
             body.extend([r#""from":""#, digits.format(payer.get())]);
             body.extend([r#"","to":""#, digits.format(payee.get())]);
@@ -133,15 +165,21 @@ impl Caller {
     }
 }
 
-impl Open {
-    fn new(row: usize) -> Self {
-        let mut key = [0; 32];
-        hex::encode_to_slice(rand::random::<u128>().to_le_bytes(), &mut key).expect("it fits");
-        Self { row, key }
+impl Keys {
+    pub(super) fn new(seed: [u8; 32]) -> Self {
+        Self(StdRng::from_seed(seed))
     }
 
-    fn key(&self) -> &str {
-        str::from_utf8(&self.key).expect("it is hexadecimal")
+    pub(super) fn draw(&mut self) -> Key {
+        let mut key = [0; 32];
+        hex::encode_to_slice(self.0.random::<u128>().to_le_bytes(), &mut key).expect("it fits");
+        Key(key)
+    }
+}
+
+impl Key {
+    fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("it is hexadecimal")
     }
 }
 

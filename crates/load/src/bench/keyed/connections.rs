@@ -5,7 +5,7 @@ use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::{
-    Method, Request, Response, Uri,
+    Method, Request, Response, StatusCode, Uri,
     body::{Bytes, Incoming},
     client::conn::{http1, http2},
     header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue},
@@ -100,14 +100,38 @@ impl Tellers {
         body: String,
         end: Instant,
     ) -> Result<Bytes, Lost> {
-        let teller = &self.0[turn % self.0.len()];
-        let mut lost = Lost::Unsent;
-        let call = async {
-            let path = if key.is_some() { "/v1/transfers" } else { "/v1/transfers/batch" };
+        let path = if key.is_some() { "/v1/transfers" } else { "/v1/transfers/batch" };
+        let request = |teller: &Teller| {
             let mut request = teller.request(Method::POST, path, body)?;
             if let Some(key) = key {
                 request.headers_mut().insert("idempotency-key", key.parse()?);
             }
+            Ok(request)
+        };
+        self.call(turn, request, end).await.map(|(_, body)| body)
+    }
+
+    /// Reads the whole answer from `path` at the teller whose `turn` it is, and gives its status.
+    pub(super) async fn get(
+        &self,
+        turn: usize,
+        path: &str,
+        end: Instant,
+    ) -> Result<StatusCode, Lost> {
+        let request = |teller: &Teller| teller.request(Method::GET, path, String::new());
+        self.call(turn, request, end).await.map(|(status, _)| status)
+    }
+
+    async fn call(
+        &self,
+        turn: usize,
+        request: impl FnOnce(&Teller) -> Fallible<Request<String>>,
+        end: Instant,
+    ) -> Result<(StatusCode, Bytes), Lost> {
+        let teller = &self.0[turn % self.0.len()];
+        let mut lost = Lost::Unsent;
+        let call = async {
+            let request = request(teller)?;
             let mut lease = Lease(teller, teller.free.1.recv_async().await?);
             let mut connection = teller.mend(lease.1.take()).await?;
             // Others can use a connection of HTTP/2 meanwhile.
@@ -120,11 +144,12 @@ impl Tellers {
                 }
             };
             lost = Lost::Unanswered;
-            let body = connection.send(request).await?.collect().await?.to_bytes();
+            let response = connection.send(request).await?;
+            let answer = (response.status(), response.collect().await?.to_bytes());
             if let Some(mut lease) = lease {
                 lease.1 = Some(connection);
             }
-            Fallible::Ok(body)
+            Fallible::Ok(answer)
         };
         let answer = timeout_at(end.into(), call).await;
         answer.ok().and_then(Result::ok).ok_or(lost)
@@ -160,12 +185,7 @@ impl Teller {
         Ok(teller)
     }
 
-    fn request(
-        &self,
-        method: Method,
-        path: &'static str,
-        body: String,
-    ) -> Fallible<Request<String>> {
+    fn request(&self, method: Method, path: &str, body: String) -> Fallible<Request<String>> {
         let request = Request::builder().method(method).header(AUTHORIZATION, &self.authorization);
         let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         let request = if self.is_http_2 {
@@ -173,7 +193,7 @@ impl Teller {
                 hyper::http::uri::Builder::from(self.url.clone()).path_and_query(path).build()?,
             )
         } else {
-            request.uri(Uri::from_static(path)).header(HOST, &self.host)
+            request.uri(path).header(HOST, &self.host)
         };
         Ok(request.body(body)?)
     }

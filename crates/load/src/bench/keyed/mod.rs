@@ -17,13 +17,17 @@ use kedge_client::{Client, Trial};
 use tokio::{runtime, task::JoinHandle};
 
 pub use self::connections::TellerAddress;
-use self::{call::Caller, connections::Tellers};
+use self::{
+    call::{Caller, Keys},
+    connections::Tellers,
+};
 use super::{
     BenchError, MAX_UNWRITTEN, MIN_DRAIN, Options, Plan, SHORT_LEAD,
     clock::Clock,
     describe,
     driver::LAST_WORDS,
     plan::{Drawn, Payments},
+    reads::Schedule,
     set_clock,
     watch::{self, Watch},
     write_rows,
@@ -92,7 +96,7 @@ impl KeyedBench {
         mut progress: impl FnMut(&Counts),
     ) -> Result<Measurements, BenchError> {
         let Self { client, trial, plan, options, keyed, drawn, tellers, nodes } = self;
-        let Drawn { payments, length_us, map, .. } = drawn;
+        let Drawn { payments, for_reads, length_us, map, .. } = drawn;
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let (clock, start_at) = set_clock(&options, SHORT_LEAD)?;
         let end = clock.instant(length_us);
@@ -106,8 +110,18 @@ impl KeyedBench {
             Arc::new(Caller::new(tellers, keyed.wait_for, clock, deadline, options.give_up));
         let (started, calls) = flume::bounded(MAX_OPEN.0.min(MAX_OPEN.1 / batch));
         let (runtime, shared) = (runtime::Handle::current(), caller.clone());
-        let start_call =
-            move |payments| started.send(runtime.spawn(shared.clone().pay(payments))).is_ok();
+        let seed = rand::random();
+        let mut keys = Keys::new(seed);
+        let start_call = move |payments: Vec<_>| {
+            let payments = payments.into_iter().map(|payment| (payment, keys.draw())).collect();
+            started.send(runtime.spawn(shared.clone().pay(payments))).is_ok()
+        };
+        let reading = options.reads.map(|reads| {
+            let (mut keys, caller) = (Keys::new(seed), caller.clone());
+            let schedule =
+                Schedule { reads, payments: for_reads, map: map.clone(), clock, deadline };
+            schedule.start(move |_| keys.draw(), move |payer, it| caller.clone().read(payer, it))
+        });
         let pacer = thread::spawn(move || pace(payments, batch, clock, start_call));
 
         let (rows, unwritten) = flume::bounded(MAX_UNWRITTEN);
@@ -133,6 +147,9 @@ impl KeyedBench {
         measurements.counts.refusals = caller.refusals.load(Ordering::Relaxed);
         let patience = deadline.saturating_duration_since(Instant::now()).max(LAST_WORDS);
         measurements.settled = quiet_cut(&client, patience).await.is_ok_and(|cut| cut.is_some());
+        if let Some(reading) = reading {
+            measurements.reads = reading.finish().await?;
+        }
         if let Some(watch) = watch {
             measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         }
