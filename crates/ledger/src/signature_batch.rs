@@ -4,6 +4,8 @@
 //! and verifiers agree however each of them groups its work, and whichever [`Backend`] suits its
 //! processor.
 
+mod dalek;
+
 use std::{collections::BTreeSet, ops::Range};
 
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -12,6 +14,7 @@ use commonware_parallel::Sequential;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use self::dalek::Equation;
 use crate::{
     Format, LedgerId, PublicKey, Signature,
     keys::{from_bytes, write_message, write_name},
@@ -23,7 +26,7 @@ pub enum Backend {
     /// Works on eight signatures at once, which is three times as fast with AVX-512 IFMA.
     Commonware,
     /// Twice as fast as the other on an x86 processor that lacks those instructions.
-    Zebra,
+    Dalek,
 }
 
 impl Backend {
@@ -33,7 +36,7 @@ impl Backend {
         if is_x86_feature_detected!("avx512ifma") {
             return Self::Commonware;
         }
-        Self::Zebra
+        Self::Dalek
     }
 
     /// Whether a signature costs much less in a batch of hundreds than in a batch of ten.
@@ -45,7 +48,7 @@ impl Backend {
     fn smallest_batch(self) -> usize {
         match self {
             Self::Commonware => 5,
-            Self::Zebra => 2,
+            Self::Dalek => 2,
         }
     }
 }
@@ -132,10 +135,10 @@ impl SignatureBatch {
                     &Sequential,
                 )
             }
-            Backend::Zebra => {
-                let mut verifier = ed25519_zebra::batch::Verifier::new();
-                self.claims.iter().for_each(|claim| verifier.queue(self.for_zebra(claim)));
-                verifier.verify(weights).is_ok()
+            Backend::Dalek => {
+                let equations = self.claims.iter().map(|claim| self.for_dalek(claim));
+                let equations: Option<Vec<_>> = equations.collect();
+                equations.is_some_and(|all| Equation::all_hold(&all, &mut weights))
             }
         }
     }
@@ -155,7 +158,7 @@ impl SignatureBatch {
                 let (key, namespace, message, signature) = self.for_commonware(claim);
                 key.verify(namespace, message, &signature)
             }
-            Backend::Zebra => self.for_zebra(claim).verify_single().is_ok(),
+            Backend::Dalek => self.for_dalek(claim).is_some_and(|equation| equation.holds()),
         }
     }
 
@@ -167,8 +170,7 @@ impl SignatureBatch {
         (from_bytes(&claim.key.0), claim.name.as_bytes(), message, from_bytes(&claim.signature.0))
     }
 
-    fn for_zebra(&self, claim: &Claim) -> ed25519_zebra::batch::Item {
-        let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
-        (claim.key.0.into(), signature, &self.transcript[claim.signed.clone()]).into()
+    fn for_dalek(&self, claim: &Claim) -> Option<Equation> {
+        Equation::of(claim.key, &self.transcript[claim.signed.clone()], &claim.signature)
     }
 }

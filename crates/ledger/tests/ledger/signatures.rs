@@ -15,7 +15,7 @@ use sha2::{Digest, Sha512};
 
 const LEDGER: LedgerId = LedgerId(Hash([1; 32]));
 const MESSAGE: Finding = Finding { header: Hash([2; 32]), accepted: true };
-const BACKENDS: [Backend; 2] = [Backend::Commonware, Backend::Zebra];
+const BACKENDS: [Backend; 2] = [Backend::Commonware, Backend::Dalek];
 const NO_POINT: [u8; 32] = [2; 32];
 
 static HONEST: LazyLock<Vec<Claim>> = LazyLock::new(|| (0..100).map(honest).collect());
@@ -77,6 +77,10 @@ fn batch(backend: Backend, claims: impl IntoIterator<Item = Claim>) -> Signature
 
 /// Each batch draws other weights, and a rule that depended on them would show in a few.
 fn assert_judged(claim: Claim, valid: bool) {
+    let signature = ed25519_zebra::Signature::from_bytes(&claim.1.0);
+    let reference = ed25519_zebra::VerificationKey::try_from(claim.0.0)
+        .and_then(|key| key.verify(&signature, &signing_bytes(LEDGER, &MESSAGE)));
+    assert_eq!(reference.is_ok(), valid, "by the authors of the rules: {claim:?}");
     for backend in BACKENDS {
         assert_eq!(batch(backend, [claim]).all_valid(), valid, "alone, {backend:?}: {claim:?}");
         for (before, after) in [(1, 1), (0, 4), (7, 0), (8, 3), (13, 20)] {
@@ -112,6 +116,23 @@ fn one_forgery_is_found_in_a_batch_of_any_size() {
             claims[size / 2] = forgery;
             assert!(!batch(backend, claims).all_valid(), "{size}, {backend:?}");
         }
+    }
+}
+
+/// A key and its negation differ in their last bit alone, and so share a place among the kept points.
+#[test]
+fn a_key_that_was_seen_before_never_stands_in_for_another() {
+    let secret = Scalar::from(1234u64);
+    let signed_as = |key: EdwardsPoint| {
+        let (key, commitment) = (key.compress().0, EdwardsPoint::mul_base(&secret).compress().0);
+        let digest =
+            Sha512::digest([&commitment, &key, &signing_bytes(LEDGER, &MESSAGE)[..]].concat());
+        let challenge = Scalar::from_bytes_mod_order_wide(&digest.into());
+        (PublicKey(key), signature(commitment, (secret + challenge * secret).to_bytes()))
+    };
+    let own = EdwardsPoint::mul_base(&secret);
+    for (key, valid) in [(own, true), (-own, false), (own, true)] {
+        assert_judged(signed_as(key), valid);
     }
 }
 
