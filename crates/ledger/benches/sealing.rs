@@ -30,8 +30,14 @@ struct Case {
     skew: f64,
 }
 
-const PEAK: Case =
-    Case { name: "peak", accounts: 625_000, shards: 1, is_sparse: false, payments: 8000, skew: 0.99 };
+const PEAK: Case = Case {
+    name: "peak",
+    accounts: 625_000,
+    shards: 1,
+    is_sparse: false,
+    payments: 8000,
+    skew: 0.99,
+};
 const LARGE: Case = Case { name: "large", accounts: 16_000_000, ..PEAK };
 const CASES: [Case; 8] = [
     PEAK,
@@ -46,7 +52,9 @@ const CASES: [Case; 8] = [
 
 fn main() {
     let chosen: Vec<_> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
-    println!("case         build, ms  execute    close     hash      all  the last root and witness");
+    println!(
+        "case         build, ms  execute    close     hash      all  the last root and witness"
+    );
     let is_chosen = |case: &&Case| chosen.is_empty() || chosen.iter().any(|it| it == case.name);
     CASES.iter().filter(is_chosen).for_each(measure);
 }
@@ -70,7 +78,8 @@ fn measure(case: &Case) {
         Order::Pay(transfer(numbers[payer], u64::from(nonces[payer] - 1), numbers[payee], 1))
     };
     for _ in 0..BLOCKS {
-        let mut batch = || Input::Orders(ledger.sign(Orders((0..BATCH).map(&mut pay).collect()), &key));
+        let mut batch =
+            || Input::Orders(ledger.sign(Orders((0..BATCH).map(&mut pay).collect()), &key));
         let pieces = Vec::from_iter((0..case.payments / BATCH).map(|_| ledger.piece([batch()])));
         let (execute, ()) = timed(|| {
             pieces.into_iter().for_each(|piece| drop(executor.execute(genesis, piece).unwrap()));

@@ -1,170 +1,189 @@
-//! An array that is dense where it is used and free where it is not.
+//! A map from positions that is an array where they are dense, and takes no room for the gaps.
 
-use std::{iter, mem, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, iter, mem, sync::Arc};
 
 use smallvec::SmallVec;
 
 use crate::Position;
 
-const PAGE_LENGTH: Position = 128;
-/// A page is an array if that has at most this many places for each value.
-const SPREAD: usize = 4;
+const PAGE_LENGTH: Position = u128::BITS;
+/// A page's room goes through these sizes as it fills.
+const PAGE_SIZES: [usize; 6] = [1, 2, 8, 32, 64, PAGE_LENGTH as usize];
+/// After so many pages, one that follows a full page is made at full size. That wastes little.
+const LONG_RUN_PAGES: usize = 8;
 
-/// An array over every [`Position`], holding `T::default()` until written.
+/// A map from [`Position`]s, whose values are changed in place.
 ///
 /// A clone shares its pages with the original until either writes to them, which is what lets a
-/// checkpoint be written while the ledger moves on.
-#[derive(Clone, Debug, Default)]
+/// bucket be written out while the ledger moves on.
+#[derive(Clone, Debug)]
 pub struct Paged<T> {
-    /// In order of their numbers. Up to two are found without a further step through memory.
-    pages: SmallVec<[Page<T>; 2]>,
+    /// The pages from number 0 up to the first gap. Two are found without a further step through memory.
+    near: SmallVec<[Page<T>; 2]>,
+    /// All later pages, by number.
+    far: BTreeMap<Position, Page<T>>,
 }
 
-impl<T: Copy + Default + PartialEq> Paged<T> {
+impl<T> Default for Paged<T> {
+    fn default() -> Self {
+        Self { near: SmallVec::new(), far: BTreeMap::new() }
+    }
+}
+
+impl<T: Copy> Paged<T> {
     /// The value at `position`.
-    pub fn get(&self, position: Position) -> T {
-        let page = self.find(position).ok().map(|index| &self.pages[index]);
-        page.and_then(|page| page.get(offset_of(position))).copied().unwrap_or_default()
+    #[inline]
+    pub fn get(&self, position: Position) -> Option<&T> {
+        let page = self.page(position / PAGE_LENGTH)?;
+        page.values.get(page.find(position).ok()?)
     }
 
-    /// Replaces the value at `position`, and gives the one that was there.
-    pub fn set(&mut self, position: Position, value: T) -> T {
-        let index = self.find(position).unwrap_or_else(|index| {
-            let number = position / PAGE_LENGTH;
-            self.pages.insert(index, Page::Dense { number, values: Arc::default() });
-            index
-        });
-        let (page, offset) = (&mut self.pages[index], offset_of(position));
-        if let Some(place) = page.get_mut(offset) {
-            return mem::replace(place, value);
+    /// The value at `position`, to be changed. Its page is copied first, if a clone shares it.
+    #[inline]
+    pub fn get_mut(&mut self, position: Position) -> Option<&mut T> {
+        let page = self.page_mut(position / PAGE_LENGTH)?;
+        let index = page.find(position).ok()?;
+        Arc::make_mut(&mut page.values).get_mut(index)
+    }
+
+    /// Starts to bring the value at `position` into the processor's cache. Many such loads overlap,
+    /// where the work that needs them would wait for each in turn.
+    #[inline]
+    pub fn prefetch(&self, position: Position) {
+        if let Some(page) = self.near.get((position / PAGE_LENGTH) as usize) {
+            black_box(Arc::strong_count(&page.values));
+            black_box(page.values.get((position % PAGE_LENGTH) as usize).copied());
         }
-        *page = page.with(offset, value);
-        T::default()
     }
 
-    /// How many positions its pages have room for, which bounds the memory that it takes.
+    /// Puts `value` at `position`, and gives the one that was there.
+    pub fn insert(&mut self, position: Position, value: T) -> Option<T> {
+        let number = position / PAGE_LENGTH;
+        if let Some(page) = self.page_mut(number) {
+            return page.insert(position, value);
+        }
+        if number as usize != self.near.len() {
+            self.far.insert(number, Page::new(position, value, 1));
+            return None;
+        }
+        let is_dense = self.near.len() >= LONG_RUN_PAGES
+            && self.near.last().is_some_and(|last| last.present == u128::MAX);
+        self.near.push(Page::new(position, value, if is_dense { PAGE_LENGTH as usize } else { 1 }));
+        while let Some(next) = self.far.remove(&(self.near.len() as Position)) {
+            self.near.push(next);
+        }
+        None
+    }
+
+    /// Takes away the value at `position`. Its page stays.
+    pub fn remove(&mut self, position: Position) -> Option<T> {
+        let page = self.page_mut(position / PAGE_LENGTH)?;
+        let index = page.find(position).ok()?;
+        let value = page.values[index];
+        Arc::make_mut(&mut page.values).copy_within(index + 1.., index);
+        page.present ^= bit(position);
+        Some(value)
+    }
+
+    /// How many positions its pages cover, which bounds the memory that it takes.
     pub fn capacity(&self) -> u64 {
-        self.pages.len() as u64 * u64::from(PAGE_LENGTH)
+        (self.near.len() + self.far.len()) as u64 * u64::from(PAGE_LENGTH)
     }
 
-    /// Every position from `first` on that holds more than the default, and some that do not, in order.
-    pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, T)> {
-        self.iter_where(first, |_| true)
+    /// Every value from the position `first` on, in order.
+    pub fn iter_from(&self, first: Position) -> impl Iterator<Item = (Position, &T)> {
+        self.pages_from(first).flat_map(move |(number, page)| page.iter(number, first))
     }
 
-    /// The same, without the pages that it still shares with `earlier`, of which it was a clone.
+    /// The values from the position `first` on, but for those in pages that it still shares with
+    /// `earlier`, of which it was a clone.
     pub fn written_since(
         &self,
         earlier: &Self,
         first: Position,
-    ) -> impl Iterator<Item = (Position, T)> {
-        self.iter_where(first, |page| {
-            !earlier.find(page.number() * PAGE_LENGTH).is_ok_and(|at| earlier.pages[at].is(page))
-        })
-    }
-
-    fn iter_where(
-        &self,
-        first: Position,
-        is_wanted: impl Fn(&Page<T>) -> bool,
-    ) -> impl Iterator<Item = (Position, T)> {
-        let (Ok(index) | Err(index)) = self.find(first);
-        let pages = self.pages[index..].iter().filter(move |page| is_wanted(page));
-        let pages = pages.flat_map(|page| {
-            let start = page.number() * PAGE_LENGTH;
-            page.iter().map(move |(offset, value)| (start + Position::from(offset), *value))
-        });
-        pages.skip_while(move |&(position, _)| position < first)
-    }
-
-    /// Where the page for `position` is, or would go. With no gap before it, that takes no search.
-    fn find(&self, position: Position) -> Result<usize, usize> {
-        let number = position / PAGE_LENGTH;
-        match self.pages.get(number as usize) {
-            Some(page) if page.number() == number => Ok(number as usize),
-            _ => self.pages.binary_search_by_key(&number, Page::number),
-        }
-    }
-}
-
-/// A place within a page.
-type Offset = u8;
-
-fn offset_of(position: Position) -> Offset {
-    (position % PAGE_LENGTH) as Offset
-}
-
-/// The number is in each variant, where it shares a word with the tag.
-#[derive(Clone, Debug)]
-enum Page<T> {
-    /// The values from offset 0 on.
-    Dense { number: Position, values: Arc<[T]> },
-    /// Only those that were written, in order.
-    Sparse { number: Position, entries: Arc<[(Offset, T)]> },
-}
-
-impl<T: Copy + Default + PartialEq> Page<T> {
-    fn number(&self) -> Position {
-        let (Self::Dense { number, .. } | Self::Sparse { number, .. }) = *self;
-        number
-    }
-
-    fn get(&self, offset: Offset) -> Option<&T> {
-        match self {
-            Self::Dense { values, .. } => values.get(usize::from(offset)),
-            Self::Sparse { entries, .. } => Some(&entries[search(entries, offset).ok()?].1),
-        }
-    }
-
-    /// Copies the page first, if a clone shares it.
-    fn get_mut(&mut self, offset: Offset) -> Option<&mut T> {
-        match self {
-            Self::Dense { values, .. } => Arc::make_mut(values).get_mut(usize::from(offset)),
-            Self::Sparse { entries, .. } => {
-                let index = search(entries, offset).ok()?;
-                Some(&mut Arc::make_mut(entries)[index].1)
-            }
-        }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (Offset, &T)> {
-        let (values, entries): (&[T], &[(Offset, T)]) = match self {
-            Self::Dense { values, .. } => (values, &[]),
-            Self::Sparse { entries, .. } => (&[], entries),
+    ) -> impl Iterator<Item = (Position, &T)> {
+        let is_written = |(number, page): &(Position, &Page<T>)| {
+            earlier.page(*number).is_none_or(|old| !Arc::ptr_eq(&old.values, &page.values))
         };
-        let dense = values.iter().enumerate().map(|(offset, value)| (offset as Offset, value));
-        dense.chain(entries.iter().map(|(offset, value)| (*offset, value)))
+        let written = self.pages_from(first).filter(is_written);
+        written.flat_map(move |(number, page)| page.iter(number, first))
     }
 
-    /// Whether the two share their memory.
-    fn is(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Dense { values: a, .. }, Self::Dense { values: b, .. }) => Arc::ptr_eq(a, b),
-            (Self::Sparse { entries: a, .. }, Self::Sparse { entries: b, .. }) => Arc::ptr_eq(a, b),
-            _ => false,
-        }
+    fn pages_from(&self, first: Position) -> impl Iterator<Item = (Position, &Page<T>)> {
+        let number = first / PAGE_LENGTH;
+        let near = (number..).zip(self.near.get(number as usize..).unwrap_or_default());
+        near.chain(self.far.range(number..).map(|(number, page)| (*number, page)))
     }
 
-    /// A copy, with `value` at an offset that this one has no place for.
-    #[cold]
-    fn with(&self, offset: Offset, value: T) -> Self {
-        let number = self.number();
-        let written = || self.iter().filter(|(_, value)| **value != T::default());
-        let last = self.iter().last().map_or(offset, |(last, _)| last.max(offset));
-        let length = (usize::from(last) + 1).next_power_of_two();
-        if length > SPREAD * (written().count() + 1) {
-            let mut entries: Vec<_> = written().map(|(offset, value)| (offset, *value)).collect();
-            entries.insert(entries.partition_point(|entry| entry.0 < offset), (offset, value));
-            return Self::Sparse { number, entries: entries.into() };
-        }
-        let mut values: Arc<[T]> = iter::repeat_n(T::default(), length).collect();
-        let places = Arc::make_mut(&mut values);
-        self.iter().for_each(|(offset, value)| places[usize::from(offset)] = *value);
-        places[usize::from(offset)] = value;
-        Self::Dense { number, values }
+    #[inline]
+    fn page(&self, number: Position) -> Option<&Page<T>> {
+        self.near.get(number as usize).or_else(|| self.far.get(&number))
+    }
+
+    #[inline]
+    fn page_mut(&mut self, number: Position) -> Option<&mut Page<T>> {
+        self.near.get_mut(number as usize).or_else(|| self.far.get_mut(&number))
     }
 }
 
-fn search<T>(entries: &[(Offset, T)], offset: Offset) -> Result<usize, usize> {
-    entries.binary_search_by_key(&offset, |entry| entry.0)
+#[derive(Clone, Debug)]
+struct Page<T> {
+    /// A bit for each position that has a value.
+    present: u128,
+    /// Those values in order, and then room for more.
+    values: Arc<[T]>,
+}
+
+impl<T: Copy> Page<T> {
+    fn new(position: Position, value: T, room: usize) -> Self {
+        Self { present: bit(position), values: iter::repeat_n(value, room).collect() }
+    }
+
+    /// Where the value for `position` is, or would go.
+    #[inline]
+    fn find(&self, position: Position) -> Result<usize, usize> {
+        if self.present == u128::MAX {
+            return Ok((position % PAGE_LENGTH) as usize);
+        }
+        let index = (self.present & (bit(position) - 1)).count_ones() as usize;
+        if self.present & bit(position) == 0 { Err(index) } else { Ok(index) }
+    }
+
+    fn insert(&mut self, position: Position, value: T) -> Option<T> {
+        let index = match self.find(position) {
+            Ok(index) => {
+                return Some(mem::replace(&mut Arc::make_mut(&mut self.values)[index], value));
+            }
+            Err(index) => index,
+        };
+        let count = self.present.count_ones() as usize;
+        if count == self.values.len() {
+            let room = PAGE_SIZES.into_iter().find(|&it| it > count).expect("a position is free");
+            let spare = iter::repeat_n(value, room - count);
+            self.values = self.values.iter().copied().chain(spare).collect();
+        }
+        let values = Arc::make_mut(&mut self.values);
+        if index < count {
+            values.copy_within(index..count, index + 1);
+        }
+        values[index] = value;
+        self.present |= bit(position);
+        None
+    }
+
+    /// Its values from the position `first` on, given its number.
+    fn iter(&self, number: Position, first: Position) -> impl Iterator<Item = (Position, &T)> {
+        let (start, mut left) = (number * PAGE_LENGTH, self.present);
+        let values = &self.values[..left.count_ones() as usize];
+        let placed = values.iter().map(move |value| {
+            let position = start + left.trailing_zeros();
+            left &= left - 1;
+            (position, value)
+        });
+        placed.filter(move |&(position, _)| position >= first)
+    }
+}
+
+fn bit(position: Position) -> u128 {
+    1 << (position % PAGE_LENGTH)
 }

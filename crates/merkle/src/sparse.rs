@@ -10,8 +10,8 @@ use crate::{Hash, Position, depth_for, hash::Family};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sparse {
     leaves: BTreeMap<Position, Hash>,
-    /// By level, from the one above the leaves, and then by index.
-    forks: Vec<BTreeMap<Position, Hash>>,
+    /// By their [`middle`]s, so that those above one leaf mostly lie together.
+    forks: BTreeMap<Position, Hash>,
 }
 
 impl Sparse {
@@ -20,7 +20,18 @@ impl Sparse {
         if self.leaves.is_empty() {
             return Hash::EMPTY;
         }
-        self.kept(level, index).unwrap_or_else(|| self.derive(level, index))
+        let start = u64::from(index) << level;
+        let under = start as Position..=(start + (1 << level) - 1) as Position;
+        let mut leaves = self.leaves.range(under);
+        let Some((&first, &leaf)) = leaves.next() else { return Hash::EMPTY };
+        // The chain begins where the ways to the first leaf and to the last one part.
+        let bottom = leaves.next_back().map_or(0, |(last, _)| depth_for(first ^ last));
+        let node = if bottom == 0 {
+            leaf
+        } else {
+            self.forks[&middle(bottom, first.unbounded_shr(bottom.into()))]
+        };
+        (bottom..level).fold(node, |node, level| Hash::parent(first >> level, node, Hash::EMPTY))
     }
 
     /// Replaces a leaf, and gives the one that was there. It must then be [rehashed](Self::rehash).
@@ -43,7 +54,6 @@ impl Sparse {
             *self = Self::default();
             return;
         }
-        self.forks.resize(depth.into(), BTreeMap::new());
         changed.sort_unstable();
         changed.dedup();
         let mut nodes: Vec<_> = changed.into_iter().map(|at| (at, self.get(0, at))).collect();
@@ -57,34 +67,21 @@ impl Sparse {
                 families.push((index, node, sibling));
             }
             nodes.clear();
-            let forks = &mut self.forks[usize::from(level - 1)];
             let blocks = families.iter().map(|&(at, node, sibling)| Family::of(at, node, sibling));
             Family::parents(&Vec::from_iter(blocks), &mut parents);
             for (&(index, node, sibling), &parent) in families.iter().zip(&parents) {
                 if node == Hash::EMPTY || sibling == Hash::EMPTY {
-                    forks.remove(&(index / 2));
+                    self.forks.remove(&middle(level, index / 2));
                 } else {
-                    forks.insert(index / 2, parent);
+                    self.forks.insert(middle(level, index / 2), parent);
                 }
                 nodes.push((index / 2, parent));
             }
         }
     }
+}
 
-    fn kept(&self, level: u8, index: Position) -> Option<Hash> {
-        let nodes = if level == 0 { &self.leaves } else { &self.forks[usize::from(level - 1)] };
-        nodes.get(&index).copied()
-    }
-
-    /// Hashes a node that is not kept.
-    fn derive(&self, level: u8, index: Position) -> Hash {
-        let start = u64::from(index) << level;
-        let under = start as Position..=(start + (1 << level) - 1) as Position;
-        let mut positions = self.leaves.range(under).map(|(&position, _)| position);
-        let Some(first) = positions.next() else { return Hash::EMPTY };
-        // The chain begins where the ways to the first leaf and to the last one part.
-        let bottom = positions.next_back().map_or(0, |last| depth_for(first ^ last));
-        let node = self.kept(bottom, first >> bottom).expect("it is a leaf or a fork");
-        (bottom..level).fold(node, |node, level| Hash::parent(first >> level, node, Hash::EMPTY))
-    }
+/// The first position under the right child of a node above the leaves. No two nodes have the same.
+fn middle(level: u8, index: Position) -> Position {
+    (2 * index + 1) << (level - 1)
 }

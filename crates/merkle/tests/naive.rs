@@ -243,7 +243,7 @@ proptest! {
         }
     }
 
-    /// Pages go from sparse to dense and back.
+    /// Pages fill, grow and empty again.
     #[test]
     fn a_crowded_array_tells_all_that_was_written_since_its_clone(
         before in crowd(),
@@ -251,37 +251,53 @@ proptest! {
         first in position(),
     ) {
         let (mut array, mut map) = (Paged::default(), BTreeMap::new());
-        let mut write = |array: &mut Paged<Content>, writes: Vec<(Position, Content)>| {
-            for (at, content) in writes {
-                assert_eq!(array.set(at, content), map.insert(at, content).flatten());
-            }
-            map.clone()
-        };
-        let (then, earlier) = (write(&mut array, before), array.clone());
+        write_both(&mut array, &mut map, before);
+        let (then, earlier) = (map.clone(), array.clone());
         prop_assert_eq!(array.written_since(&earlier, 0).count(), 0);
-        let now = write(&mut array, after);
+        write_both(&mut array, &mut map, after);
 
-        let filled = || now.range(first..).map(|(&at, &it)| (at, it)).filter(|it| it.1.is_some());
-        prop_assert!(array.iter_from(first).filter(|it| it.1.is_some()).eq(filled()));
+        let filled = || map.range(first..).map(|(&at, it)| (at, it));
+        prop_assert!(array.iter_from(first).eq(filled()));
         let told: BTreeSet<_> = array.written_since(&earlier, first).collect();
-        prop_assert!(filled().all(|it| earlier.get(it.0) == it.1 || told.contains(&it)));
-        prop_assert!(then.into_iter().all(|(at, content)| earlier.get(at) == content));
+        prop_assert!(filled().all(|it| earlier.get(it.0) == Some(it.1) || told.contains(&it)));
+        prop_assert!(earlier.iter_from(0).eq(then.iter().map(|(&at, it)| (at, it))));
     }
 
     #[test]
-    fn a_paged_array_is_a_map_and_its_clone_stands_still(before in writes(), after in writes()) {
+    fn a_paged_array_is_a_map_and_its_clone_stands_still(
+        before in writes(),
+        run in 0..1200u32,
+        after in writes(),
+    ) {
         let (mut array, mut map) = (Paged::default(), BTreeMap::new());
-        let mut copies = Vec::new();
-        for writes in [before, after] {
-            writes.iter().for_each(|&(at, content)| _ = array.set(at, content));
-            map.extend(writes);
+        let (mut copies, mut pages) = (Vec::new(), BTreeSet::new());
+        for writes in [before, (0..run).map(|at| (at, Some(at as u8))).collect(), after] {
+            pages.extend(writes.iter().filter(|it| it.1.is_some()).map(|it| it.0 / 128));
+            write_both(&mut array, &mut map, writes);
+            // The rules for moving buckets go by this, so every release must count alike.
+            prop_assert_eq!(array.capacity(), 128 * pages.len() as u64);
             copies.push((array.clone(), map.clone()));
         }
         for (array, map) in copies {
-            let filled = |entry: &(Position, Content)| entry.1.is_some();
-            let expected: BTreeSet<_> = map.clone().into_iter().filter(filled).collect();
-            prop_assert!(array.iter_from(0).filter(filled).eq(expected));
-            prop_assert!(map.into_iter().all(|(at, content)| array.get(at) == content));
+            prop_assert!(array.iter_from(0).eq(map.iter().map(|(&at, it)| (at, it))));
+            prop_assert!(map.keys().all(|&at| [at, at ^ 1].iter().all(|at| array.get(*at) == map.get(at))));
+        }
+    }
+}
+
+fn write_both(
+    array: &mut Paged<u8>,
+    map: &mut BTreeMap<Position, u8>,
+    writes: Vec<(Position, Content)>,
+) {
+    for (at, content) in writes {
+        match content {
+            Some(byte) if byte % 2 == 0 && map.contains_key(&at) => {
+                *array.get_mut(at).unwrap() = byte;
+                map.insert(at, byte);
+            }
+            Some(byte) => assert_eq!(array.insert(at, byte), map.insert(at, byte)),
+            None => assert_eq!(array.remove(at), map.remove(&at)),
         }
     }
 }

@@ -147,9 +147,10 @@ impl Executor {
         }
         let departed = hand_overs(&block.records).map(|(it, _)| self.closed.remove(it.bucket));
         let departed = departed.collect();
+        let buckets = self.closed.buckets_mut();
         for account in block.overlay.touched.iter().filter(|it| it.is_changed()) {
-            let bucket = self.closed.bucket_mut(account.id.bucket());
-            bucket.accounts.set(account.id.slot(), account.after());
+            account
+                .store(&mut buckets[account.id.bucket().index()].get_or_insert_default().accounts);
         }
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
         Some(Closed { block, prior, adopted, departed })

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::{Account, AccountId, Accounts, Amount, Change, Currency, Nonce, PublicKey, Standing};
+use crate::{
+    Account, AccountId, Accounts, Amount, Change, Currency, Nonce, PublicKey, Residents, Standing,
+};
 
 /// An account that a block has looked at, which its witness must therefore hold.
 #[derive(Clone, Debug)]
@@ -56,6 +58,17 @@ impl Touched {
             Versions::Absent => false,
             Versions::Plain { standings: [before, after], .. } => before != after,
             Versions::Other(both) => both[0] != both[1],
+        }
+    }
+
+    /// Writes the account into its bucket, which has it as it was before the block.
+    #[inline]
+    pub(crate) fn store(&self, bucket: &mut Residents) {
+        match &self.versions {
+            Versions::Plain { standings: [_, now], .. } => {
+                bucket.set_standing(self.id.slot(), *now)
+            }
+            Versions::Absent | Versions::Other(_) => bucket.set(self.id.slot(), self.after()),
         }
     }
 

@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Default, derive_more::Debug)]
 #[debug("{count} accounts")]
 pub struct Residents {
-    slots: Paged<Option<Basics>>,
+    slots: Paged<Basics>,
     /// Apart, so that they take no memory for a plain account.
     terms: Paged<Terms>,
     count: u32,
@@ -43,18 +43,19 @@ impl Residents {
     /// The one at `slot`.
     #[inline]
     pub fn get(&self, slot: u32) -> Option<Account> {
-        self.whole((slot, self.slots.get(slot))).map(|(_, account)| account)
+        Some(self.whole((slot, self.slots.get(slot)?)).1)
     }
 
     #[inline]
-    fn whole(&self, (slot, basics): (u32, Option<Basics>)) -> Option<(u32, Account)> {
-        let (owner, Standing { balance, nonce }) = basics?;
-        Some((slot, Account { owner, balance, nonce, terms: self.terms.get(slot) }))
+    fn whole(&self, (slot, basics): (u32, &Basics)) -> (u32, Account) {
+        let (owner, Standing { balance, nonce }) = *basics;
+        let terms = self.terms.get(slot).copied().unwrap_or_default();
+        (slot, Account { owner, balance, nonce, terms })
     }
 
     /// Those from the slot `first` on, in order.
     pub fn from(&self, first: u32) -> impl Iterator<Item = (u32, Account)> {
-        self.slots.iter_from(first).filter_map(|entry| self.whole(entry))
+        self.slots.iter_from(first).map(|entry| self.whole(entry))
     }
 
     /// All of them with their ids, given their bucket.
@@ -78,7 +79,7 @@ impl Residents {
     /// bucket cost no long search, a parcel ends early once it has looked at many that do not.
     pub fn changes(&self, earlier: &Self, hand_over: HandOver, first: u32, most: usize) -> Parcel {
         let written = self.slots.written_since(&earlier.slots, first);
-        let mut rest = written.filter_map(|entry| self.whole(entry));
+        let mut rest = written.map(|entry| self.whole(entry));
         let (most, mut accounts) = (most.min(Parcel::MAX), Vec::new());
         for (left, (slot, account)) in (0..Parcel::MAX_COMPARED).rev().zip(rest.by_ref()) {
             // The last one is sent in any case, to mark where the next parcel begins.
@@ -95,12 +96,23 @@ impl Residents {
     /// Puts an account at `slot`, or takes away the one that is there.
     #[expect(clippy::arithmetic_side_effects, reason = "it counts slots, which have 28 bits")]
     pub fn set(&mut self, slot: u32, account: Option<Account>) {
-        let before = self.slots.set(slot, account.map(|it| (it.owner, it.standing())));
-        let terms = account.map(|it| it.terms).unwrap_or_default();
-        if terms != self.terms.get(slot) {
-            self.terms.set(slot, terms);
-        }
+        let before = match account {
+            Some(it) => self.slots.insert(slot, (it.owner, it.standing())),
+            None => self.slots.remove(slot),
+        };
+        match account.filter(|it| !it.terms.is_plain()) {
+            Some(it) => self.terms.insert(slot, it.terms),
+            None => self.terms.remove(slot),
+        };
         self.count = self.count + u32::from(account.is_some()) - u32::from(before.is_some());
+    }
+
+    /// Changes the balance and nonce of the account at `slot`, if there is one.
+    #[inline]
+    pub fn set_standing(&mut self, slot: u32, standing: Standing) {
+        if let Some((_, place)) = self.slots.get_mut(slot) {
+            *place = standing;
+        }
     }
 
     pub(crate) fn total(&self) -> Option<Amount> {
@@ -108,8 +120,13 @@ impl Residents {
     }
 
     pub(crate) fn tree(&self) -> Tree {
+        let leaves = Account::leaves(self.from(0).map(|(_, account)| Some(account)));
+        // Without a gap, no slot is as high as their count.
+        if self.slots.iter_from(self.count).next().is_none() {
+            return leaves.into_iter().collect();
+        }
         let mut tree = Tree::default();
-        tree.update(self.from(0).map(|(slot, account)| (slot, account.leaf())));
+        tree.update(self.slots.iter_from(0).map(|(slot, _)| slot).zip(leaves));
         tree
     }
 }

@@ -121,7 +121,11 @@ impl Snapshot {
     }
 
     pub(crate) fn bucket_mut(&mut self, id: BucketId) -> &mut Bucket {
-        Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default()
+        self.buckets_mut()[id.index()].get_or_insert_default()
+    }
+
+    pub(crate) fn buckets_mut(&mut self) -> &mut [Option<Bucket>] {
+        Arc::make_mut(&mut self.buckets).as_mut_slice()
     }
 
     pub(crate) fn remove(&mut self, id: BucketId) -> Residents {

@@ -9,7 +9,7 @@ use std::{io, sync::Arc};
 
 use kedge_committee::Position;
 use kedge_ledger::{
-    Account, AccountId, Amount, BUCKETS, BucketId, Closed, Height, Nonce, Residents, Snapshot,
+    Account, AccountId, BUCKETS, BucketId, Closed, Height, Residents, Snapshot, Standing,
 };
 
 use super::section::{OVER_ORIGIN, SectionWriter, buckets_from};
@@ -51,7 +51,7 @@ pub struct CheckpointPlan {
 #[derive(Debug)]
 pub(crate) struct Delta {
     pub(crate) height: Height,
-    balances: Vec<(AccountId, (Amount, Nonce))>,
+    balances: Vec<(AccountId, Standing)>,
     /// The accounts that are new, or in which anything else has changed.
     accounts: Vec<(AccountId, Account)>,
     /// The buckets that came or went.
@@ -64,9 +64,8 @@ impl Delta {
         let mut balances = Vec::with_capacity(changed.size_hint().1.unwrap_or(0));
         let mut accounts = Vec::new();
         for (id, before, after) in changed {
-            let Account { balance, nonce, .. } = after;
-            balances.push((id, (balance, nonce)));
-            if before.is_none_or(|before| Account { balance, nonce, ..before } != after) {
+            balances.push((id, after.standing()));
+            if before.is_none_or(|before| before.with(after.standing()) != after) {
                 accounts.push((id, after));
             }
         }

@@ -6,7 +6,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Account, AccountTable, Amount, BUCKETS, BucketId, Nonce, Residents};
+use kedge_ledger::{Account, AccountTable, Amount, BUCKETS, BucketId, Nonce, Residents, Standing};
 use unsigned_varint::{decode, encode};
 
 const HEADER_BYTES: usize = 5;
@@ -58,9 +58,9 @@ impl<'a> SectionWriter<'a> {
     pub(super) fn balances(
         &mut self,
         bucket: BucketId,
-        rows: impl Iterator<Item = (u32, (Amount, Nonce))>,
+        rows: impl Iterator<Item = (u32, Standing)>,
     ) -> io::Result<()> {
-        self.rows(Kind::Balances, bucket, rows, |body, (balance, nonce)| {
+        self.rows(Kind::Balances, bucket, rows, |body, Standing { balance, nonce }| {
             push_number(body, balance.0);
             push_number(body, nonce.0);
             Ok(())
@@ -125,9 +125,7 @@ fn apply(table: &mut AccountTable, kind: Kind, mut body: &[u8]) -> io::Result<()
         }),
         Kind::Balances => each_row(body, |slot, row| {
             let (balance, nonce) = (Amount(take_number(row)?), Nonce(take_number(row)?));
-            if let Some(account) = accounts.get(slot) {
-                accounts.set(slot, Some(Account { balance, nonce, ..account }));
-            }
+            accounts.set_standing(slot, Standing { balance, nonce });
             Ok(())
         }),
     }
