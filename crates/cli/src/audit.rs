@@ -1,17 +1,25 @@
 //! `kedge audit` and `kedge export`: a whole ledger at an anchored height.
 
-use std::io::{self, BufWriter};
+use std::{
+    cell::RefCell,
+    env,
+    io::{self, BufWriter},
+};
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
-use kedge_load::{Audit, Source, Standings};
-use serde::Serialize;
+use kedge_load::{Audit, Source, Spool, Spooled, Standings};
+use serde::{
+    Serialize, Serializer,
+    ser::{Error, SerializeSeq},
+};
 use serde_with::{As, DisplayFromStr};
 
 use crate::{
     output::{self, grouped, table},
     target::{LONG_TIMEOUT, Target},
+    watched::Watched,
 };
 
 #[derive(clap::Args)]
@@ -23,7 +31,7 @@ pub(crate) struct Args {
     at: Option<MainHeight>,
 }
 
-/// Accounts as `export` and `balance` print them in JSON.
+/// Accounts as `balance` prints them in JSON.
 #[derive(Serialize)]
 pub(crate) struct Listing {
     /// The anchored height, unless the accounts were read as they stand.
@@ -33,14 +41,27 @@ pub(crate) struct Listing {
 
 /// What `export` prints in JSON.
 #[derive(Serialize)]
-struct Export {
+struct Export<'a> {
     #[serde(with = "As::<DisplayFromStr>")]
     supply: Amount,
     /// The money that has left its payers and is in no account yet.
     #[serde(with = "As::<DisplayFromStr>")]
-    in_flight: Amount,
-    #[serde(flatten)]
-    listing: Listing,
+    in_flight: u128,
+    height: MainHeight,
+    accounts: Streamed<'a>,
+}
+
+/// A list that is read as it is printed.
+struct Streamed<'a>(RefCell<&'a mut dyn Iterator<Item = io::Result<(AccountId, Standing)>>>);
+
+impl Serialize for Streamed<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(None)?;
+        for row in &mut *self.0.borrow_mut() {
+            list.serialize_element(&Holding::from(row.map_err(S::Error::custom)?))?;
+        }
+        list.end()
+    }
 }
 
 #[derive(Serialize)]
@@ -69,17 +90,21 @@ pub(crate) fn run(args: Args) -> Result<()> {
 pub(crate) fn export(args: Args) -> Result<()> {
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let cut = connection.cut(args.at).await?;
-        let standings = standings(&connection.client, &cut).await?;
+        let spool = Spool::new(tempfile::tempfile().with_context(no_room)?);
+        let ledger = Watched::new(&connection.client);
+        let parts = kedge_load::read_accounts(&ledger, &cut, move || spool.sink()).await?;
+        drop(ledger);
         // The main shard anchors no height at which accounts and receipts do not make the supply.
         let supply = connection.client.genesis().supply;
-        let in_flight = standings.iter().try_fold(supply, |rest, (_, it)| rest.checked_sub(it.balance));
+        let in_flight = u128::from(supply).checked_sub(parts.iter().map(Spooled::total).sum());
         let in_flight = in_flight.context("the accounts hold more than the supply; run `kedge audit`")?;
+        let mut rows = Spool::merge(parts).with_context(no_room)?;
         if args.target.json {
-            let accounts = standings.iter().map(Holding::from).collect();
-            let listing = Listing { height: Some(cut.height), accounts };
-            return output::print_json(&Export { supply, in_flight, listing });
+            let accounts = Streamed(RefCell::new(&mut rows));
+            let export = Export { supply, in_flight, height: cut.height, accounts };
+return output::print_json(&export);
         }
-        standings.write(&mut BufWriter::with_capacity(1 << 16, io::stdout().lock()))?;
+        Standings::write(rows, &mut BufWriter::with_capacity(1 << 16, io::stdout().lock()))?;
         output::remark!(
             "at anchored height {}, these accounts and {} in flight between shards make the supply of {}",
             cut.height,
@@ -90,17 +115,20 @@ pub(crate) fn export(args: Args) -> Result<()> {
     })
 }
 
+fn no_room() -> String {
+    let folder = env::temp_dir();
+    format!("cannot sort the accounts in {}; set TMPDIR to a folder with room", folder.display())
+}
+
 pub(crate) async fn audit(
     source: &impl Source<Error: Into<anyhow::Error>>,
     cut: &Cut,
 ) -> Result<Audit> {
-    let bar = output::progress("shards added up", cut.anchors.len() as u64);
-    kedge_load::audit(source, cut, || bar.inc(1)).await.map_err(Into::into)
+    kedge_load::audit(&Watched::new(source), cut).await.map_err(Into::into)
 }
 
 pub(crate) async fn standings(client: &Client, cut: &Cut) -> Result<Standings> {
-    let bar = output::progress("shards read", cut.anchors.len() as u64);
-    Ok(kedge_load::export(client, cut, || bar.inc(1)).await?)
+    Ok(kedge_load::export(&Watched::new(client), cut).await?)
 }
 
 pub(crate) fn summary(audit: &Audit) -> String {

@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use kedge_ledger::{AccountId, Standing};
+use kedge_ledger::{AccountId, BucketId, BucketSink, BucketSummary, Residents, Standing};
 
 use crate::{
     BadLine, FileError,
@@ -17,6 +17,16 @@ const HEADER: &str = "account,balance,nonce";
 /// A whole ledger at one anchored height, in 24 bytes an account.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Standings(Vec<(AccountId, Standing)>);
+
+/// Gathers accounts for [`Standings::new`].
+#[derive(Default)]
+pub(crate) struct Unsorted(pub(crate) Vec<(AccountId, Standing)>);
+
+impl BucketSink for Unsorted {
+    fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
+        self.0.extend(accounts.of(bucket).map(|(id, account)| (id, account.standing())));
+    }
+}
 
 impl Standings {
     /// Sorts `accounts`, none of which may be there twice.
@@ -40,10 +50,16 @@ impl Standings {
         std::iter::from_fn(|| reader.next(&mut parse)).collect::<Result<_, _>>().map(Self)
     }
 
-    /// Writes CSV with the header `account,balance,nonce`.
-    pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
+    /// Writes `rows`, which must be in order, as CSV with the header `account,balance,nonce`.
+    pub fn write(
+        rows: impl Iterator<Item = io::Result<(AccountId, Standing)>>,
+        out: &mut impl Write,
+    ) -> io::Result<()> {
         writeln!(out, "{HEADER}")?;
-        self.iter().try_for_each(|(id, it)| writeln!(out, "{id},{},{}", it.balance, it.nonce))?;
+        for row in rows {
+            let (id, Standing { balance, nonce }) = row?;
+            writeln!(out, "{id},{balance},{nonce}")?;
+        }
         out.flush()
     }
 

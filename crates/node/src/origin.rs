@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Account, AccountId, AccountTable, BucketMap, ShardId, State};
+use kedge_ledger::{Account, AccountId, AccountTable};
 
 const MAGIC: [u8; 16] = *b"kedge/accounts/2";
 const BUFFER_BYTES: usize = 1 << 20;
@@ -51,16 +51,4 @@ pub fn read_origin(path: &Path) -> io::Result<AccountTable> {
         accounts.add(id, account).map_err(io::Error::other)?;
     }
     Ok(accounts)
-}
-
-/// The state that `holdings` give, or the first error among them.
-pub fn origin_state(
-    shard: ShardId,
-    map: BucketMap,
-    holdings: impl Iterator<Item = io::Result<Holding>>,
-) -> io::Result<State> {
-    let mut failure = None;
-    let holdings = holdings.map_while(|holding| holding.map_err(|it| failure = Some(it)).ok());
-    let state = State::origin(shard, map, holdings);
-    failure.map_or(state.map_err(io::Error::other), Err)
 }

@@ -20,7 +20,8 @@ use kedge_ledger::ShardId;
 use tokio::task::block_in_place;
 
 /// It goes up whenever the encoding of anything in a backup changes.
-const MAGIC: [u8; 14] = *b"kedge/backup/1";
+pub(super) const MAGIC: [u8; 14] = *b"kedge/backup/1";
+pub(super) const BUFFER_BYTES: usize = 1 << 16;
 
 #[derive(Clone, Copy, Display)]
 pub(super) enum Part {
@@ -38,8 +39,12 @@ pub(super) enum Part {
 pub(super) struct Folder(pub(super) PathBuf);
 
 impl Folder {
+    pub(super) fn path(&self, part: Part) -> PathBuf {
+        self.0.join(part.to_string())
+    }
+
     pub(super) fn write(&self, part: Part, value: &impl BorshSerialize) -> Result<()> {
-        let path = self.0.join(part.to_string());
+        let path = self.path(part);
         let write = || -> io::Result<()> {
             let mut file = BufWriter::new(File::create(&path)?);
             (MAGIC, value).serialize(&mut file)?;
@@ -49,14 +54,22 @@ impl Folder {
     }
 
     pub(super) fn read<T: BorshDeserialize>(&self, part: Part) -> Result<T> {
-        let path = self.0.join(part.to_string());
+        self.read_with(part, T::deserialize_reader)
+    }
+
+    pub(super) fn read_with<T>(
+        &self,
+        part: Part,
+        parse: impl FnOnce(&mut BufReader<File>) -> io::Result<T>,
+    ) -> Result<T> {
+        let path = self.path(part);
         let read = || {
-            let mut file = BufReader::new(File::open(&path)?);
+            let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(&path)?);
             ensure!(
                 <[u8; MAGIC.len()]>::deserialize_reader(&mut file)? == MAGIC,
                 "it is no backup of this version; use the build that wrote it"
             );
-            let value = T::deserialize_reader(&mut file)?;
+            let value = parse(&mut file)?;
             ensure!(file.fill_buf()?.is_empty(), "it runs on past its end");
             Ok(value)
         };

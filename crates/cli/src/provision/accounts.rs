@@ -1,7 +1,7 @@
 //! The accounts that a ledger starts with, made from the operator's seed.
 //!
 //! Keys are derived on every core, a batch at a time. Several shards are made at once, so that
-//! no core waits at the end of a batch, but only as many as a bounded memory allows.
+//! no core waits at the end of a batch. Of each, only a batch and a bucket are in memory.
 
 use std::{
     iter,
@@ -12,16 +12,17 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use kedge_client::Trial;
 use kedge_ledger::{
-    Account, AccountId, Amount, BUCKETS, BucketId, BucketMap, PublicKey, ShardId, Summary,
+    Account, AccountId, Amount, BUCKETS, Books, BucketId, BucketMap, PublicKey, Residents, Scan,
+    ShardId, Summary,
 };
-use kedge_node::{Holding, OriginWriter, origin_state};
+use kedge_node::{Holding, OriginWriter};
 use rayon::prelude::*;
 
 use super::Topology;
+use crate::output;
 
 const BATCH_ACCOUNTS: usize = 1 << 16;
-/// The most accounts in memory at once, which takes under 2 GB, unless one shard has more.
-const RESIDENT_ACCOUNTS: u64 = 8_000_000;
+const SHARDS_AT_ONCE: usize = 16;
 
 /// Makes each shard's starting state.
 pub(super) struct Seeder {
@@ -53,33 +54,26 @@ impl Seeder {
 
     /// Does [`origin`](Self::origin) for each of `shards`, which are all that there are.
     pub(super) fn origins(&self, shards: &[(ShardId, Option<PathBuf>)]) -> Result<Vec<Summary>> {
-        let accounts_each = self.trial.accounts / shards.len() as u64 + 1;
-        let mut origins = Vec::new();
-        for group in shards.chunks((RESIDENT_ACCOUNTS / accounts_each).max(1) as usize) {
-            let made = group.par_iter().map(|(shard, file)| self.origin(*shard, file.as_deref()));
-            origins.extend(made.collect::<Result<Vec<_>>>()?);
-        }
-        Ok(origins)
+        for_each_shard(shards, |(shard, file)| self.origin(*shard, file.as_deref()))
     }
 
     /// Sums up the state that `shard` starts from, and writes its accounts to `file` if asked.
     pub(super) fn origin(&self, shard: ShardId, file: Option<&Path>) -> Result<Summary> {
-        write_origin(shard, &self.map, self.holdings(shard), file)
+        write_origin(shard, &self.map, self.holdings(shard).map(Ok), file)
     }
 
-    fn holdings(&self, shard: ShardId) -> impl Iterator<Item = Holding> {
+    fn holdings(&self, shard: ShardId) -> impl Iterator<Item = Vec<Holding>> {
         let mut accounts = BucketId::first(BUCKETS)
             .flat_map(|bucket| bucket.account(0))
             .filter(move |&first| self.map.shard_of(first) == shard)
             .flat_map(|first| (first.get()..=self.trial.accounts).step_by(BUCKETS))
             .flat_map(AccountId::new);
-        let batches = iter::from_fn(move || {
+        iter::from_fn(move || {
             let batch: Vec<_> = accounts.by_ref().take(BATCH_ACCOUNTS).collect();
             let holdings: Vec<_> = batch.into_par_iter().map(|it| self.holding(it)).collect();
             self.progress.inc(holdings.len() as u64);
             (!holdings.is_empty()).then_some(holdings)
-        });
-        batches.flatten()
+        })
     }
 
     fn holding(&self, account: AccountId) -> Holding {
@@ -92,21 +86,52 @@ impl Seeder {
     }
 }
 
-/// Sums up the state that `holdings` give `shard`, and writes them to `file` if asked.
-pub(super) fn write_origin(
+/// Writes each shard's starting accounts to its file, given the accounts of any bucket.
+pub(super) fn restore_origins(
+    shards: &[(ShardId, PathBuf)],
+    accounts_of: impl Fn(BucketId) -> Result<Residents> + Sync,
+) -> Result<Vec<Summary>> {
+    let map = BucketMap::dealt(shards.len());
+    let progress = output::progress("buckets restored", BUCKETS as u64);
+    let holdings = |bucket| {
+        progress.inc(1);
+        Ok(Vec::from_iter(accounts_of(bucket)?.of(bucket)))
+    };
+    for_each_shard(shards, |(shard, file)| {
+        let buckets = BucketId::first(BUCKETS).filter(|&it| map.home(it).shard == *shard);
+        write_origin(*shard, &map, buckets.map(holdings), Some(file))
+    })
+}
+
+fn for_each_shard<T: Sync>(
+    shards: &[T],
+    make: impl Fn(&T) -> Result<Summary> + Sync,
+) -> Result<Vec<Summary>> {
+    let mut origins = Vec::new();
+    for group in shards.chunks(SHARDS_AT_ONCE) {
+        origins.extend(group.par_iter().map(&make).collect::<Result<Vec<_>>>()?);
+    }
+    Ok(origins)
+}
+
+/// Sums up the state that `batches`, in tree order, give `shard`, and writes them to `file` if asked.
+fn write_origin(
     shard: ShardId,
     map: &BucketMap,
-    holdings: impl Iterator<Item = Holding>,
+    batches: impl Iterator<Item = Result<Vec<Holding>>>,
     file: Option<&Path>,
 ) -> Result<Summary> {
     let write = || {
         let mut writer = file.map(OriginWriter::create).transpose()?;
-        let holdings = holdings.map(|holding| match &mut writer {
-            Some(writer) => writer.push(holding).map(|()| holding),
-            None => Ok(holding),
-        });
-        let summary = *origin_state(shard, map.clone(), holdings)?.summary();
-        writer.map_or(Ok(()), OriginWriter::finish).map(|()| summary)
+        let mut scan = Scan::new(Books::origin(shard, map.clone()), ());
+        for batch in batches {
+            for (id, account) in batch? {
+                scan.push(id, account)?;
+                writer.as_mut().map_or(Ok(()), |writer| writer.push((id, account)))?;
+            }
+        }
+        writer.map_or(Ok(()), OriginWriter::finish)?;
+        anyhow::Ok(*scan.finish()?.0.summary())
     };
     write().with_context(|| format!("cannot write the accounts of shard {shard}"))
 }

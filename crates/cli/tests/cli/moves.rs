@@ -51,11 +51,11 @@ async fn audit_every_height(dev: &Dev) -> MainHeight {
     let newest = client.cut(None).await.unwrap().height.0;
     for height in (0..=newest).step_by(newest as usize / 100 + 1).map(MainHeight) {
         let cut = client.cut(Some(height)).await.unwrap();
-        let audit = kedge_load::audit(&client, &cut, || ()).await.unwrap();
+        let audit = kedge_load::audit(&client, &cut).await.unwrap();
         assert!(audit.ok && audit.accounts > ACCOUNTS, "{audit:?}");
         found = found.or((audit.moving > 0).then_some(height));
 
-        let export = kedge_load::export(&client, &cut, || ()).await.unwrap();
+        let export = kedge_load::export(&client, &cut).await.unwrap();
         let (ids, standings): (Vec<_>, Vec<_>) =
             export.iter().map(|(id, it)| (id, Some(it))).unzip();
         assert_eq!(ids.len() as u64, audit.accounts);

@@ -3,6 +3,7 @@
 mod executor;
 mod overlay;
 mod residents;
+mod scan;
 mod snapshot;
 mod table;
 mod trees;
@@ -12,10 +13,12 @@ use std::io;
 use borsh::BorshDeserialize;
 
 pub(crate) use self::overlay::Overlay;
-pub use self::{executor::*, overlay::Touched, residents::*, snapshot::*, table::*, trees::*};
+pub use self::{
+    executor::*, overlay::Touched, residents::*, scan::*, snapshot::*, table::*, trees::*,
+};
 use crate::{
-    Account, AccountId, Accounts, Amount, Block, Books, BucketMap, Checked, Flaws, Genesis, Hash,
-    Height, OpenBlock, Piece, ShardId, Summary, ThisThread, Threads, Void, Witness,
+    Account, AccountId, Accounts, Block, Books, BucketMap, Checked, Flaws, Genesis, Hash, Height,
+    OpenBlock, Piece, ShardId, Summary, ThisThread, Threads, Void, Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two
@@ -55,6 +58,9 @@ pub enum StateError {
     /// An account is there twice.
     #[error("account {0} appears twice")]
     Repeated(AccountId),
+    /// An account does not come after the one before, in tree order.
+    #[error("account {0} is out of order, or appears twice")]
+    Unordered(AccountId),
     /// The balances overflow, or are not what the books say.
     #[error("the balances do not add up")]
     Balances,
@@ -80,9 +86,7 @@ impl State {
         accounts: AccountTable,
         threads: &dyn Threads,
     ) -> Result<Self, StateError> {
-        let books =
-            Books { shard, height: Height(0), map, channels: Vec::new(), balances: Amount::ZERO };
-        Self::build(books, accounts, threads)
+        Self::build(Books::origin(shard, map), accounts, threads)
     }
 
     /// The state of a shard that starts with no account.

@@ -6,8 +6,8 @@ use borsh::BorshSerialize;
 use kedge_merkle::Tree;
 
 use crate::{
-    Account, AccountId, AccountTable, Accounts, BUCKETS, Balance, Block, Books, BucketId,
-    BucketSummary, Channel, Inclusion, Residents, ShardId, Summary,
+    Account, AccountId, AccountTable, Accounts, Amount, BUCKETS, Balance, Block, Books, BucketId,
+    BucketMap, BucketSummary, Channel, Height, Inclusion, Residents, ShardId, Summary,
 };
 
 /// The books and accounts after some block. Copies share memory until one of them changes.
@@ -167,6 +167,11 @@ impl BorshSerialize for Snapshot {
 }
 
 impl Books {
+    /// The books that `shard` starts with, before its accounts are added up.
+    pub fn origin(shard: ShardId, map: BucketMap) -> Self {
+        Self { shard, height: Height(0), map, channels: Vec::new(), balances: Amount::ZERO }
+    }
+
     /// Each channel that has been used, with its path to the header.
     pub fn prove_channels(&self) -> impl Iterator<Item = (ShardId, Inclusion<Channel>)> {
         let tree = self.channel_tree();

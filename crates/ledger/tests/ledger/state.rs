@@ -1,8 +1,8 @@
 //! Making a state, copying it, and reading it back.
 
 use kedge_ledger::{
-    Account, Accounts, Amount, Books, Height, Nonce, Piece, Stamp, State, StateError, Timestamp,
-    Void, WrongBlock,
+    Account, AccountId, Accounts, Amount, Books, Height, Nonce, Piece, Scan, Stamp, State,
+    StateError, Timestamp, Void, WrongBlock,
     testing::{Setup, account, shard, transfer},
 };
 
@@ -81,4 +81,25 @@ fn a_snapshot_has_only_one_encoding() {
     let entries = bytes.len() - 2 * ENTRY_BYTES;
     bytes[entries..].rotate_left(ENTRY_BYTES);
     assert!(borsh::from_slice::<State>(&bytes).is_err());
+}
+
+#[test]
+fn a_scan_vouches_only_for_the_anchored_books_and_accounts_in_order() {
+    let state = Setup::new(2, vec![5; 10_000]).build().origin(shard(0));
+    let (books, honest) = (state.sealed().books(), Vec::from_iter(state.sealed().accounts()));
+    let scan = |books: &Books, accounts: &[(AccountId, Account)]| {
+        let mut scan = Scan::new(books.clone(), ());
+        accounts.iter().try_for_each(|&(id, account)| scan.push(id, account))?;
+        Ok(scan.finish()?.0.has_root(state.summary().root()))
+    };
+    assert_eq!(scan(books, &honest), Ok(true));
+    assert_eq!(scan(books, &honest[..honest.len() - 1]), Ok(false));
+    assert_eq!(scan(&Books { balances: Amount(1), ..books.clone() }, &honest), Ok(false));
+
+    let (first, second) = (honest[0], honest[1]);
+    assert_eq!(scan(books, &[first, first]), Err(StateError::Unordered(first.0)));
+    assert_eq!(scan(books, &[second, first]), Err(StateError::Unordered(first.0)));
+    assert_eq!(scan(books, &[(account(1), first.1)]), Err(StateError::Elsewhere(account(1))));
+    let rich = Account { balance: Amount(u64::MAX), ..second.1 };
+    assert_eq!(scan(books, &[first, (second.0, rich)]), Err(StateError::Balances));
 }

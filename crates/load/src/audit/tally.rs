@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Account, AccountId, Anchor, BUCKETS, Books, BucketId, Bundle, Channel, Evidence, EvidenceError,
-    Genesis, HandOver, MainHeight, Residents, Sequence, ShardId, State,
+    Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel, Evidence,
+    EvidenceError, Genesis, HandOver, MainHeight, Residents, Scanned, Sequence, ShardId,
 };
+
+use crate::Fingerprint;
 
 /// Something that an audit found to be wrong.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +42,23 @@ pub(crate) struct Total {
     pub(crate) amount: u128,
 }
 
+/// Some accounts, added up.
+#[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::Sum)]
+pub(crate) struct Census {
+    pub(crate) total: Total,
+    pub(crate) fingerprint: Fingerprint,
+}
+
+impl BucketSink for Census {
+    fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
+        for (id, account) in accounts.of(bucket) {
+            let total = Total { count: 1, amount: account.total().into() };
+            *self = *self
+                + Self { total, fingerprint: Fingerprint::of_account(id, account.standing()) };
+        }
+    }
+}
+
 /// Checks that `anchors` are the newest headers of shards 0, 1, 2 and so on in one main block.
 pub(crate) fn check_cut(
     genesis: &Genesis,
@@ -55,13 +74,10 @@ pub(crate) fn check_cut(
     Ok(())
 }
 
-/// Adds up the balances of a shard. A [`State`] is only ever made by hashing all its accounts, so
-/// its summary vouches for each of them.
-pub(crate) fn add_accounts(anchor: &Anchor, state: &State) -> Result<Total, Finding> {
-    if *state.summary() != anchor.header.state {
-        return Err(Finding::Root(anchor.header.shard()));
-    }
-    Ok(state.sealed().accounts().map(|(_, it)| Total { count: 1, amount: it.total().into() }).sum())
+/// Checks that the books and accounts which were scanned are those of `anchor`.
+pub(crate) fn check_root(anchor: &Anchor, scanned: &Scanned) -> Result<(), Finding> {
+    let header = &anchor.header;
+    scanned.has_root(header.state.root()).then_some(()).ok_or(Finding::Root(header.shard()))
 }
 
 /// How many of `source`'s receipts each shard had received, by the checked books of all.
@@ -107,17 +123,20 @@ pub(crate) fn add_receipts(
     Ok(total)
 }
 
-/// The accounts of the buckets that `bundles` hand over, given some that are said to be those.
-pub(crate) fn moving_accounts(
+/// Gives `sink` the accounts of the buckets that `bundles` hand over, given some that are said to be those.
+pub(crate) fn moving_accounts<S: BucketSink>(
     bundles: &[Evidence<Bundle>],
     shown: &[Residents],
-) -> Result<Vec<(AccountId, Account)>, Finding> {
-    let mut accounts = Vec::new();
+    mut sink: S,
+) -> Result<S, Finding> {
     for (index, HandOver { bucket, summary, .. }) in hand_overs(bundles).enumerate() {
-        let residents = shown.get(index).filter(|it| it.make(summary));
-        accounts.extend(residents.ok_or(Finding::HandOver(bucket))?.of(bucket));
+        let accounts = shown.get(index).filter(|it| it.make(summary));
+        let accounts = accounts.ok_or(Finding::HandOver(bucket))?;
+        if accounts.count() > 0 {
+            sink.take(bucket, accounts, summary);
+        }
     }
-    Ok(accounts)
+    Ok(sink)
 }
 
 /// Checks that every bucket is held by one shard, or is `moving`.

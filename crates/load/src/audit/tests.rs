@@ -1,4 +1,5 @@
 use kedge_ledger::{Amount, Receipt, testing::*};
+use kedge_ledger::{Scan, State};
 
 use super::*;
 
@@ -33,6 +34,12 @@ impl Scene {
         let books = self.states.each_ref().map(|state| state.sealed().books().clone());
         add_receipts(&self.ledger.genesis, &books[0], &books, bundles)
     }
+}
+
+fn add_accounts(anchor: &Anchor, state: &State) -> Result<Total, Finding> {
+    let bytes = borsh::to_vec(state.sealed()).unwrap();
+    let (scanned, census) = Scan::read(&mut &bytes[..], |_| Census::default()).unwrap();
+    check_root(anchor, &scanned).map(|()| census.total)
 }
 
 #[test]

@@ -12,7 +12,7 @@ fn standings(accounts: &[(u64, u64, u64)]) -> Standings {
 /// Accounts 1 and 2 hold 10 each, and then come `rows`. Everything passes through its file.
 fn expected(rows: &str) -> Expected {
     let mut before = tempfile::NamedTempFile::new().unwrap();
-    standings(&[(2, 10, 0), (1, 10, 0)]).write(&mut before).unwrap();
+    Standings::write(standings(&[(2, 10, 0), (1, 10, 0)]).iter().map(Ok), &mut before).unwrap();
     let outcomes = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&outcomes, format!("{}\n{rows}", Row::HEADER)).unwrap();
 

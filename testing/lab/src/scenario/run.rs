@@ -96,7 +96,7 @@ impl Run {
         eprintln!("Starting the {name} run: {size}");
         let ledger = Ledger::start(size).await?;
         let made = make(&ledger.cluster)?;
-        let before = export(&ledger.client, &ledger.client.cut(None).await?, || ()).await?;
+        let before = export(&ledger.client, &ledger.client.cut(None).await?).await?;
         let outcomes = ledger.folder().join("outcomes.csv");
         let bench = prepare(&ledger, load).await?.starting_at(SystemTime::now() + LEAD);
         let stage = Stage {
@@ -156,12 +156,8 @@ impl Check {
         let mut expected = Expected::new(before);
         rows.iter().for_each(|row| expected.add(row));
         let cut = client.cut(None).await?;
-        let accounts = expected.compare(&export(client, &cut, || ()).await?);
-        Ok(Self {
-            accounts,
-            audit: audit(client, &cut, || ()).await?,
-            troubles: ledger.troubles()?,
-        })
+        let accounts = expected.compare(&export(client, &cut).await?);
+        Ok(Self { accounts, audit: audit(client, &cut).await?, troubles: ledger.troubles()? })
     }
 
     fn is_ok(&self) -> bool {

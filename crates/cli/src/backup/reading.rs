@@ -1,0 +1,158 @@
+//! Auditing a backup, and keeping just enough to be sure that what is restored is what was audited.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::Cut;
+use kedge_ledger::{
+    Account, AccountId, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence,
+    Genesis, Receipt, Residents, Scan, Scanned, Sequence, ShardId,
+};
+use kedge_load::{Audit, Source};
+
+use super::{
+    accounts_file::{Locator, Stored},
+    folder::{Folder, Part},
+};
+use crate::audit;
+
+/// What is kept of a backup that has passed its audit.
+#[derive(Default)]
+pub(super) struct Contents {
+    /// The accounts that a restore may change: the treasury, and the parties to the receipts.
+    pub(super) accounts: BTreeMap<AccountId, Account>,
+    pub(super) receipts: Vec<Receipt>,
+    stored: BTreeMap<BucketId, Stored>,
+    moving: BTreeMap<BucketId, Residents>,
+    /// The first empty slot of each bucket that has accounts.
+    gaps: BTreeMap<BucketId, u32>,
+}
+
+impl Contents {
+    /// How many of the accounts 1, 2, 3 and so on exist, before the first that does not.
+    pub(super) fn unbroken_accounts(&self) -> u64 {
+        let gap = |id: BucketId| id.account(self.gaps.get(&id).copied().unwrap_or(0)).ok();
+        let first_missing = BucketId::first(BUCKETS).filter_map(gap).min();
+        first_missing.map_or(u64::MAX, |account| account.get().saturating_sub(1))
+    }
+
+    /// Gives the accounts of any bucket, with all that has been done to [`accounts`](Self::accounts).
+    pub(super) fn into_buckets(self, folder: Folder) -> impl Fn(BucketId) -> Result<Residents> {
+        let by_place = |(id, it): (AccountId, _)| ((id.bucket(), id.slot()), it);
+        let changed = BTreeMap::from_iter(self.accounts.into_iter().map(by_place));
+        move |bucket| {
+            let mut accounts = match self.stored.get(&bucket) {
+                Some(stored) => stored.read(&folder)?,
+                None => self.moving.get(&bucket).cloned().unwrap_or_default(),
+            };
+            for (&(_, slot), &account) in changed.range((bucket, 0)..=(bucket, u32::MAX)) {
+                accounts.set(slot, Some(account));
+            }
+            Ok(accounts)
+        }
+    }
+}
+
+pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Audit, Contents)> {
+    let cut = Cut::check(genesis, folder.read(Part::Cut)?)
+        .context("that genesis did not anchor this backup: it is damaged, or of another ledger")?;
+    // They are read once, and first, since they say which accounts to keep.
+    let bundles = ShardId::first(cut.anchors.len()).map(|shard| folder.read(Part::Receipts(shard)));
+    let bundles: Arc<[Vec<Evidence<Bundle>>]> = bundles.collect::<Result<_>>()?;
+    let receipts =
+        Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
+    let parties = receipts.iter().map(Receipt::transfer).flat_map(|it| [it.payer, it.payee]);
+    let wanted = parties.chain([AccountId::TREASURY]).map(|id| (id.bucket(), id.slot())).collect();
+    let keeper = Keeper { wanted: Arc::new(wanted), contents: Arc::default() };
+
+    let reading = Reading { genesis: genesis.clone(), folder, bundles, keeper };
+    let found = audit::audit(&reading, &cut).await?;
+    ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
+    Ok((found, Contents { receipts, ..reading.keeper.contents(mem::take) }))
+}
+
+#[derive(Clone)]
+struct Reading {
+    genesis: Arc<Genesis>,
+    folder: Folder,
+    /// By shard.
+    bundles: Arc<[Vec<Evidence<Bundle>>]>,
+    keeper: Keeper,
+}
+
+/// Fills in [`Contents`] from the buckets that pass.
+#[derive(Clone)]
+struct Keeper {
+    wanted: Arc<BTreeSet<(BucketId, u32)>>,
+    contents: Arc<Mutex<Contents>>,
+}
+
+impl Keeper {
+    fn contents<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> T {
+        work(&mut self.contents.lock().expect("no holder panics"))
+    }
+}
+
+impl BucketSink for Keeper {
+    fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
+        let gap = accounts.from(0).zip(0..).take_while(|((slot, _), nth)| slot == nth).count();
+        let wanted = self.wanted.range((bucket, 0)..=(bucket, u32::MAX));
+        let found =
+            wanted.filter_map(|&(_, slot)| bucket.account(slot).ok().zip(accounts.get(slot)));
+        self.contents(|it| {
+            it.gaps.insert(bucket, gap as u32);
+            it.accounts.extend(found);
+        });
+    }
+}
+
+impl Source for Reading {
+    type Error = anyhow::Error;
+
+    fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    async fn scan<S: BucketSink>(
+        &self,
+        _: &Cut,
+        shard: ShardId,
+        new_sink: impl Fn(&Books) -> S + Send + Sync,
+    ) -> Result<(Scanned, S)> {
+        let sinks =
+            |books: &Books| (new_sink(books), (Locator::new(shard, books), self.keeper.clone()));
+        let (scanned, (sink, (locator, _))) =
+            self.folder.read_with(Part::Accounts(shard), |file| Scan::read(file, sinks))?;
+        self.keeper.contents(|it| it.stored.extend(locator.buckets));
+        Ok((scanned, sink))
+    }
+
+    async fn in_flight(
+        &self,
+        _: &Cut,
+        source: &Books,
+        _: Vec<(ShardId, Sequence)>,
+    ) -> Result<Vec<Evidence<Bundle>>> {
+        let bundles = self.bundles.get(source.shard.index()).cloned();
+        bundles
+            .context("the backup is damaged: it has the accounts of a shard that is not in its cut")
+    }
+
+    async fn handed_over(
+        &self,
+        shard: ShardId,
+        bundles: &[Evidence<Bundle>],
+    ) -> Result<Vec<Residents>> {
+        let shown: Vec<Residents> = self.folder.read(Part::Moving(shard))?;
+        for (hand_over, accounts) in bundles.iter().flat_map(|it| &it.claim.hand_overs).zip(&shown)
+        {
+            self.keeper.clone().take(hand_over.bucket, accounts, hand_over.summary);
+            self.keeper.contents(|it| it.moving.insert(hand_over.bucket, accounts.clone()));
+        }
+        Ok(shown)
+    }
+}

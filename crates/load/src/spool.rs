@@ -1,0 +1,156 @@
+//! Putting a whole ledger's balances in order of account, with no more than 64 MB of them in memory.
+//!
+//! Accounts come a bucket at a time, and neighbouring numbers are in different buckets. So each
+//! bucket is written to a temporary file, and the buckets are then merged.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    fs::File,
+    io::{self, BufReader, Read},
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{AccountId, BucketId, BucketSink, BucketSummary, Residents, Standing};
+
+const BUFFER_BYTES: usize = 16 << 10;
+
+/// A file that takes 24 bytes for each account, and that several shards can fill at once.
+#[derive(Clone, Debug)]
+pub struct Spool(Arc<(File, AtomicU64)>);
+
+/// The buckets that one scan has put in a [`Spool`].
+#[derive(Debug)]
+pub struct Spooled {
+    spool: Spool,
+    /// Where each bucket is in the file, and how many accounts it has.
+    buckets: io::Result<Vec<(Range<u64>, u32)>>,
+    total: u128,
+}
+
+impl Spool {
+    /// Uses `file`, which must be empty.
+    pub fn new(file: File) -> Self {
+        Self(Arc::new((file, AtomicU64::new(0))))
+    }
+
+    /// A sink for one scan.
+    pub fn sink(&self) -> Spooled {
+        Spooled { spool: self.clone(), buckets: Ok(Vec::new()), total: 0 }
+    }
+
+    /// Every account of `parts`, in order of number.
+    pub fn merge(
+        parts: Vec<Spooled>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(AccountId, Standing)>>> {
+        let (mut cursors, mut next) = (Vec::new(), BinaryHeap::new());
+        for Spooled { spool, buckets, .. } in parts {
+            for (range, count) in buckets? {
+                let mut rows = BufReader::with_capacity(BUFFER_BYTES, Extent(spool.clone(), range));
+                next.push(Reverse((AccountId::deserialize_reader(&mut rows)?, cursors.len())));
+                cursors.push((rows, count));
+            }
+        }
+        let mut step = move || {
+            let Some(mut first) = next.peek_mut() else { return Ok(None) };
+            let Reverse((id, index)) = *first;
+            let (rows, left) = &mut cursors[index];
+            let standing = Standing::deserialize_reader(rows)?;
+            *left -= 1;
+            if *left == 0 {
+                PeekMut::pop(first);
+            } else {
+                *first = Reverse((AccountId::deserialize_reader(rows)?, index));
+            }
+            Ok(Some((id, standing)))
+        };
+        Ok(std::iter::from_fn(move || step().transpose()))
+    }
+
+    fn append(&self, bucket: BucketId, accounts: &Residents) -> io::Result<Range<u64>> {
+        let ((file, end), mut rows) = (&*self.0, Vec::new());
+        accounts.of(bucket).try_for_each(|(id, it)| (id, it.standing()).serialize(&mut rows))?;
+        let start = end.fetch_add(rows.len() as u64, Ordering::Relaxed);
+        file.write_all_at(&rows, start)?;
+        Ok(start..start + rows.len() as u64)
+    }
+}
+
+impl Spooled {
+    /// The sum of its buckets' totals.
+    pub fn total(&self) -> u128 {
+        self.total
+    }
+}
+
+impl BucketSink for Spooled {
+    fn take(&mut self, bucket: BucketId, accounts: &Residents, summary: BucketSummary) {
+        self.total += u128::from(summary.total);
+        let Ok(buckets) = &mut self.buckets else { return };
+        match self.spool.append(bucket, accounts) {
+            Ok(range) => buckets.push((range, accounts.count())),
+            Err(error) => self.buckets = Err(error),
+        }
+    }
+}
+
+/// The part of one bucket's bytes that has not been read.
+struct Extent(Spool, Range<u64>);
+
+impl Read for Extent {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(Spool(shared), range) = self;
+        let wanted = (range.end - range.start).min(buffer.len() as u64) as usize;
+        let count = shared.0.read_at(&mut buffer[..wanted], range.start)?;
+        range.start += count as u64;
+        Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use kedge_ledger::{Account, Amount, BucketMap, PublicKey, Scan, ShardId, State};
+
+    use super::*;
+
+    /// Dense numbers and far ones, on three shards.
+    fn spooled(spool: &Spool) -> (BTreeMap<AccountId, Account>, Vec<Spooled>) {
+        let numbers = (0..20_000).chain((0..2000).map(|nth| nth * 4096 * 100_003));
+        let entry =
+            |it| (AccountId::new(it).unwrap(), Account::new(PublicKey([1; 32]), Amount(it)));
+        let (accounts, map) = (BTreeMap::from_iter(numbers.map(entry)), BucketMap::dealt(3));
+        let scan = |shard| {
+            let own = accounts.clone().into_iter().filter(|it| map.shard_of(it.0) == shard);
+            let state = State::origin(shard, map.clone(), own).unwrap();
+            let bytes = borsh::to_vec(state.sealed()).unwrap();
+            let (scanned, part) = Scan::read(&mut &bytes[..], |_| spool.sink()).unwrap();
+            assert!(scanned.has_root(state.summary().root()));
+            part
+        };
+        let parts = ShardId::first(3).map(scan).collect();
+        (accounts, parts)
+    }
+
+    #[test]
+    fn accounts_come_out_in_order_without_those_of_a_scan_that_was_given_up() {
+        let spool = Spool::new(tempfile::tempfile().unwrap());
+        let [_, (accounts, parts)] = [(); 2].map(|()| spooled(&spool));
+        let merged = Spool::merge(parts).unwrap().map(Result::unwrap);
+        assert!(merged.eq(accounts.into_iter().map(|(id, it)| (id, it.standing()))));
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_written_gives_an_error_and_no_accounts() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (_, parts) = spooled(&Spool::new(File::open(file.path()).unwrap()));
+        assert!(Spool::merge(parts).is_err());
+    }
+}
