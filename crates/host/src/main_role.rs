@@ -89,6 +89,7 @@ impl MainRole {
                 }
             }
             Notice::Upkeep => self.apply_retention(),
+            Notice::Fetching => {}
             Notice::Install(Loaded::Main(chain)) => self.member.install(*chain),
             Notice::Install(Loaded::Shard(_)) => unreachable!("the main shard loads its own kind"),
         }

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use kedge_ledger::{
-    Account, Amount, BucketMap, PublicKey, State,
-    testing::{account, shard},
+    Account, Amount, BucketMap, Hash, PublicKey, State, ThisThread,
+    testing::{Setup, account, shard, transfer},
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,4 +59,19 @@ fn no_gap_between_numbers_makes_an_account_dear() {
         let (even, uneven) = (cost(SHARDS, slots), cost(SHARDS, random_below(ACCOUNTS * gap)));
         assert!(even.max(uneven) <= 600, "{even} and {uneven} with one slot in {gap} used");
     }
+}
+
+#[test]
+fn trees_that_are_shed_take_no_room_and_still_hash_the_next_block() {
+    let ledger = Setup::new(1, vec![9; 300_000]).build();
+    let (mut twin, pay) = (ledger.origin(shard(0)), ledger.pay(transfer(5000, 0, 1, 2)));
+    let (mut executor, mut trees) = twin.clone().split();
+    let memory = allocation_counter::measure(|| trees.shed(executor.closed()));
+    assert!(memory.bytes_current < -60 * 300_000, "{}", memory.bytes_current);
+
+    executor.execute(&ledger.genesis, ledger.piece([pay.clone()])).unwrap();
+    let closed = executor.close().unwrap();
+    let commitment = trees.commit(&ThisThread, &ledger.genesis, &closed, Hash::EMPTY);
+    let (sealed, expected) = (executor.finish(closed, commitment), ledger.block(&mut twin, [pay]));
+    assert_eq!((sealed.block, sealed.witness), (expected.block, expected.witness));
 }

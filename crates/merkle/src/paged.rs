@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeMap, hint::black_box, iter, mem, sync::Arc};
 
-use smallvec::SmallVec;
-
 use crate::Position;
 
 const PAGE_LENGTH: Position = u128::BITS;
@@ -18,15 +16,15 @@ const LONG_RUN_PAGES: usize = 8;
 /// bucket be written out while the ledger moves on.
 #[derive(Clone, Debug)]
 pub struct Paged<T> {
-    /// The pages from number 0 up to the first gap. Two are found without a further step through memory.
-    near: SmallVec<[Page<T>; 2]>,
+    /// The pages from number 0 up to the first gap.
+    near: Vec<Page<T>>,
     /// All later pages, by number.
     far: BTreeMap<Position, Page<T>>,
 }
 
 impl<T> Default for Paged<T> {
     fn default() -> Self {
-        Self { near: SmallVec::new(), far: BTreeMap::new() }
+        Self { near: Vec::new(), far: BTreeMap::new() }
     }
 }
 

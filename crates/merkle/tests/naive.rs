@@ -243,6 +243,24 @@ proptest! {
         }
     }
 
+    #[test]
+    fn trees_that_are_proved_and_updated_together_agree_with_each_alone(
+        trees in collection::vec((crowd(), collection::btree_map(
+            prop_oneof![1 => position(), 30 => 0..100u32], option::of(content()), 0..9,
+        )), 0..5),
+    ) {
+        let (mut all, mut updates, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+        for (writes, changes) in trees {
+            let (tree, mut naive) = both(0, &writes);
+            changes.iter().for_each(|(&at, it)| it.iter().for_each(|&it| naive.set(at, it)));
+            expected.push((tree.multiproof(changes.keys().copied()), naive.root()));
+            updates.push(Vec::from_iter(changes.into_iter().map(|(at, it)| (at, it.map(leaf)))));
+            all.push(tree);
+        }
+        let proofs = Tree::prove_and_update_each(all.iter_mut().zip(updates.iter().map(Vec::as_slice)));
+        prop_assert_eq!(Vec::from_iter(proofs.into_iter().zip(all.iter().map(Tree::root))), expected);
+    }
+
     /// Pages fill, grow and empty again.
     #[test]
     fn a_crowded_array_tells_all_that_was_written_since_its_clone(

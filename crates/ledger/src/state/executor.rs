@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
-    Commitment, Genesis, HandOver, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
-    Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void, hand_overs,
+    Commitment, Genesis, HandOver, Input, OpenBlock, Order, Parcel, Parties, Piece, PriorState,
+    Receipt, Residents, Sealed, Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void,
+    hand_overs,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
@@ -78,6 +79,7 @@ impl Executor {
         if let Some(bucket) = self.lacks(&piece) {
             return Err(LeftOut::NotStaged(bucket));
         }
+        self.prefetch(&piece);
         let prior = Before { closed: &self.closed, staging: &self.staging };
         Ok(self.open.execute(genesis, &prior, piece)?)
     }
@@ -147,11 +149,7 @@ impl Executor {
         }
         let departed = hand_overs(&block.records).map(|(it, _)| self.closed.remove(it.bucket));
         let departed = departed.collect();
-        let buckets = self.closed.buckets_mut();
-        for account in block.overlay.touched.iter().filter(|it| it.is_changed()) {
-            account
-                .store(&mut buckets[account.id.bucket().index()].get_or_insert_default().accounts);
-        }
+        self.closed.store(&block.overlay.touched);
         let prior = std::mem::replace(&mut self.closed.books, block.books.clone());
         Some(Closed { block, prior, adopted, departed })
     }
@@ -220,6 +218,24 @@ impl Executor {
         });
         let mut coming = due.flat_map(|it| &it.claim.hand_overs);
         coming.find(|it| self.staging.wanted(it).is_some()).map(|it| it.bucket)
+    }
+
+    fn prefetch(&self, piece: &Piece<Checked>) {
+        let prefetch = |id| self.closed.prefetch(id);
+        for input in piece.inputs.iter().flat_map(Checked::sound) {
+            match input {
+                Input::Orders(signed) => {
+                    for Parties { payer, payee } in signed.body.0.iter().map(Order::accounts) {
+                        prefetch(payer);
+                        payee.map(prefetch);
+                    }
+                }
+                Input::Bundle(it) => {
+                    it.claim.receipts.iter().map(Receipt::beneficiary).for_each(prefetch)
+                }
+                _ => {}
+            }
+        }
     }
 
     fn before(&self) -> Before<'_> {

@@ -139,10 +139,10 @@ impl Touched {
 
     /// A bucket's total once the accounts in `group` have changed, unless that is out of range.
     pub fn total_after(total: Amount, group: &[Self]) -> Option<Amount> {
-        let mut before = group.iter().filter_map(Self::before);
-        let mut after = group.iter().filter_map(Self::after);
-        let others = before.try_fold(total, |sum, account| sum.checked_sub(account.total()))?;
-        after.try_fold(others, |sum, account| sum.checked_add(account.total()))
+        let share =
+            |it: &Self, index| it.version(index, |it| it.map_or(Amount::ZERO, Account::total));
+        let others = group.iter().try_fold(total, |sum, it| sum.checked_sub(share(it, 0)))?;
+        group.iter().try_fold(others, |sum, it| sum.checked_add(share(it, 1)))
     }
 }
 

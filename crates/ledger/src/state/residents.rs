@@ -107,6 +107,12 @@ impl Residents {
         self.count = self.count + u32::from(account.is_some()) - u32::from(before.is_some());
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: u32) {
+        self.slots.prefetch(slot);
+        self.terms.prefetch(slot);
+    }
+
     /// Changes the balance and nonce of the account at `slot`, if there is one.
     #[inline]
     pub fn set_standing(&mut self, slot: u32, standing: Standing) {

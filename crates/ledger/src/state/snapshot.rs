@@ -7,7 +7,7 @@ use kedge_merkle::Tree;
 
 use crate::{
     Account, AccountId, AccountTable, Accounts, Amount, BUCKETS, Balance, Block, Books, BucketId,
-    BucketMap, BucketSummary, Channel, Height, Inclusion, Residents, ShardId, Summary,
+    BucketMap, BucketSummary, Channel, Height, Inclusion, Residents, ShardId, Summary, Touched,
 };
 
 /// The books and accounts after some block. Copies share memory until one of them changes.
@@ -116,16 +116,33 @@ impl Snapshot {
         Some(Inclusion { claim, path: self.bucket_tree().path(id.bucket().position()) })
     }
 
+    /// Starts to bring an account into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch(&self, id: AccountId) {
+        if let Some(bucket) = self.bucket(id.bucket()) {
+            bucket.accounts.prefetch(id.slot());
+        }
+    }
+
     pub(crate) fn bucket(&self, id: BucketId) -> Option<&Bucket> {
         self.buckets[id.index()].as_ref()
     }
 
     pub(crate) fn bucket_mut(&mut self, id: BucketId) -> &mut Bucket {
-        self.buckets_mut()[id.index()].get_or_insert_default()
+        Arc::make_mut(&mut self.buckets)[id.index()].get_or_insert_default()
     }
 
-    pub(crate) fn buckets_mut(&mut self) -> &mut [Option<Bucket>] {
-        Arc::make_mut(&mut self.buckets).as_mut_slice()
+    /// Writes the accounts that a block has changed.
+    pub(crate) fn store(&mut self, touched: &[Touched]) {
+        const BATCH: usize = 64;
+        for batch in touched.chunks(BATCH) {
+            batch.iter().for_each(|account| self.prefetch(account.id));
+            let buckets = Arc::make_mut(&mut self.buckets);
+            for account in batch.iter().filter(|it| it.is_changed()) {
+                let bucket = buckets[account.id.bucket().index()].get_or_insert_default();
+                account.store(&mut bucket.accounts);
+            }
+        }
     }
 
     pub(crate) fn remove(&mut self, id: BucketId) -> Residents {

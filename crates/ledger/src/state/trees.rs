@@ -17,10 +17,16 @@ pub struct Trees {
     held: Vec<Held>,
     #[debug(skip)]
     buckets: Tree,
+    /// The accounts, while the buckets' own trees are [shed](Self::shed).
+    shed: Option<Snapshot>,
 }
 
-/// The tree of a bucket's accounts and the sum of their balances, if it has any here.
-type Held = Option<(Tree, BucketSummary)>;
+/// The tree of a bucket's accounts, and their summary if it has any here.
+#[derive(Clone, Default)]
+struct Held {
+    tree: Tree,
+    summary: Option<BucketSummary>,
+}
 
 /// What hashing adds to a closed block.
 #[derive(Debug)]
@@ -67,7 +73,7 @@ impl Trees {
         let occupied = BucketId::first(BUCKETS).zip(accounts).filter(|(_, it)| it.count() > 0);
         let hash = |(id, it): (BucketId, Residents)| (id, it.total(), it.tree(), it);
         let mut snapshot = Snapshot::empty(Books { balances: Amount::ZERO, ..books });
-        let mut held = vec![None; BUCKETS];
+        let mut held = vec![Held::default(); BUCKETS];
         for (id, total, tree, accounts) in threads.map(count, occupied.collect(), &hash) {
             let books = &mut snapshot.books;
             if let Some((stray, _)) = accounts.of(id).next().filter(|_| !books.holds(id)) {
@@ -77,11 +83,11 @@ impl Trees {
             books.balances = books.balances.checked_add(total).ok_or(StateError::Balances)?;
             let summary = BucketSummary { root: tree.root(), total };
             *snapshot.bucket_mut(id) = Bucket { accounts, summary: Some(summary) };
-            held[id.index()] = Some((tree, summary));
+            held[id.index()] = Held { tree, summary: Some(summary) };
         }
         let buckets = snapshot.bucket_tree();
         let summary = snapshot.books.summary(buckets.root());
-        Ok((snapshot, Self { summary, held, buckets }))
+        Ok((snapshot, Self { summary, held, buckets, shed: None }))
     }
 
     /// The summary of the state.
@@ -99,6 +105,10 @@ impl Trees {
         checkpoint: Hash,
     ) -> Commitment {
         assert_eq!(closed.prior.height, self.summary.height, "blocks are hashed in order");
+        if let Some(accounts) = self.shed.take() {
+            let built = Self::build(accounts.books.clone(), accounts.table(), threads);
+            (_, *self) = built.expect("they were a state before");
+        }
         let (block, prior_root) = (&closed.block, self.summary.root());
         let (state, lists) = threads.both(
             block.records().len(),
@@ -112,9 +122,23 @@ impl Trees {
     /// The summary that [`commit`](Self::commit) will give a bucket that was here before the block,
     /// given all that the block changed in it.
     pub(crate) fn foresee(&self, group: &[Touched]) -> Option<BucketSummary> {
-        let mut held = [self.held[group[0].id.bucket().index()].clone()];
-        update_run(&mut held, group);
-        held[0].as_ref().map(|held| held.1)
+        let id = group[0].id.bucket();
+        let mut held = self.held[id.index()].clone();
+        if let Some(accounts) = &self.shed {
+            held.tree = accounts.residents(id).tree();
+        }
+        update_run(vec![&mut held], group);
+        held.summary
+    }
+
+    /// Frees over half of a state's memory, for a member that expects to replace it. If another block
+    /// comes after all, the trees are first built again from `accounts`, which must be those that
+    /// they are of.
+    pub fn shed(&mut self, accounts: &Snapshot) {
+        assert_eq!(accounts.books.height, self.summary.height, "they are of one block");
+        if self.shed.replace(accounts.clone()).is_none() {
+            self.held.iter_mut().for_each(|held| held.tree = Tree::default());
+        }
     }
 
     fn update(&mut self, threads: &dyn Threads, closed: &Closed) -> Update {
@@ -124,7 +148,8 @@ impl Trees {
         let prior_buckets: Vec<_> = ids.map(|id| (id, self.summary_of(id))).collect();
         for staged in adopted {
             let HandOver { bucket, summary, .. } = staged.hand_over;
-            self.held[bucket.index()] = summary.occupied().map(|it| (staged.tree.clone(), it));
+            self.held[bucket.index()] =
+                Held { tree: staged.tree.clone(), summary: summary.occupied() };
         }
         let proof = self.buckets.multiproof(prior_buckets.iter().map(|(id, _)| id.position()));
         let (witnesses, (accounts, changes)) = threads.both(
@@ -136,7 +161,7 @@ impl Trees {
             },
         );
         for (hand_over, _) in hand_overs(block.records()) {
-            self.held[hand_over.bucket.index()] = None;
+            self.held[hand_over.bucket.index()] = Held::default();
         }
         let changed = prior_buckets.iter().filter(|&&(id, before)| self.summary_of(id) != before);
         let buckets: Vec<_> = changed.map(|&(id, _)| (id, self.summary_of(id))).collect();
@@ -146,56 +171,42 @@ impl Trees {
         Update { witness, changes, prior_buckets, buckets }
     }
 
-    /// Each run of buckets is witnessed, and then changed while it is still in the processor's cache.
+    /// Witnesses and changes the buckets a run at a time, so that their trees stay in the cache.
     fn update_buckets(&mut self, threads: &dyn Threads, touched: &[Touched]) -> Vec<BucketWitness> {
-        let index = |group: &[Touched]| group[0].id.bucket().index();
-        let take = |run| {
-            let held = Touched::by_bucket(run).map(|group| self.held[index(group)].take());
-            (Vec::from_iter(held), run)
+        let mut all = BucketId::first(BUCKETS).zip(&mut self.held);
+        let mut with_held = |group: &'_ [Touched]| {
+            all.find(|(id, _)| *id == group[0].id.bucket()).expect("the buckets ascend").1
         };
-        let runs = runs_of_buckets(touched, |it| it.id.bucket()).into_iter().map(take).collect();
-        let done = threads.map(touched.len(), runs, &|(mut held, run): (Vec<Held>, _)| {
-            let groups = held.iter().zip(Touched::by_bucket(run));
-            let witnesses = Vec::from_iter(groups.map(|(held, group)| witness_bucket(held, group)));
-            update_run(&mut held, run);
-            held.into_iter().zip(witnesses)
-        });
-        let put_back = |(group, (held, witness))| {
-            self.held[index(group)] = held;
-            witness
-        };
-        Touched::by_bucket(touched).zip(done.into_iter().flatten()).map(put_back).collect()
+        let runs = runs_of_buckets(touched, |it| it.id.bucket()).into_iter();
+        let runs = runs.map(|run| (Touched::by_bucket(run).map(&mut with_held).collect(), run));
+        let done = threads.map(touched.len(), runs.collect(), &|(held, run)| update_run(held, run));
+        done.into_iter().flatten().collect()
     }
 
     fn summary_of(&self, id: BucketId) -> Option<BucketSummary> {
-        self.held[id.index()].as_ref().map(|held| held.1)
+        self.held[id.index()].summary
     }
 }
 
-fn witness_bucket(held: &Held, group: &[Touched]) -> BucketWitness {
-    let slots = group.iter().map(|account| account.id.slot());
-    match held {
-        Some((tree, it)) => BucketWitness { total: it.total, proof: tree.multiproof(slots) },
-        None => BucketWitness { total: Amount::ZERO, proof: Tree::default().multiproof(slots) },
-    }
-}
-
-/// Hashes the changed accounts of some buckets. `held` has each of those buckets in turn.
-fn update_run(held: &mut [Held], run: &[Touched]) {
-    let is_changed = |account: &&Touched| account.is_changed();
-    let leaves =
-        Account::leaves_at(run.iter().filter(is_changed).map(|it| (it.id.slot(), it.after())));
-    let (mut rest, mut changed) = (&leaves[..], Vec::new());
-    for (held, group) in held.iter_mut().zip(Touched::by_bucket(run)) {
-        let own = rest.split_off(..group.iter().filter(is_changed).count());
-        if let Some(own) = own.filter(|own| !own.is_empty()) {
-            let (tree, summary) =
-                held.get_or_insert_with(|| (Tree::default(), BucketSummary::empty()));
-            summary.total =
-                Touched::total_after(summary.total, group).expect("a total covers its accounts");
-            changed.push((tree, summary, own));
+/// Witnesses the accounts of some buckets, and hashes those that have changed. `held` has each of
+/// those buckets in turn.
+fn update_run(mut held: Vec<&mut Held>, run: &[Touched]) -> Vec<BucketWitness> {
+    let mut leaves =
+        Account::leaves(run.iter().filter(|it| it.is_changed()).map(Touched::after)).into_iter();
+    let leaf = |it: &Touched| (it.id.slot(), it.is_changed().then(|| leaves.next()).flatten());
+    let leaves = Vec::from_iter(run.iter().map(leaf));
+    let mut rest = &leaves[..];
+    let updates = held.iter_mut().zip(Touched::by_bucket(run)).map(|(held, group)| {
+        (&mut held.tree, rest.split_off(..group.len()).expect("each account has its entry"))
+    });
+    let proofs = Tree::prove_and_update_each(updates);
+    let summarize = |((held, group), proof): ((&mut Held, &[Touched]), _)| {
+        let before = held.summary.map_or(Amount::ZERO, |summary| summary.total);
+        if group.iter().any(Touched::is_changed) {
+            let total = Touched::total_after(before, group).expect("a total covers its accounts");
+            held.summary = Some(BucketSummary { root: held.tree.root(), total });
         }
-    }
-    Tree::update_each(changed.iter_mut().map(|(tree, _, own)| (&mut **tree, own.iter().copied())));
-    changed.into_iter().for_each(|(tree, summary, _)| summary.root = tree.root());
+        BucketWitness { total: before, proof }
+    };
+    held.into_iter().zip(Touched::by_bucket(run)).zip(proofs).map(summarize).collect()
 }
