@@ -13,9 +13,9 @@ use futures_util::{StreamExt, stream};
 use kedge_api::{AccountChunk, Error, HEARTBEAT, proto};
 use kedge_client::{Fate, Stage};
 use kedge_ledger::{
-    Account, AccountId, Amount, Format, Height, MainHeight, NodeId, Nonce, Order, OrderId, Orders,
-    Place, PublicKey, Seat, Signed,
-    testing::{account, transfer},
+    Account, AccountId, Amount, Books, BucketMap, Format, Height, MainHeight, NodeId, Nonce, Order,
+    OrderId, Orders, Place, PublicKey, Seat, Signed,
+    testing::{account, shard, transfer},
 };
 use kedge_service::{Overload, Query, Refusal, Request};
 use serde_json::Value;
@@ -261,6 +261,14 @@ fn a_member_that_never_finishes_a_download_does_not_fail_the_audit() {
     assert!(audit.code == 0, "the ledger is sound, and four members say so: {audit}");
 }
 
+/// The start of a download that passes every check but the last: books, and accounts in order. They
+/// are all in one bucket, since that is what an auditor holds at once.
+fn invented(count: usize) -> (proto::Part, impl Iterator<Item = AccountId>) {
+    let books = Books::origin(shard(0), BucketMap::dealt(1)).encode().into();
+    let ids = (0..count as u32).flat_map(|slot| AccountId::TREASURY.bucket().account(slot));
+    (proto::Part { kind: Some(proto::part::Kind::Books(books)) }, ids)
+}
+
 #[test]
 fn a_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
     const INVENTED: usize = 1 << 19;
@@ -273,8 +281,9 @@ fn a_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
         let chunk = AccountChunk(ids.into_iter().map(|id| (id, account)).collect());
         proto::Part { kind: Some(proto::part::Kind::Accounts(chunk.encode().into())) }
     };
-    let ids = stream::iter(AccountId::first(INVENTED));
-    proxy.download(ids.chunks(AccountChunk::MAX).map(chunk).boxed());
+    let (books, ids) = invented(INVENTED);
+    let chunks = stream::iter(ids).chunks(AccountChunk::MAX).map(chunk);
+    proxy.download(stream::iter([books]).chain(chunks).boxed());
     succeed(&mut proxy.kedge("audit --timeout 400"));
     assert!(sent.load(Relaxed) < INVENTED, "it took in every invented account");
 }
@@ -374,8 +383,11 @@ fn a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
             let kind = Some(proto::part::Kind::Accounts(chunk.encode().into()));
             ready(is_needed.then_some(proto::Part { kind }))
         };
-        let chunks = stream::iter(AccountId::first(INVENTED)).chunks(AccountChunk::MAX);
-        proxy.download(chunks.scan(chunk, |chunk, ids| chunk(ids)).boxed());
+        let (books, ids) = invented(INVENTED);
+        let chunks = stream::iter(ids).chunks(AccountChunk::MAX);
+        proxy.download(
+            stream::iter([books]).chain(chunks.scan(chunk, |chunk, ids| chunk(ids))).boxed(),
+        );
     }
     let (asked, liar): (_, NodeId) = (AtomicUsize::new(0), "shard-0-0".parse().unwrap());
     proxy.fail_downloads(move |node, _| {
