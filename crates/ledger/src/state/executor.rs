@@ -233,7 +233,16 @@ impl Executor {
                 Input::Bundle(it) => {
                     it.claim.receipts.iter().map(Receipt::beneficiary).for_each(prefetch)
                 }
-                _ => {}
+                Input::Requests(batch) => {
+                    for step in batch.signed.body.requests.iter().flat_map(|it| &it.steps) {
+                        step.payers().chain(step.payee()).for_each(prefetch);
+                    }
+                }
+                Input::Openings(_)
+                | Input::Move(_)
+                | Input::Homes(_)
+                | Input::Appointments(_)
+                | Input::Amended(_) => {}
             }
         }
     }
