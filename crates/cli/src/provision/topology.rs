@@ -37,11 +37,7 @@ pub(crate) struct Topology {
     // journal/decisions/013-where-verification-runs.md.
     #[serde(default)]
     pub(crate) verifiers: Vec<Address>,
-    /// The zone that leaders are kept in. Without one, they are spread over all zones.
-    // Off by default, because losing that zone loses every leader at once: the longest credit was
-    // then 3,726 ms. With zones 30 to 60 ms apart and the clients in that one, credit p99 was 1,811
-    // ms, against 2,059 with leaders spread (journal/runs/failover.md). Set it if zones are far apart and
-    // the clients are in one. See journal/decisions/048-lost-provers.md.
+    /// The zone that leaders are kept in. By default it is the first by name of those with two seats.
     pub(crate) preferred_zone: Option<String>,
     /// What account 0 starts with. The operator's copy always has it.
     pub(crate) treasury: Option<Amount>,

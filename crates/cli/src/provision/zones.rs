@@ -7,6 +7,9 @@ use kedge_ledger::{MAJORITY, NodeId, SEATS};
 
 use super::{Address, Topology};
 
+/// The priority of the zone where leaders belong. The second choice has one less, and the rest none.
+const HOME_PRIORITY: u8 = 2;
+
 impl Topology {
     /// Checks that each committee would keep a majority without any one zone or host, leaving out
     /// the first `skip`, of which the main shard's is first. Without zones, nothing is checked.
@@ -57,8 +60,9 @@ impl Topology {
         unknown.map_or(Ok(()), |zone| bail!("no member is in the preferred zone, {zone}"))
     }
 
-    /// A member's priority as a leader, if it has a zone. Without a preferred zone, committees take
-    /// the zones in turn, so that adding one committee changes nothing for the others.
+    /// A member's priority as a leader, if it has a zone. All committees rank the zones alike, so that
+    /// their leaders are together, and move together when that zone is lost. The preferred zone comes
+    /// first, and then by name those that have two seats as a rule, and so need one other for a majority.
     pub(super) fn priority(&self, node: NodeId) -> Option<u8> {
         let (index, seat) = match node {
             NodeId::Main(seat) => (0, seat),
@@ -67,11 +71,14 @@ impl Topology {
         };
         let seats = self.committees().nth(index)?;
         let own = seats[seat.index()].zone.as_deref()?;
-        let zones = self.zones();
-        let in_turn = zones.iter().copied().cycle().skip(index % zones.len());
-        let mut choices = self.preferred_zone.as_deref().into_iter().chain(in_turn);
-        let home = choices.find(|zone| seats.iter().any(|it| it.zone.as_deref() == Some(zone)))?;
-        Some(u8::from(own == home))
+        let is_small = |zone| {
+            let seats = self.committees().flatten().filter(|it| it.zone.as_deref() == Some(zone));
+            2 * seats.count() < 3 * self.committees().count()
+        };
+        let rank = |zone| (self.preferred_zone.as_deref() != Some(zone), is_small(zone), zone);
+        let zones = BTreeSet::from_iter(seats.iter().filter_map(|it| it.zone.as_deref()));
+        let better = zones.into_iter().filter(|&zone| rank(zone) < rank(own)).count();
+        Some(HOME_PRIORITY.saturating_sub(better as u8))
     }
 
     fn committees(&self) -> impl Iterator<Item = &[Address; SEATS]> {

@@ -414,11 +414,11 @@ fn zoned_on_loopback() -> Folder {
     folder
 }
 
-/// The members whose settings give them a priority.
-fn preferred(folder: &Folder) -> Vec<String> {
+/// The members whose settings give them this priority.
+fn with_priority(folder: &Folder, priority: u8) -> Vec<String> {
     let has_priority = |name: &String| {
         let settings = folder.path(&format!("ledger/nodes/{name}/node.toml"));
-        fs::read_to_string(settings).unwrap().contains("priority = 1")
+        fs::read_to_string(settings).unwrap().contains(&format!("priority = {priority}"))
     };
     folder.cluster().nodes.keys().map(ToString::to_string).filter(has_priority).collect()
 }
@@ -446,15 +446,16 @@ fn three_seats_in_one_zone_or_on_one_host_are_refused_unless_forced() {
 }
 
 #[test]
-fn leaders_are_spread_over_the_zones_or_kept_in_the_preferred_one() {
-    let spread = ["main-0", "main-1", "shard-0-2", "shard-0-3", "shard-1-3", "shard-1-4"];
-    let kept = ["main-4", "shard-0-4", "shard-1-3", "shard-1-4"];
-    for (line, expected) in [("", &spread[..]), ("preferred_zone = 'c'", &kept)] {
+fn leaders_are_kept_together_in_a_zone_of_two_seats_or_in_the_preferred_one() {
+    let a = ["main-0", "main-1", "shard-0-0", "shard-0-1", "shard-1-0", "shard-1-1"];
+    let b = ["main-2", "main-3", "shard-0-2", "shard-0-3", "shard-1-2"];
+    let c = ["main-4", "shard-0-4", "shard-1-3", "shard-1-4"];
+    for (line, first, second) in [("", &a[..], &b[..]), ("preferred_zone = 'c'", &c, &a)] {
         let folder = Folder::with(&format!("{ZONED}{line}"));
         succeed(&mut folder.kedge("init topology.toml"));
-        assert_eq!(preferred(&folder), expected);
+        assert_eq!([2, 1].map(|it| with_priority(&folder, it)), [first, second]);
     }
-    assert_eq!(preferred(&Folder::initialised()), [""; 0]);
+    assert_eq!(with_priority(&Folder::initialised(), 2), [""; 0]);
     let folder = Folder::with(&format!("{ZONED}preferred_zone = 'd'"));
     folder.refuse(&mut folder.kedge("init topology.toml"), "no member is in the preferred zone");
 }
@@ -463,7 +464,7 @@ fn leaders_are_spread_over_the_zones_or_kept_in_the_preferred_one() {
 fn a_replacement_keeps_its_zone_unless_it_is_given_another() {
     let folder = zoned_on_loopback();
     let replace = &format!("{STAND_IN} --node main-0 --old-machine-is-off --files-only --address");
-    for (address, zone, priority) in [("127.1.4.1", "a", 1), ("127.1.4.2@c", "c", 0)] {
+    for (address, zone, priority) in [("127.1.4.1", "a", 2), ("127.1.4.2@c", "c", 0)] {
         succeed(folder.kedge(replace).arg(address));
         let settings = fs::read_to_string(folder.path("ledger/nodes/main-0/node.toml")).unwrap();
         assert!(settings.contains(&format!("zone = \"{zone}\"")), "{settings}");
@@ -490,7 +491,7 @@ fn the_last_machine_of_the_preferred_zone_can_go_to_another_and_come_back() {
         assert!(!is_warned("main-0", "127.1.4.1@d"));
         assert!(is_warned("shard-0-0", "127.1.4.2@d"));
         assert!(!is_warned("shard-0-0", "127.1.4.3@a"));
-        assert!(preferred(&folder).contains(&"shard-0-0".into()));
+        assert!(with_priority(&folder, 2).contains(&"shard-0-0".into()));
     }
 }
 
