@@ -47,6 +47,7 @@ pub(crate) fn run(Args { dir, shards }: Args) -> Result<()> {
     let mut topology = ledger.topology.clone();
     topology.shards.resize(shards.into(), array::from_fn(|_| Address::loopback(0)));
     ports::claim(topology.shards[had..].iter_mut().flatten())?;
+    super::regions::name_zones(&mut topology);
     ledger.extend(topology)?;
     kill_process(dev, Signal::USR1)?;
 

@@ -6,6 +6,7 @@
 mod fleet;
 pub(crate) mod grow;
 mod ports;
+mod regions;
 mod share;
 mod teller;
 pub(crate) mod tether;
@@ -27,7 +28,7 @@ use kedge_node::{Assignment, StopSignals};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::{fleet::Fleet, ports::Claim, share::Sharing, teller::Teller};
+use self::{fleet::Fleet, ports::Claim, regions::RoundTrips, share::Sharing, teller::Teller};
 use crate::{
     bootstrap, output,
     provision::{Address, Committee, Ledger, Topology, TrialAccounts},
@@ -106,6 +107,12 @@ struct Shape {
     // that workload.
     #[arg(long)]
     custodial: bool,
+    /// Put the seats in zones a, a, b, b and c, and delay the messages between them by these round
+    /// trips in milliseconds: from a to b, a to c, and b to c [default: 20,60,70]
+    // Off by default, because it only adds delay. Turn it on to see how a ledger in three regions
+    // behaves. See journal/decisions/062-regions.md.
+    #[arg(long, value_name = "AB,AC,BC", num_args = 0..=1, default_missing_value = "20,60,70")]
+    regions: Option<RoundTrips>,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -173,7 +180,9 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
 }
 
 fn claim_all(topology: &mut Topology) -> Result<Claim> {
-    ports::claim(topology.nodes_mut().map(|(_, address)| address))
+    let claim = ports::claim(topology.nodes_mut().map(|(_, address)| address))?;
+    regions::name_zones(topology);
+    Ok(claim)
 }
 
 fn take_folder(folder: &Path) -> Result<()> {
@@ -303,6 +312,7 @@ impl Shape {
         Assignment::new("gateway.plain_on_loopback", true).apply(&mut settings);
         // Dialling over loopback takes no time, and 64 shards would need 100,000 connections.
         Assignment::new("links.standby_shards", 0).apply(&mut settings);
+        self.regions.iter().for_each(|it| it.setting().apply(&mut settings));
         Topology {
             edition: Edition(0),
             retired: Default::default(),
@@ -334,6 +344,8 @@ impl Shape {
         agree("balance", self.balance, topology.trial.balance)?;
         let verifiers = genesis.registry.verifiers.len() - SEATS;
         agree("verifiers", unless(self.verifiers, topology.verifiers.len()), verifiers)?;
+        let is_as_wide = self.regions.is_none() || self.regions == RoundTrips::of(topology);
+        ensure!(is_as_wide, "it was not made with these --regions");
         ensure!(!self.custodial || topology.trial.custodial, "it was made without --custodial");
         Ok(())
     }

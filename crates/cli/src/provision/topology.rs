@@ -180,7 +180,7 @@ impl Topology {
 pub(crate) struct Address {
     pub(super) host: String,
     port: Option<u16>,
-    pub(super) zone: Option<String>,
+    pub(crate) zone: Option<String>,
 }
 
 impl Address {

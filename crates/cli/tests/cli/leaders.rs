@@ -67,3 +67,19 @@ fn the_lead_goes_to_the_member_of_highest_priority_when_it_starts_and_status_sho
         glance(&mut dev.command_line("status")).contains("east").then_some(())
     });
 }
+
+#[test]
+fn a_ledger_in_three_regions_is_led_from_the_second_while_the_first_is_down() {
+    let dev = Dev::start(&["--shards", "1", "--regions"]);
+    let is_led_from = |seats: [usize; 2]| {
+        seats.map(|seat| format!("shard-0-{seat}")).contains(&leader(&dev)).then_some(())
+    };
+    eventually("a leader in a", || is_led_from([0, 1]));
+    let first = ["main-0", "main-1", "shard-0-0", "shard-0-1"].map(|it| dev.node(it));
+    first.iter().for_each(|node| node.kill());
+    succeed(&mut dev.command_line("pay 1 2 5"));
+    eventually("a leader in b", || is_led_from([2, 3]));
+
+    let _processes = first.each_ref().map(|node| node.restart());
+    eventually("the lead to go home", || is_led_from([0, 1]));
+}

@@ -22,7 +22,7 @@ use tokio::{
     runtime::Handle,
     sync::{mpsc, watch},
     task,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_rustls::client::TlsStream;
 
@@ -74,7 +74,8 @@ impl Outbound {
         let (sender, receiver) = mpsc::unbounded_channel();
         let queued_bytes = Arc::<AtomicU64>::default();
         let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
-        let queue = Queue { receiver, first: None, bytes: queued_bytes.clone() };
+        let delay = endpoint.settings.added_delay(endpoint.node, peer);
+        let queue = Queue { receiver, first: None, bytes: queued_bytes.clone(), delay };
         let caller = endpoint.caller(peer).subscribe();
         let ends = Ends::default();
         let watches_colleague =
@@ -127,6 +128,8 @@ struct Queue {
     receiver: mpsc::UnboundedReceiver<Queued>,
     first: Option<Queued>,
     bytes: Arc<AtomicU64>,
+    /// How long each message is held back, in a trial of wide links.
+    delay: Duration,
 }
 
 impl Queue {
@@ -160,10 +163,15 @@ impl Queue {
         endpoint: &Endpoint,
     ) -> Result<(), LinkError> {
         while timeout(endpoint.settings.idle(), self.wait()).await == Ok(true) {
+            let delay = self.delay;
+            if let Some(first) = self.first.as_ref().filter(|_| !delay.is_zero()) {
+                sleep_until(first.since + delay).await;
+            }
+            let is_due = |queued: &Queued| delay.is_zero() || queued.since.elapsed() >= delay;
             let (mut frames, mut tail) = (Vec::new(), Rope::default());
             while frames.len() < STEP_BYTES
                 && tail.is_empty()
-                && let Some(Queued { message, length_bytes, .. }) = self.pop_if(|_| true)
+                && let Some(Queued { message, length_bytes, .. }) = self.pop_if(is_due)
             {
                 // The node was raised before its host made the message, so this is read after.
                 let level = endpoint.level.get();
