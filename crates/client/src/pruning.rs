@@ -29,7 +29,10 @@ impl Pruning {
         self.0[seat.index()] = match error {
             Error::Refused(it @ (Refusal::Pruned(_) | Refusal::NotKept)) => Word::Pruned(*it),
             Error::Refused(
-                Refusal::CatchingUp | Refusal::NoMajority | Refusal::HistoryIncomplete,
+                Refusal::CatchingUp
+                | Refusal::NeedsOperator
+                | Refusal::NoMajority
+                | Refusal::HistoryIncomplete,
             )
             | Error::BadReply(_) => Word::Unable,
             _ => Word::Open,

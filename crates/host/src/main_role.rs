@@ -162,7 +162,7 @@ impl Role for MainRole {
 
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
         if !self.replica.admits(&request) {
-            return outlet.refuse(id, Refusal::CatchingUp);
+            return outlet.refuse(id, self.replica.refusal());
         }
         let committee = self.replica.committee_mut();
         match request {

@@ -31,6 +31,13 @@ pub enum Refusal {
     /// The member has restarted, and may not answer until it has caught up.
     #[error("this member is catching up; ask another")]
     CatchingUp,
+    /// The same, but for some seconds it has heard most of its committee and no leader. It waits for
+    /// machines that are down, so only an operator can end that.
+    #[error(
+        "this committee has had no leader since a restart, and needs an operator; `kedge status` names \
+         the machines to start, and whether `kedge switched-off` can do without them"
+    )]
+    NeedsOperator,
     /// The answer lies in a part of the archive that this member is still fetching.
     #[error("this member is still filling in its history; ask another")]
     HistoryIncomplete,
@@ -114,7 +121,7 @@ impl Refusal {
             Self::NotLeader(_) | Self::Elsewhere(_) | Self::Earlier => Some(Duration::ZERO),
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
             Self::NoMajority
-            | Self::CatchingUp
+            | Self::CatchingUp | Self::NeedsOperator
             | Self::HistoryIncomplete
             | Self::NonceGap(_)
             // A leader that has been replaced may not have heard of the amendment before.

@@ -58,7 +58,10 @@ impl Leader {
             Some(Err(Failure::Refused(Refusal::NotLeader(leader)))) => (*leader, REDIRECT_PAUSE),
             None
             | Some(Err(
-                Failure::Unknown | Failure::Refused(Refusal::NoMajority | Refusal::CatchingUp),
+                Failure::Unknown
+                | Failure::Refused(
+                    Refusal::NoMajority | Refusal::CatchingUp | Refusal::NeedsOperator,
+                ),
             )) => (seat.next(), FAILURE_PAUSE),
             Some(_) => return,
         };

@@ -208,7 +208,13 @@ impl Teller {
                 self.lanes.leave(route, lane);
                 return items.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
             }
-            (Refusal::NotLeader(_) | Refusal::NoMajority | Refusal::CatchingUp, _) => None,
+            (
+                Refusal::NotLeader(_)
+                | Refusal::NoMajority
+                | Refusal::CatchingUp
+                | Refusal::NeedsOperator,
+                _,
+            ) => None,
             (Refusal::NoSuchAccount(_), Some(payer)) => Some(Failure::NoSuchAccount(payer)),
             (Refusal::NotOwner(_), Some(payer)) => Some(Failure::NotOwner(payer)),
             (Refusal::NoSuchAccount(_) | Refusal::NotOwner(_), None) => {

@@ -42,6 +42,9 @@ fn one_command_brings_back_every_committee_and_the_dead_may_wake_later() {
     let command = format!("switched-off {}", dead.join(" "));
     await_status(&dev, "shard 1 has no leader: its roll call waits for shard-1-1, shard-1-2.");
     await_status(&dev, &format!("run `kedge {command}`"));
+    let refused = dev.kedge(&["pay", "1", "2", "5", "--timeout", "10"]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(said.contains("needs an operator; `kedge status`"), "{said}");
 
     let token = succeed(&mut dev.kedge(&["token", "pay", "--id", "12"]));
     let (own, weak) =

@@ -184,9 +184,9 @@ impl Clients {
             Some(Err(Failure::Refused(Refusal::NotLeader(seat)))) => {
                 self.leaders[shard.index()] = *seat
             }
-            Some(Err(Failure::Refused(Refusal::NoMajority | Refusal::CatchingUp))) => {
-                self.try_another(shard)
-            }
+            Some(Err(Failure::Refused(
+                Refusal::NoMajority | Refusal::CatchingUp | Refusal::NeedsOperator,
+            ))) => self.try_another(shard),
             Some(Err(Failure::Refused(refusal))) => {
                 let is_for_now = refusal.retry_after().is_some_and(|wait| !wait.is_zero());
                 require!(is_for_now, "refusals", "{errand:?} is refused for good: {refusal}");

@@ -344,7 +344,9 @@ fn count(answer: &Result<Reply, Failure>, paths: &mut Counters<Path>) {
         Err(Failure::Refused(Refusal::Elsewhere(_))) => Path::AnswersElsewhere,
         Err(Failure::Refused(Refusal::Earlier)) => Path::AnswersEarlier,
         Err(Failure::Unknown) => Path::AnswersUnknown,
-        Err(Failure::Refused(Refusal::CatchingUp)) => Path::AnswersCatchingUp,
+        Err(Failure::Refused(Refusal::CatchingUp | Refusal::NeedsOperator)) => {
+            Path::AnswersCatchingUp
+        }
         Err(Failure::Refused(Refusal::HistoryIncomplete)) => Path::AnswersHistoryIncomplete,
         Err(Failure::Refused(Refusal::NoMajority)) => Path::AnswersNoMajority,
         Err(Failure::Refused(Refusal::NonceGap(_))) => Path::AnswersNonceGap,

@@ -149,7 +149,10 @@ fn one_dead_and_two_restarted_stop_a_shard_until_the_operator_names_the_dead_one
     run.run_for(seconds(10))?;
     assert_eq!(run.world.leader(committee(0)), None);
     assert_eq!(run.world.status(first).map(|it| it.readiness), Some(Readiness::Waiting));
-    assert_eq!(refusal(&run.call(first, Request::Account(account(0)))?), Some(Refusal::CatchingUp));
+    assert_eq!(
+        refusal(&run.call(first, Request::Account(account(0)))?),
+        Some(Refusal::NeedsOperator)
+    );
 
     run.call(first, Request::SwitchedOff(Vec::from_iter(leader.seat())))?;
     run.pay(0, 1)?;
