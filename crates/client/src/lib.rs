@@ -28,6 +28,7 @@ mod detour;
 mod hearsay;
 mod homes;
 mod member;
+mod nearest;
 mod network;
 mod pages;
 mod pipeline;
