@@ -74,7 +74,7 @@ impl Default for Timing {
             election_max_ms: 700,
             stagger_ms: 20,
             excuse_closed_ms: 3000,
-            excuse_silent_ms: 60_000,
+            excuse_silent_ms: 8000,
         }
     }
 }

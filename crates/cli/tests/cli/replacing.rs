@@ -98,7 +98,14 @@ fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
 
 #[test]
 fn without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names() {
-    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "1",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
     let file = dev.path().join("nodes/shard-0-4/generation");
     let generation = || fs::read_to_string(&file).unwrap().trim().parse::<u64>().unwrap();
@@ -148,7 +155,14 @@ fn without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names
 
 #[test]
 fn a_machine_is_replaced_with_no_last_resort_though_its_committee_had_no_leader() {
-    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "1",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
     let path = dev.path().join("nodes/shard-0-4/node.toml");
     let mine = format!("# Mine.\n{}", fs::read_to_string(&path).unwrap());

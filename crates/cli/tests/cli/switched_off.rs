@@ -29,7 +29,14 @@ fn last_resort(dev: &Dev, line: &str) -> Command {
 
 #[test]
 fn one_command_brings_back_every_committee_and_the_dead_may_wake_later() {
-    let dev = Dev::start(&["--shards", "2", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "2",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     dev.ask("pay 1 2 5 --wait credited");
     dev.ask("pay 1 2 5");
     // A second dead machine in a committee costs nothing if it had been excused.
@@ -70,7 +77,14 @@ fn one_command_brings_back_every_committee_and_the_dead_may_wake_later() {
 
 #[test]
 fn a_committee_that_lost_two_machines_waits_until_one_is_back_and_needs_no_last_resort() {
-    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "1",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     dev.ask("pay 1 2 5 --wait final");
     let _running = cut_power(&dev, &["main-0", "main-3", "shard-0-1", "shard-0-2"]);
     await_status(&dev, "(main-0, main-3), so going on could lose payments. Start them");
@@ -104,7 +118,14 @@ fn a_main_shard_that_waits_for_a_shard_serves_only_by_the_last_resort_or_when_th
 
 #[test]
 fn three_empty_disks_are_named_by_the_status_and_refilled_only_by_the_last_resort() {
-    let dev = Dev::start(&["--shards", "1", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "1",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     dev.ask("pay 1 2 5 --wait final");
     succeed(&mut dev.command_line("wait"));
     let emptied = ["shard-0-0", "shard-0-1", "shard-0-2"];
@@ -121,7 +142,14 @@ fn three_empty_disks_are_named_by_the_status_and_refilled_only_by_the_last_resor
 /// Each waits for the others, so the first to be started cannot work yet.
 #[test]
 fn committees_that_each_lost_two_machines_come_back_one_by_one_and_only_by_the_last_resort() {
-    let dev = Dev::start(&["--shards", "2", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "2",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     dev.ask("pay 1 2 5 --wait credited");
     let dead = ["main-0", "main-3", "shard-0-0", "shard-0-4", "shard-1-1", "shard-1-2"];
     let _running = cut_power(&dev, &dead);
@@ -158,7 +186,14 @@ fn nothing_is_done_if_a_named_machine_answers_or_is_only_frozen() {
 
 #[test]
 fn a_shard_that_needs_more_is_listed_and_one_that_does_not_comes_back_meanwhile() {
-    let dev = Dev::start(&["--shards", "2", "--set", "committee.excuse_closed_ms=3600000"]);
+    let dev = Dev::start(&[
+        "--shards",
+        "2",
+        "--set",
+        "committee.excuse_closed_ms=3600000",
+        "--set",
+        "committee.excuse_silent_ms=60000",
+    ]);
     let nodes = Vec::from_iter(dev.nodes().into_iter().filter(|it| it.name.starts_with("shard")));
     nodes.iter().for_each(|node| node.signal(Signal::STOP));
     nodes.iter().for_each(Node::kill);

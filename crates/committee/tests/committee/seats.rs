@@ -2,7 +2,7 @@
 
 use kedge_committee::Duty::{self, Active, Called, Excused};
 use kedge_committee::MessageKind::{Append, HandOver, PreVote};
-use kedge_committee::{Position, Standing};
+use kedge_committee::{Position, Standing, Timing};
 use kedge_ledger::Seat;
 
 use crate::harness::{ALL, ChoosesHeir, Cluster, Disk, Ending, Letter, among, any, ms};
@@ -66,8 +66,10 @@ fn after_a_zone_is_lost_the_rest_may_restart_and_two_may_be_empty() {
 }
 
 #[test]
-fn a_seat_that_refuses_connections_is_excused_after_seconds_and_a_silent_one_after_a_minute() {
-    let mut cluster = Cluster::led_by_0(0);
+fn a_seat_that_refuses_connections_is_excused_after_seconds_and_a_silent_one_after_the_set_minute()
+{
+    let timing = Timing { excuse_silent_ms: 60_000, ..Timing::default() };
+    let mut cluster = Cluster::led_by_0_with(0, timing);
     [3, 4].into_iter().for_each(|at| cluster.crash(at));
     let mut after = |time: u64| {
         for step in 0..time / 100 {

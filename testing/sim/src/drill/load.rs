@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kedge_ledger::{NodeId, Record, ShardId, testing::account};
 use kedge_service::{Request, RequestId};
 
-use super::{ACCOUNTS_PER_SHARD, Options};
+use super::Options;
 use crate::{
     agenda::{Time, millis, seconds},
     dice::Dice,
@@ -35,6 +35,8 @@ struct Errand {
 
 pub(super) struct Load {
     shards: u64,
+    /// For each shard.
+    accounts: u64,
     gap: Duration,
     dice: Dice,
     next_payment: Option<Time>,
@@ -49,6 +51,7 @@ impl Load {
     pub(super) fn new(options: &Options) -> Self {
         Self {
             shards: options.shards as u64,
+            accounts: options.accounts.into(),
             gap: seconds(1) / options.rate / options.shards as u32,
             dice: Dice::new(options.seed),
             next_payment: None,
@@ -92,9 +95,9 @@ impl Load {
     }
 
     fn pay(&mut self, run: &mut Run, due: Time) {
-        let (payment, accounts) = (self.payments.len(), self.shards * ACCOUNTS_PER_SHARD as u64);
+        let (payment, accounts) = (self.payments.len(), self.shards * self.accounts);
         let payer = payment as u64 % accounts;
-        let rows = self.dice.within(0..ACCOUNTS_PER_SHARD as u64);
+        let rows = self.dice.within(0..self.accounts);
         let payee = (payer + self.dice.within(1..self.shards) + rows * self.shards) % accounts;
         let (shard, order) = run.clients.wallets.pay(account(payer), account(payee), 1);
         let (acknowledged, credited) = Default::default();

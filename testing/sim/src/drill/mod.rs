@@ -32,7 +32,6 @@ use crate::{
 
 /// Real proofs take 1,030 to 1,060 ms for each second of CPU.
 const PROOF_PERCENT: u32 = 105;
-const ACCOUNTS_PER_SHARD: usize = 256;
 const WARM_UP: Duration = seconds(4);
 /// Payments that fall due this long before a trouble can be held up by it, and count with its onset.
 const IN_FLIGHT: Duration = seconds(2);
@@ -57,6 +56,9 @@ pub struct Options {
     /// Payments a second, for each shard. All go to other shards.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Accounts, for each shard. With more, each payment adds more to a proof.
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
+    pub accounts: u32,
     /// The round trips between a and b, a and c, and b and c.
     #[arg(long, value_delimiter = ',', default_value = "20,60,70")]
     pub round_trips_ms: Vec<u64>,
@@ -91,6 +93,8 @@ pub enum Trouble {
     Congested,
     /// It is cut off, and ten seconds later a follower of shard 0 elsewhere crashes, and is restarted.
     SecondFault,
+    /// It is cut off for ten seconds, and just as it returns, c is.
+    InTurn,
 }
 
 /// Runs the drill.
@@ -104,7 +108,8 @@ pub fn run(options: &Options) -> Result<Timings> {
     plan.settings.disk.reserve_bytes = 0;
     let timing = &mut plan.settings.committee;
     timing.excuse_silent_ms = options.excuse_silent_ms.unwrap_or(timing.excuse_silent_ms);
-    plan.setup = Setup::new(options.shards, vec![1 << 36; ACCOUNTS_PER_SHARD * options.shards]);
+    plan.setup =
+        Setup::new(options.shards, vec![1 << 36; options.accounts as usize * options.shards]);
     (plan.setup.seed, plan.setup.extra_verifiers) = (options.seed, options.verifiers);
     let drill =
         Drill { run: Run::new(plan, false), load: Load::new(options), stretches: Vec::new() };
@@ -134,8 +139,13 @@ impl Drill {
             self.load.go_on(&mut self.run, IN_FLIGHT)?;
             self.begin(options)?;
             self.time("onset", ONSET)?;
-            if options.trouble == Trouble::SecondFault {
-                self.restart_a_survivor(options.region)?;
+            match options.trouble {
+                Trouble::SecondFault => self.restart_a_survivor(options.region)?,
+                Trouble::InTurn => {
+                    self.run.world.network.heal();
+                    self.begin(&Options { region: Region::C, ..options.clone() })?;
+                }
+                _ => {}
             }
             self.time("trouble", length)?;
             self.run.world.network.heal();
@@ -154,7 +164,7 @@ impl Drill {
             world.nodes().into_iter().partition(|&it| Region::of(it) == options.region);
         match options.trouble {
             Trouble::None => {}
-            Trouble::CutOff | Trouble::SecondFault => {
+            Trouble::CutOff | Trouble::SecondFault | Trouble::InTurn => {
                 world.network.separate(&inside, &outside, Time::MAX);
             }
             Trouble::PowerLoss => {

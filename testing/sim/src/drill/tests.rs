@@ -1,1 +1,46 @@
+use clap::Parser;
 
+use super::{report::Phase, *};
+
+/// The calm, the onset, the rest of the trouble, and the time after it.
+fn drill(line: &str) -> [Phase; 4] {
+    let line = format!("regions {line}");
+    let timings = run(&Options::parse_from(line.split(' '))).unwrap();
+    println!("{line}\n{timings}");
+    timings.phases.try_into().unwrap()
+}
+
+#[test]
+fn a_lost_region_costs_under_five_seconds_and_its_return_nothing() {
+    for line in ["cut-off --region a", "power-loss --region a", "cut-off --region b"] {
+        let [calm, onset, away, after] = drill(&format!("{line} --seconds 6"));
+        assert!(calm.credited_p99_ms <= 1200 && calm.worst_shard_p99_ms <= 1300);
+        assert!(calm.acknowledged_p99_ms <= 20 + 30);
+        let crossed = |kind| calm.wide_bytes_by_kind.get(kind).copied().unwrap_or_default();
+        assert!(5 * crossed("Proof") < crossed("Segment"), "proofs are not verified at home");
+
+        assert!(onset.credited_longest_ms <= 5000 && onset.most_moves <= 1);
+        assert!(away.credited_p99_ms <= 1700 && away.most_moves == 0);
+        assert!(after.credited_p99_ms <= away.credited_p99_ms);
+        assert!(after.most_moves == onset.most_moves && after.acknowledged_longest_ms <= 200);
+    }
+}
+
+#[test]
+fn a_region_that_half_fails_moves_each_lead_at_most_twice() {
+    for line in ["lossy", "between --region c", "congested --congested-kbit 2000"] {
+        let [_, onset, rest, _] = drill(&format!("{line} --shards 3 --seconds 12"));
+        assert!(onset.most_moves + rest.most_moves <= 2);
+        let longest_ms = onset.credited_longest_ms.max(rest.credited_longest_ms);
+        assert!(longest_ms <= 10_000 || line.starts_with("congested"));
+    }
+}
+
+#[test]
+fn a_survivor_that_restarts_ten_seconds_after_a_region_is_lost_costs_under_two_seconds() {
+    for region in ["a", "b"] {
+        let [.., rest, _] =
+            drill(&format!("second-fault --region {region} --shards 2 --seconds 4"));
+        assert!(rest.acknowledged_longest_ms < 2000);
+    }
+}

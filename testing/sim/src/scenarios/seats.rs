@@ -14,7 +14,7 @@ use crate::{
 
 /// Longer than a leader waits after a closed connection, and than it waits out a silence.
 const AFTER_CLOSING: Duration = seconds(4);
-const AFTER_SILENCE: Duration = seconds(62);
+const AFTER_SILENCE: Duration = seconds(10);
 
 /// Plays a story in a shard's committee and in the main shard's. A payment must then get from one
 /// shard to another, which takes both, before anything that the story has broken is mended.
