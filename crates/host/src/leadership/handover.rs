@@ -75,6 +75,7 @@ pub(super) struct Handover {
     /// Since when a move has been wanted for each reason, or for a weightier one.
     wanted_since: [Option<Moment>; Reason::COUNT],
     stage: Stage,
+    last_begun: Option<Reason>,
     failed_at: Option<Moment>,
 }
 
@@ -84,7 +85,7 @@ enum Stage {
     Leading,
     /// The role has been finishing what it proposed since then.
     Draining(Moment),
-    Transferring(Reason),
+    Transferring,
 }
 
 impl Handover {
@@ -116,10 +117,10 @@ impl Handover {
         self.stage != Stage::Leading
     }
 
-    /// Whether it is transferring the lead because something is wrong with this member.
+    /// Whether its last transfer was for a fault of this member. One that was given up may yet succeed.
     pub(super) fn is_for_fault(&self) -> bool {
-        let Stage::Transferring(reason) = self.stage else { return false };
-        !matches!(reason, Reason::Drain | Reason::Named | Reason::Priority)
+        self.last_begun
+            .is_some_and(|it| !matches!(it, Reason::Drain | Reason::Named | Reason::Priority))
     }
 
     /// A role that `is_drained` has nothing proposed that a client is waiting for.
@@ -135,7 +136,7 @@ impl Handover {
         let Some(Move { heir, reason }) = due else { return };
         committee.hand_over_to(now, heir);
         if committee.is_handing_over() {
-            self.stage = Stage::Transferring(reason);
+            (self.stage, self.last_begun) = (Stage::Transferring, Some(reason));
             tracing::info!(?reason, %heir, "transferring leadership");
             counter_for(reason).into_iter().for_each(|it| outlet.counters.count(it));
         }
@@ -154,7 +155,7 @@ impl Handover {
         let drains_since = match std::mem::take(&mut self.stage) {
             Stage::Leading => now,
             Stage::Draining(since) => since,
-            Stage::Transferring(_) => *self.failed_at.insert(now),
+            Stage::Transferring => *self.failed_at.insert(now),
         };
         let wanted @ Move { reason, .. } = self.wanted?;
         if now.since(self.wanted_since[reason as usize]?) < holds.before(reason)
@@ -193,8 +194,8 @@ mod tests {
             let now = Moment(Duration::from_millis(ms));
             handover.want(now, reason_at(ms).map(|reason| Move { heir: Seat::ALL[1], reason }));
             let is_transferring = attempts.last().is_some_and(|at| ms < at + 500);
-            if let Some(due) = handover.due(now, &holds, is_transferring, is_drained) {
-                handover.stage = Stage::Transferring(due.reason);
+            if handover.due(now, &holds, is_transferring, is_drained).is_some() {
+                handover.stage = Stage::Transferring;
                 attempts.push(ms);
             }
         }

@@ -110,6 +110,7 @@ impl Facts {
         match own.outranked_by(&standing) {
             // What cost one member the lead may be its whole region's trouble.
             Some(Reason::Priority) if self.is_on_probation(standing.priority) => self.detour(&own),
+            Some(Reason::Speed) if self.is_congested() => self.detour(&own),
             Some(reason) => Some(Move { heir, reason }),
             None => self.detour(&own),
         }
@@ -198,6 +199,23 @@ impl Facts {
         } else {
             Speed::Middling
         }
+    }
+
+    /// Whether the lead has lately moved for a fault, and now another region is slow. Narrow links
+    /// are slowest wherever the leaders are.
+    fn is_congested(&self) -> bool {
+        let Some(own) = &self.reports[self.leader.index()] else { return false };
+        let is_as_slow = |&(seat, it): &(Seat, &Report)| {
+            let is_neighbour =
+                seat != self.leader && it.condition.priority == own.condition.priority;
+            is_neighbour
+                && it.cost_us.is_some()
+                && !self.bars.is_far_above(cost_in(own), cost_in(it))
+        };
+        let has_left = |it: &Report| {
+            it.condition.is_on_probation && it.condition.priority != own.condition.priority
+        };
+        self.members().any(|it| is_as_slow(&it)) && self.members().any(|(_, it)| has_left(it))
     }
 
     fn is_on_probation(&self, priority: Option<u8>) -> bool {

@@ -200,6 +200,20 @@ fn a_slow_leader_passes_over_a_neighbour_that_is_about_as_slow() {
 }
 
 #[test]
+fn a_lead_that_has_left_one_slow_region_does_not_leave_a_second() {
+    let mut model = Model::with(&[Preferred(0), Preferred(1)]);
+    for (member, cost_ms) in model.members.iter_mut().zip([200, 200, 320, 320, 200]) {
+        member.cost_us = Some(cost_ms * 1000);
+    }
+    model.members[2].pace = Pace::Slow;
+    assert!(model.facts(2).next_move().is_some());
+    model.members[0].condition.is_on_probation = true;
+    assert_eq!(model.facts(2).next_move(), None);
+    model.members[3].cost_us = Some(200_000);
+    assert!(model.facts(2).next_move().is_some(), "one slow machine keeps the lead");
+}
+
+#[test]
 fn a_priority_brings_no_lead_back_to_a_region_during_probation() {
     let mut model = Model::with(&[Preferred(1), Preferred(2)]);
     assert_eq!(model.moves(0), [(1, Reason::Priority)]);
