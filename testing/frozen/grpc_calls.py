@@ -8,6 +8,7 @@ from pathlib import Path
 
 import grpc
 from google.protobuf import descriptor_pool, json_format, message_factory
+from google.protobuf.message import Message
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
@@ -70,10 +71,11 @@ def call(ledger: Ledger, schema: list[str], name: str, request: Json) -> Json:
     method = pool_of(schema).FindMethodByName(f"kedge.v1.Ledger.{name}")
     sent = json_format.ParseDict(request, message_factory.GetMessageClass(method.input_type)())
     reply = message_factory.GetMessageClass(method.output_type)
-    token = [("authorization", f"Bearer {ledger.cluster()['token']}")]
+    token = (("authorization", f"Bearer {ledger.cluster()['token']}"),)
 
     def attempt() -> list[Json]:
         with connect(ledger) as channel:
+            stub: grpc.UnaryStreamMultiCallable[bytes, Message]
             stub = channel.unary_stream(f"/kedge.v1.Ledger/{name}", None, reply.FromString)
             try:
                 return [next(stub(sent.SerializeToString(), TIMEOUT_S, token))]

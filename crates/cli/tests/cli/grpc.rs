@@ -227,7 +227,8 @@ async fn read_history(me: &Integrator) {
 
     // The statement's cursor is not the feed's, but the place in it is.
     let foreign = me.ledger().follow_feed(me.request(FeedRequest { shard: 1, from })).await;
-    assert_eq!(foreign.unwrap_err().code(), Code::InvalidArgument);
+    let refusal = foreign.unwrap().into_inner().next().await.unwrap().unwrap_err();
+    assert_eq!(refusal.code(), Code::InvalidArgument);
     from.as_mut().unwrap().ledger = None;
     let feed = me.ledger().follow_feed(me.request(FeedRequest { shard: 1, from })).await.unwrap();
     let records = feed.into_inner().flat_map(|page| stream::iter(page.unwrap().records));

@@ -1,6 +1,6 @@
 //! The pages that a run is made of.
 //!
-//! A page is a [frame](crate::frame), padded with zeros to the run's page size. Its seed comes from
+//! A page is a [frame], padded with zeros to the run's page size. Its seed comes from
 //! the run's owner and name and the page's number, so a sound page in the wrong place fails its check.
 //!
 //! A page of the tree holds its level (u8) and then *segments*. A segment is a group's hash (u64), a

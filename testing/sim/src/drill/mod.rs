@@ -2,7 +2,7 @@
 //!
 //! Time is simulated, so the figures are exact, and show what the protocol costs. They leave out
 //! what processors cost: a job takes a few milliseconds whatever its size. Clients stand beside the
-//! leaders, and find a new one within [`TICK`](load::TICK). The oracle watches, as in any run.
+//! leaders, and find a new one within `load::TICK`. The oracle watches, as in any run.
 
 mod load;
 mod report;
