@@ -31,6 +31,9 @@ class Thawed(Ledger):
         # A teller opens accounts of its own. The first release has neither tellers nor this flag.
         is_left_out = not teller and "--no-teller" in self.kedge("dev --help")
         with self.running("--no-teller" if is_left_out else ""):
+            if self.has_hole and "accept-loss" in self.kedge("--help"):
+                # The upgrade has the operator sign the gaps that a ledger already has.
+                self.ask("accept-loss shard-0 17 32")
             settle(self)
             yield self
 

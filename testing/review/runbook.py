@@ -164,6 +164,7 @@ def retain(faults, blocks):
     """Gives every shard's members a retention, and restarts them in turn."""
     faults.note("retention", blocks)
     faults.record.write("retention", blocks=blocks)
+    faults.ledger.insist("retention", blocks)
     faults.ledger.shard_flags += ["--set", f"disk.retention_blocks={blocks}"]
     for shard in set(faults.ledger.status()) - {"main"}:
         faults.rolling_restart(faults.ledger.members(shard))

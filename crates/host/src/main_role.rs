@@ -37,7 +37,6 @@ pub(crate) struct MainRole {
     member: Member,
     reads: Reads<Read>,
     queries: Queries,
-    retention_blocks: u64,
     /// The main block whose overdue signatures it is gathering as the leader, and since when.
     gathering: Option<(MainHeight, Moment)>,
 }
@@ -70,7 +69,6 @@ impl MainRole {
             replica,
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
-            retention_blocks: settings.disk.retention_blocks,
             gathering: None,
         })
     }
@@ -99,10 +97,12 @@ impl MainRole {
     /// The main shard's history then reaches as far back as a busy shard's.
     fn apply_retention(&mut self) {
         let shards = self.replica.roster().shards().count() as u64;
-        if let kept @ 1.. = self.retention_blocks.saturating_mul(shards)
-            && let Some(newest) = self.member.chain().certified()
+        let chain = self.member.chain();
+        if let Some(logged) = chain.roster_from(Default::default())
+            && let Some(kept) = self.replica.retention(&logged.main.block)
+            && let Some(newest) = chain.certified()
         {
-            self.replica.release(newest.0.saturating_sub(kept));
+            self.replica.release(newest.0.saturating_sub(kept.saturating_mul(shards)));
         }
     }
 

@@ -227,6 +227,7 @@ class Operations(Faults):
         self.within(90, lambda: height() > 2 * (KEPT + NEEDED))
         self.tried(max(0, height() - KEPT - NEEDED), "main blocks to prune")
         self.record.write("main_retention")
+        self.ledger.insist("retention", RETENTION)
         self.ledger.main_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
         self.everywhere(self.lose_power, ["main"])
         self.heal()

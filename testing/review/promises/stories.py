@@ -440,6 +440,7 @@ class Stories(Faults):
         """The shards get a retention, and prune. Then two disks of each are lost."""
         self.scribe.save_books(compare=True)
         self.record.write("retention", blocks=RETENTION)
+        self.ledger.insist("retention", RETENTION)
         self.ledger.shard_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
         self.everywhere(self.lose_power, SHARDS)
         self.heal()

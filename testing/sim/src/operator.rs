@@ -34,7 +34,13 @@ pub(super) struct Operator {
 
 impl Operator {
     pub(super) fn new(plan: &Plan, mut dice: Dice) -> Self {
-        let (todo, next_at) = (plan.growth.iter().copied().collect(), dice.up_to(plan.storm / 2));
+        let mut todo = VecDeque::from_iter(plan.growth.iter().copied());
+        let mut next_at = dice.up_to(plan.storm / 2);
+        // The shortest retention leaves the rest to each member's own setting.
+        if plan.keepers < kedge_ledger::SEATS {
+            todo.push_front(Growth::Retention(1));
+            next_at = Time::ZERO;
+        }
         Self {
             todo,
             pending: None,
@@ -112,6 +118,7 @@ impl Operator {
             Growth::Shard => keys.next_committee(&roster),
             Growth::Verifier => keys.next_verifier(&roster),
             Growth::Relocation => self.relocation(&roster),
+            Growth::Retention(blocks) => Clause::Retention(blocks),
         };
         for (node, _) in clause.locations() {
             let delay = self.dice.pick(&[20, 20, 1000]);
@@ -126,11 +133,12 @@ impl Operator {
         let (Some(growth), Some(made)) = (self.todo.pop_front(), self.pending.take()) else {
             return;
         };
-        world.faults.count(match growth {
-            Growth::Shard => Injected::ShardAdmitted,
-            Growth::Verifier => Injected::VerifierAdmitted,
-            Growth::Relocation => Injected::NodeRelocated,
-        });
+        match growth {
+            Growth::Shard => world.faults.count(Injected::ShardAdmitted),
+            Growth::Verifier => world.faults.count(Injected::VerifierAdmitted),
+            Growth::Relocation => world.faults.count(Injected::NodeRelocated),
+            Growth::Retention(_) => {}
+        }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;
         }

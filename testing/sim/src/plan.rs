@@ -59,6 +59,8 @@ pub(super) enum Growth {
     Shard,
     Verifier,
     Relocation,
+    /// The operator signs a retention of so many blocks.
+    Retention(u64),
 }
 
 #[derive(Clone, Copy, Debug)]

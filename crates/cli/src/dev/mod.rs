@@ -229,6 +229,7 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
+    crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;
     if with_teller {

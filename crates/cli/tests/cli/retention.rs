@@ -108,6 +108,7 @@ fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
         ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
     let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
     dev.ask("pay 2 4 1 --wait final");
+    assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
     node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
@@ -130,6 +131,7 @@ fn an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader
     let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
     let pay = "pay 1 2 7 --nonce 0 --salt 5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f --wait credited";
     dev.ask(pay);
+    assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
     node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));

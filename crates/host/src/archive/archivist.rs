@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Format, MAJORITY, SEATS, Seat};
+use kedge_ledger::{Format, Hash, MAJORITY, MainBlock, RosterEvidence, SEATS, Seat};
 use kedge_service::{Counter, Status};
 use kedge_store::{Checkpoints, Disk, Result, Spares, Spot};
 use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
@@ -79,6 +79,10 @@ pub(crate) struct Archivist {
     answer_bytes: u64,
     /// The archive should have every slot up to here. Any that it lacks are fetched.
     top: u64,
+    /// This member's own setting, or 0 if it keeps all.
+    retention_blocks: u64,
+    /// The retention that the operator has signed, if any, and the root of the roster that has it.
+    signed_retention: Option<(u64, Hash)>,
     /// The slots up to here are older than the retention, and nothing needs them.
     released: u64,
     retention: Retention,
@@ -122,6 +126,8 @@ impl Archivist {
             reserve_bytes: settings.reserve_bytes,
             answer_bytes: u64::from(settings.answer_bytes).min(MAX_ANSWER_BYTES),
             top,
+            retention_blocks: settings.retention_blocks,
+            signed_retention: None,
             released: 0,
             retention: Retention::new(seat, boot),
             pruned_by: [0; SEATS],
@@ -140,6 +146,18 @@ impl Archivist {
 
     pub(crate) fn push(&mut self, record: Record) {
         self.queue.push(record);
+    }
+
+    pub(crate) fn set_roster(&mut self, RosterEvidence { roster, main }: &RosterEvidence) {
+        self.signed_retention = roster.retention().map(|blocks| (blocks, main.block.registry));
+        self.history.accept_losses(roster);
+    }
+
+    /// How many blocks this member keeps, unless it keeps all. `logged` is the newest main block in its
+    /// log. If that has another roster than is known here, the retention may have been lifted.
+    pub(crate) fn retention(&self, logged: &MainBlock) -> Option<u64> {
+        let (signed, _) = self.signed_retention.filter(|&(_, root)| root == logged.registry)?;
+        (self.retention_blocks > 0).then(|| self.retention_blocks.max(signed))
     }
 
     /// Lets the records up to this slot be pruned.
@@ -227,6 +245,12 @@ impl Archivist {
 
     pub(crate) fn report(&self, status: &mut Status) {
         status.alarms.extend(self.history.alarm());
+        if self.retention_blocks > 0 && self.signed_retention.is_none() {
+            status.alarms.push(format!(
+                "disk.retention_blocks prunes nothing until the operator runs `kedge retention {}`",
+                self.retention_blocks
+            ));
+        }
         status.counters.add(Counter::RecordsDamaged, self.history.damage_found());
         if let pruned @ 1.. = self.history.pruned().0 {
             status.counters.add(Counter::BlocksPruned, pruned);
@@ -235,8 +259,7 @@ impl Archivist {
 
     /// Health does not wait for what a majority has pruned, though the fourth colleague is still asked.
     fn gap(&self) -> Option<RangeInclusive<u64>> {
-        let from = self.pruned_by_majority().saturating_add(1);
-        self.history.gap_from(from, self.top).filter(|gap| *gap.start() >= from)
+        self.history.awaited(self.pruned_by_majority().saturating_add(1), self.top)
     }
 
     /// Whether the newest records have been read since the start, and all are indexed.

@@ -1,5 +1,8 @@
 //! Telling when a record that is older than this member's retention may be pruned.
 //!
+//! No member prunes on its own setting alone. The operator must have signed a retention, and the
+//! longer of the two holds.
+//!
 //! A colleague may keep records for longer, and this member's copy may be one of the three that the
 //! record has. So it goes only once three members' retentions have passed it, or three colleagues
 //! that still keep it have synced it, or it is lost already.

@@ -1,6 +1,8 @@
 //! Blocks that no colleague could supply, and how the rest of the past is answered without them.
 //!
 //! Any account may have been in such a block, so a question whose answer depends on it is refused.
+//! The refusal is for good only once the operator has signed the loss. Either way the block is asked
+//! for again, and counts as soon as it turns up.
 
 use std::{
     cell::Cell,
@@ -8,7 +10,7 @@ use std::{
 };
 
 use kedge_anchor::{REPEAT_BLOCKS, cut_from_archive};
-use kedge_ledger::{Height, MainHeight};
+use kedge_ledger::{Height, MainHeight, Roster};
 use kedge_service::{Cursor, Refusal};
 use kedge_store::Heights;
 
@@ -19,11 +21,18 @@ use crate::kind::slot_of;
 pub(super) struct Holes {
     /// All four colleagues lacked these when they were last asked.
     lost: Heights,
+    /// The operator has signed that these are lost.
+    accepted: Heights,
     /// The next record to try again, of those that the device failed to read.
     retry_from: u64,
 }
 
 impl Holes {
+    /// The first slot from `slot` on that is not both lost and accepted as such.
+    fn written_off_until(&self, slot: u64) -> u64 {
+        self.lost.first_absent_from(slot).min(self.accepted.first_absent_from(slot))
+    }
+
     pub(super) fn fill(&mut self, slots: Range<u64>) {
         self.lost.remove(slots);
     }
@@ -80,19 +89,42 @@ impl History {
         }
     }
 
-    /// What the operator must be told, if records are lost.
+    /// Notes the losses that the operator has signed.
+    pub(crate) fn accept_losses(&self, roster: &Roster) {
+        let mut holes = self.holes.lock();
+        let own = roster.losses().filter(|it| it.shard == self.shard);
+        for slots in own.map(|it| it.first..it.last.saturating_add(1)).filter(|it| !it.is_empty()) {
+            holes.accepted.insert(slots);
+        }
+    }
+
+    /// The first records from `from` to `through` that are missing, and are not written off.
+    pub(crate) fn awaited(&self, mut from: u64, through: u64) -> Option<RangeInclusive<u64>> {
+        loop {
+            let gap = self.gap_from(from, through).filter(|gap| *gap.start() >= from)?;
+            from = self.holes.lock().written_off_until(*gap.start());
+            if from == *gap.start() {
+                return Some(gap);
+            }
+        }
+    }
+
+    /// What the operator must be told, if records are lost and that is not yet accepted.
     pub(crate) fn alarm(&self) -> Option<String> {
-        let lost = &self.holes.lock().lost;
-        let first = lost.first_from(self.pruned().next().0)?;
-        let last = lost.first_absent_from(first).saturating_sub(1);
+        let holes = self.holes.lock();
+        let mut first = holes.lost.first_from(self.pruned().next().0)?;
+        while holes.accepted.contains(first) {
+            first = holes.lost.first_from(holes.accepted.first_absent_from(first))?;
+        }
+        let last = holes.lost.first_absent_from(first).saturating_sub(1);
         let advice = "see docs/operating/retention.md#lost-history";
         Some(format!("no member has records {first} to {last} of the archive; {advice}"))
     }
 
-    /// Why the block at `height` cannot be read. If it is lost, asking again or elsewhere is no use,
+    /// Why the block at `height` cannot be read. If it is written off, asking again is no use,
     /// so the reader is told where the history goes on.
     pub(super) fn refusal_for(&self, height: Height) -> Refusal {
-        match self.holes.lock().lost.first_absent_from(height.0) {
+        match self.holes.lock().written_off_until(height.0) {
             next if next > height.0 => {
                 Refusal::Pruned(Cursor::at(Default::default(), Height(next)))
             }
@@ -130,9 +162,5 @@ impl History {
         let next = self.holes.lock().lost.first_absent_from(first);
         let next = next.min(self.archive.first_expected_from(first).unwrap_or(u64::MAX));
         (next > first).then(|| next.saturating_sub(1))
-    }
-
-    pub(super) fn is_lost(&self, height: Height) -> bool {
-        self.holes.lock().lost.contains(height.0)
     }
 }

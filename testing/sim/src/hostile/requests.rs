@@ -357,6 +357,8 @@ impl<'a> Attacker<'a> {
             Clause::Relocation(..)
             | Clause::Revocation(_)
             | Clause::Retirement(..)
+            | Clause::Retention(_)
+            | Clause::Loss(_)
             | Clause::Level(_) => true,
         };
         let made = world.nodes().into_iter().filter_map(|it| Some(world.status(it)?.edition)).max();

@@ -93,6 +93,8 @@ impl Rosters {
                     Clause::Relocation(..)
                     | Clause::Revocation(_)
                     | Clause::Retirement(..)
+                    | Clause::Retention(_)
+                    | Clause::Loss(_)
                     | Clause::Currency(_)
                     | Clause::Level(_),
                 )

@@ -2,6 +2,7 @@
 
 mod copies;
 mod main_shard;
+mod signatures;
 
 use kedge_ledger::{
     AccountId, Epoch, Height, MAJORITY, NodeId, Place,

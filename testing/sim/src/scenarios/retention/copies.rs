@@ -82,9 +82,10 @@ fn a_colleagues_note_of_how_far_it_has_pruned_erases_nothing() -> Check {
         let mut run = Run::pruning(1, 1)?;
         let [keeper, pruner, ..] = committee.members();
         run.age(0, 30)?;
-        let note = kedge_store::read_note(&run.world.machine(pruner).disk, "pruned").unwrap();
+        let note = kedge_store::read_note(&run.world.machine(pruner).disk, "expired").unwrap();
         run.world.stop(keeper, Stop::Crash)?;
-        kedge_store::write_note(&run.world.machine(keeper).disk, "pruned", &note.unwrap()).unwrap();
+        kedge_store::write_note(&run.world.machine(keeper).disk, "expired", &note.unwrap())
+            .unwrap();
         run.world.start(keeper)?;
         run.calm()?;
         assert_eq!(run.pruned(keeper), 0);

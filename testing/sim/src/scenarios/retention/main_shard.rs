@@ -396,6 +396,7 @@ fn a_cut_that_needs_a_record_which_every_member_has_lost_is_refused_for_good() -
         }
         members.iter().try_for_each(|&node| run.world.start(node))?;
         run.run_for(seconds(20))?;
+        run.accept_loss(Committee::Main, REPEAT_BLOCKS + place + 1, REPEAT_BLOCKS + place + 1)?;
         let kept = run.heights_with_cuts(asked)?;
         let lost = Vec::from_iter(before.into_iter().filter(|it| !kept.contains(it)));
         assert!(lost.len() >= least_refused, "{lost:?}");

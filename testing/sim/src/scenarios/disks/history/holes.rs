@@ -51,6 +51,13 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
     let old_disk = run.world.machine(members[0]).disk.fork();
     lose_a_file(&mut run, &members, 1)?;
     run.run_for(seconds(15))?;
+    for node in members {
+        let told = run.call(node, outcome(payments[5]))?;
+        assert_eq!(refusal(&told), Some(Refusal::HistoryIncomplete));
+        let alarms = run.world.status(node).expect("it is up").alarms;
+        assert!(alarms.iter().any(|it| it.contains("no member has records 5 to 8")), "{alarms:?}");
+    }
+    run.accept_loss(committee(0), 5, 8)?;
 
     let rest = Cursor::at(Epoch(0), Height(9));
     for node in members {
@@ -78,8 +85,7 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
                 other => assert!((5..8).contains(&height), "at {height}: {other:?}"),
             }
         }
-        let alarms = run.world.status(node).expect("it is up").alarms;
-        assert!(alarms.iter().any(|it| it.contains("no member has records 5 to 8")), "{alarms:?}");
+        assert!(run.world.is_healthy(node));
     }
 
     // The operator finds an old disk, and does what the runbook says.
@@ -181,6 +187,7 @@ fn ask_about_a_mover_without(nths: &[usize]) -> Check {
 
     lose_files(&mut run, &committee(0).members(), nths)?;
     run.run_for(seconds(10))?;
+    run.accept_loss(committee(0), 1, 20)?;
     for (question, truth) in questions.into_iter().zip(truths?) {
         let told = run.call(node, question.clone())?;
         let is_right = match (&told, &truth) {
