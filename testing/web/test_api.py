@@ -244,3 +244,21 @@ def test_both_versions_of_http_work_over_tls_under_either_name(ledger):
         command += ["--write-out", "\n%{http_version}", f"https://{name}/v1/ledger"]
         body, spoken = subprocess.check_output(command, text=True, timeout=PATIENCE).split("\n")
         assert (json.loads(body)["ledger_id"], spoken) == (ledger.id.hex(), version)
+
+
+def test_a_statement_goes_newest_first_between_times_and_as_csv(ledger):
+    payer = ledger.open(0, funds=2000)
+    ledger.settle("/v1/payments", payer.orders(range(1100), 2, 1))
+    path = f"/v1/accounts/{payer.number}/statement"
+    page = ledger.call("GET", f"{path}?order=desc&limit=2&since=2020-01-01").json()
+    assert [(it["change"], it["balance"]) for it in page["lines"]] == [("-1", "900"), ("-1", "901")]
+    assert (page["brought_forward"], page["more"]) == ("902", True)
+    assert ledger.call("GET", f"{path}?before=2020-01-01").json()["lines"] == []
+    assert ledger.call("GET", f"{path}?since=2020-01-01T10:00:00").status_code == 400
+
+    header, _opened, *rows = ledger.call("GET", f"{path}.csv").text.splitlines()
+    assert header.endswith(",change,balance")
+    assert [int(row.split(",")[-1]) for row in rows] == list(range(2000, 899, -1))
+    request = {"accounts": [payer.number], "before": "2020-01-01"}
+    then = ledger.call("POST", "/v1/balances", json=request).json()
+    assert (then["anchored_height"], then["standings"][0]["exists"]) == (0, False)

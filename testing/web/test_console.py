@@ -111,9 +111,12 @@ def test_a_statement_tells_each_kind_of_line_and_pages_on(ledger, page):
         "returned from account 999999+301,000",
         "cancelled",
     ]
-    expect(detail.locator("tbody tr")).to_contain_text(lines)
-    detail.get_by_text("Later lines").click()
-    expect(detail.locator("tbody tr").last).to_contain_text("to account 2−1970")
+    expect(detail.locator("tbody tr").first).to_contain_text("to account 2−1970")
+    detail.get_by_text("Earlier lines").click()
+    expect(detail.locator("tbody tr")).to_contain_text(lines[::-1])
+    page.set_viewport_size({"width": 390, "height": 844})
+    box = detail.get_by_text("+1,000").bounding_box()
+    assert box["x"] + box["width"] <= 390
     expect(search(page, f"{payer.number} 0")).to_contain_text("no money moved")
     expect(search(page, f"{payer.number}/1")).to_contain_text("Returned")
     expect(search(page, 999_999)).to_contain_text("account 999999 does not exist")
@@ -157,7 +160,7 @@ def test_a_shard_that_is_added_appears_and_an_account_is_followed_there(ledger, 
     assert (again["shard"], again["place"]) == (before[moved]["shard"], before[moved]["place"])
 
     detail = search(page, moved.number)
-    expect(detail).to_contain_text("to account 1−1090")
-    detail.get_by_text("Later lines").click()
     expect(detail).to_contain_text("to account 1−2070")
+    detail.get_by_text("Earlier lines").click()
+    expect(detail).to_contain_text("to account 1−1090")
     expect(search(page, f"{moved.number}/1")).to_contain_text("Acknowledgedshard 2, block")

@@ -4,8 +4,10 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Posting, Record, ShardId, Side};
-use kedge_service::{Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
+use kedge_service::{
+    Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Selection,
+};
 
 use crate::{
     Client, Member,
@@ -17,6 +19,14 @@ use crate::{
 
 /// A page of a statement, or why there is none.
 type Lines = Result<Page<Line, Cursor>, Error>;
+
+/// What every home of the account is asked for.
+#[derive(Clone, Copy)]
+struct Wanted {
+    account: AccountId,
+    selection: Selection,
+    limit: u32,
+}
 
 impl Client {
     /// A cursor for a place that is known to be on `shard` of this ledger, such as that of a record
@@ -35,7 +45,23 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Line, Cursor>, Error> {
-        let (from, list): (Cursor, _) = (from.into(), List::Statement(account));
+        self.selected_statement(account, Selection::default(), from.into(), limit).await
+    }
+
+    /// As [`statement`](Self::statement), for one period or newest first. The first page is the one
+    /// from [`Selection::start`], and each later one needs the same `selection`.
+    pub async fn selected_statement(
+        &self,
+        account: AccountId,
+        selection: Selection,
+        from: Cursor,
+        limit: u32,
+    ) -> Result<Page<Line, Cursor>, Error> {
+        if selection.since.zip(selection.before).is_some_and(|(since, before)| since >= before) {
+            let why = "the period is empty: `before` is the first instant that is left out, so it must be later than `since`";
+            return Err(Malformed(why.into()).into());
+        }
+        let (wanted, list) = (Wanted { account, selection, limit }, List::Statement(account));
         from.check(self.genesis(), list)?;
         let remaining = self.countdown();
         if !from.names_its_home(self.genesis(), account)
@@ -43,30 +69,40 @@ impl Client {
         {
             return Err(Malformed::homeless(account, from).into());
         }
-        let read = remaining().lines(account, from, limit).await;
+        let read = if selection.newest_first {
+            remaining().lines_backwards(wanted, from).await
+        } else {
+            remaining().lines(wanted, from).await
+        };
         mark(read, |it| it.marked(self.genesis(), list))
     }
 
-    /// The balance before the first line of `page`, which is `account`'s statement from `from` on. An
+    /// The balance before the oldest line of `page`, which is the selected statement from `from`. An
     /// account of the genesis or of a restore starts with money that no line shows. An empty page gives
-    /// `None`, unless it is the whole statement.
+    /// `None`, unless it is the whole selection.
     pub async fn brought_forward(
         &self,
         account: AccountId,
+        selection: Selection,
         from: Cursor,
         page: &Page<Line, Cursor>,
     ) -> Result<Option<Amount>, Error> {
-        if let Some(first) = page.items.first() {
-            return balance_before(first, account).map(Some);
+        if let Some(oldest) =
+            if selection.newest_first { page.items.last() } else { page.items.first() }
+        {
+            return balance_before(oldest, account).map(Some);
         }
-        if page.more || !from.is_beginning() {
+        if page.more || (Cursor { mark: None, ..from }) != selection.start() {
             return Ok(None);
         }
         // The present balance is the first one only if the statement is still empty after it is read.
         let (remaining, mut from) = (self.countdown(), page.next);
         let present = self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;
         loop {
-            let page = remaining().statement(account, from, 1).await?;
+            let page = match remaining().statement(account, from, 1).await {
+                Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
+                page => page?,
+            };
             match page.items.first() {
                 Some(first) => return balance_before(first, account).map(Some),
                 None if page.more => from = page.next,
@@ -89,9 +125,41 @@ impl Client {
         mark(read, |it| self.cursor(shard, it.place))
     }
 
-    async fn lines(&self, account: AccountId, from: Cursor, limit: u32) -> Lines {
+    /// Goes back from home to home, past those that have no lines.
+    async fn lines_backwards(&self, wanted: Wanted, mut from: Cursor) -> Lines {
+        let (remaining, bucket) = (self.countdown(), wanted.account.bucket());
+        loop {
+            if from.place == Place::default() {
+                let Some(earlier) = from.epoch.0.checked_sub(1) else {
+                    return Ok(Page { items: Vec::new(), next: from, more: false });
+                };
+                from = Cursor::new(Epoch(earlier), Cursor::END.place);
+            }
+            let read = async {
+                if from == Cursor::END {
+                    let request = wanted.request(from);
+                    return remaining().access.read_at_home(bucket, request, as_statement).await;
+                }
+                let home = remaining().access.home_in(bucket, from.epoch, None).await?;
+                remaining().lines_at(home.shard, wanted, from).await
+            };
+            from = match read.await {
+                Ok(page) if page.items.is_empty() && page.more && page.next.place < from.place => {
+                    page.next
+                }
+                // A home that is no longer known sends its readers forwards.
+                Err(Error::Refused(Refusal::Pruned(kept))) if kept.epoch > from.epoch => {
+                    return Err(Refusal::Pruned(Cursor::at(from.epoch, Height(0))).into());
+                }
+                page => return page,
+            };
+        }
+    }
+
+    async fn lines(&self, wanted: Wanted, from: Cursor) -> Lines {
+        let account = wanted.account;
         let remaining = self.countdown();
-        let mut in_order = pin!(self.lines_in_order(account, from, limit));
+        let mut in_order = pin!(self.lines_in_order(wanted, from));
         tokio::select! {
             biased;
             lines = &mut in_order => return lines,
@@ -99,7 +167,7 @@ impl Client {
         }
         let first_lines = |shard| {
             let client = remaining();
-            async move { client.first_lines(account, shard, from.epoch, limit).await }
+            async move { client.first_lines(wanted, shard, from.epoch).await }
         };
         let detour = async { remaining().access.canvass(first_lines).await };
         with_detour(self.access.detour_turns(), false, in_order.map(settled), SILENCE, detour)
@@ -107,13 +175,14 @@ impl Client {
     }
 
     /// Goes from home to home, past those that have no lines.
-    async fn lines_in_order(&self, account: AccountId, mut from: Cursor, limit: u32) -> Lines {
+    async fn lines_in_order(&self, wanted: Wanted, mut from: Cursor) -> Lines {
+        let account = wanted.account;
         let (remaining, mut pruned, mut last) = (self.countdown(), None, None);
         let page = loop {
             let read = match remaining().access.home_in(account.bucket(), from.epoch, last).await {
                 Ok(home) => {
                     last = Some(home);
-                    remaining().lines_at(home.shard, account, from, limit).await
+                    remaining().lines_at(home.shard, wanted, from).await
                 }
                 Err(error) => Err(error),
             };
@@ -128,20 +197,34 @@ impl Client {
             };
         };
         match pruned {
-            Some(kept) if !begins_with_opening(&page) => Err(Refusal::Pruned(kept).into()),
+            Some(kept)
+                if !begins_with_opening(&page)
+                    && !remaining().begins_since(wanted, from.epoch).await =>
+            {
+                Err(Refusal::Pruned(kept).into())
+            }
             _ => Ok(page),
         }
+    }
+
+    /// Whether the period is known to begin during the stay of `epoch` or later, and so needs no
+    /// earlier home.
+    async fn begins_since(&self, wanted: Wanted, epoch: Epoch) -> bool {
+        let selection = Selection { newest_first: true, ..wanted.selection };
+        let back =
+            self.lines_backwards(Wanted { selection, ..wanted }, Cursor::at(epoch, Height(1)));
+        selection.since.is_some() && back.await.is_ok_and(|it| it.items.is_empty() && !it.more)
     }
 
     /// How the whole statement begins, if `shard` can show that `account` was not open by the end of
     /// `epoch`. The homes up to then have no lines of it, and so need not be up.
     async fn first_lines(
         &self,
-        account: AccountId,
+        wanted: Wanted,
         shard: ShardId,
         mut epoch: Epoch,
-        limit: u32,
     ) -> Result<Option<Lines>, Error> {
+        let account = wanted.account;
         let remaining = self.countdown();
         loop {
             epoch = epoch.next();
@@ -150,7 +233,7 @@ impl Client {
                 Err(Error::Refused(Refusal::Earlier | Refusal::Pruned(_))) => continue,
                 stay => stay?,
             };
-            match remaining().lines_at(shard, account, from, limit).await {
+            match remaining().lines_at(shard, wanted, from).await {
                 Ok(page) if is_empty_stay(&page, epoch) => {}
                 Ok(page) => return Ok(begins_with_opening(&page).then_some(Ok(page))),
                 Err(Error::Refused(Refusal::Pruned(_))) if has_ended => {}
@@ -161,22 +244,26 @@ impl Client {
         }
     }
 
-    async fn lines_at(&self, home: ShardId, account: AccountId, from: Cursor, limit: u32) -> Lines {
-        let from = from.marked(self.genesis(), List::Statement(account));
-        let request = Request::Query(Query::Statement { account, from, limit });
-        let accept = |reply| if let Reply::Statement(it) = reply { Some(it) } else { None };
-        self.access.read(Committee::Shard(home), request, accept).await
+    async fn lines_at(&self, home: ShardId, wanted: Wanted, from: Cursor) -> Lines {
+        let from = from.marked(self.genesis(), List::Statement(wanted.account));
+        self.access.read(Committee::Shard(home), wanted.request(from), as_statement).await
     }
+}
+
+impl Wanted {
+    fn request(self, from: Cursor) -> Request {
+        let Self { account, selection, limit } = self;
+        Request::Query(Query::Statement { account, from, limit, selection })
+    }
+}
+
+fn as_statement(reply: Reply) -> Option<Page<Line, Cursor>> {
+    if let Reply::Statement(page) = reply { Some(page) } else { None }
 }
 
 /// What `account` held just before `line` of its statement.
 fn balance_before(line: &Line, account: AccountId) -> Result<Amount, Error> {
-    let own = line.recorded.record.postings().filter(|posting| posting.account == account);
-    let signed = |posting: Posting| match posting.side {
-        Side::Credit => i128::from(posting.amount.0),
-        Side::Debit => -i128::from(posting.amount.0),
-    };
-    let change: i128 = own.map(signed).sum();
+    let change = line.recorded.record.change_to(account);
     let before = u64::try_from(i128::from(line.balance.0) - change).map(Amount);
     before.map_err(|_| {
         Error::BadReply(format!("a line of account {account} has an impossible balance"))

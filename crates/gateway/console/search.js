@@ -3,6 +3,7 @@
 import { ask, duration, el, link, table, whole } from "./parts.js";
 
 const PAGE_LINES = 25;
+const COLUMNS = ["Time", "Payment", "What", "Reference", ">Amount", ">Balance"];
 /** How long to wait for both shards of a payment, before asking only the payer's. */
 const BOTH_SHARDS_MS = 2000;
 
@@ -81,17 +82,18 @@ function steps({ state, is_final, record, delivery }) {
   return [acknowledged, final, step(look, name, where(delivery), later)];
 }
 
-/** The first page from `from` on that is still kept. */
+/** The newest lines that are still kept, before `from` if there is one. */
 async function kept(path, from) {
+  const cursor = from ? `&from=${from}` : "";
   try {
-    return await ask(`${path}/statement?from=${from}&limit=${PAGE_LINES}`);
+    return await ask(`${path}/statement?order=desc&limit=${PAGE_LINES}${cursor}`);
   } catch (error) {
     if (error.reason !== "pruned") throw error;
-    return { ...(await kept(path, error.from)), isPruned: true };
+    return { ...(await kept(path, error.from ?? "0.0")), isPruned: true };
   }
 }
 
-export async function accountDetail(number, from = "0.0") {
+export async function accountDetail(number, from) {
   const path = `/v1/accounts/${number}`;
   const [standing, page] = await Promise.all([ask(path), kept(path, from)]);
   const last = standing.nonce - 1;
@@ -105,13 +107,13 @@ export async function accountDetail(number, from = "0.0") {
       last >= 0 && [" · ", link(`payment/${number}/${last}`, "its latest payment")],
     ),
     page.isPruned && el("p.quiet", "Earlier lines are no longer kept."),
+    rows.length > 0
+      ? el("div.statement", table(COLUMNS, rows))
+      : el("p.quiet", "No lines here."),
+    page.brought_forward > 0 && el("p.quiet", `Brought forward: ${whole(page.brought_forward)}`),
     page.begins_at_restore &&
       el("p.quiet", "This ledger was restored from a backup. Any earlier lines are in the old one."),
-    page.brought_forward > 0 && el("p.quiet", `Brought forward: ${whole(page.brought_forward)}`),
-    rows.length > 0
-      ? table(["Time", "Payment", "What", "Reference", ">Amount", ">Balance"], rows)
-      : el("p.quiet", "No lines here."),
-    page.more && el("p", link(`account/${number}/${page.next}`, "Later lines")),
+    page.more && el("p", link(`account/${number}/${page.next}`, "Earlier lines")),
   ];
   return { content, isSettled: true };
 }

@@ -17,7 +17,8 @@ pub(crate) fn unmark(
 ) -> Result<Option<(List, Cursor)>, Error> {
     let (list, from) = match (&mut question.kind, node) {
         (Some(question::Kind::Statement(it)), _) => {
-            (List::Statement(number(it.account)?), it.from.get_or_insert_default())
+            let start = it.start().into();
+            (List::Statement(number(it.account)?), it.from.insert(start))
         }
         (Some(question::Kind::Feed(it)), NodeId::Shard(shard, _)) => {
             (List::Feed(shard), it.from.get_or_insert_default())

@@ -90,6 +90,13 @@ impl Mark {
 }
 
 impl Cursor {
+    /// The end of a statement, at whichever home the account has.
+    pub const END: Self = Self {
+        epoch: Epoch(u64::MAX),
+        place: Place { height: Height(u64::MAX), index: u32::MAX },
+        mark: None,
+    };
+
     /// A place at the home of `epoch`, with no mark.
     pub fn new(epoch: Epoch, place: Place) -> Self {
         Self { epoch, place, mark: None }
@@ -129,7 +136,7 @@ impl Cursor {
             return Err(ForeignCursor::NotOf(list));
         }
         let Some(mark) = self.mark else {
-            let is_own = self.is_beginning() || !genesis.is_restored();
+            let is_own = self.is_beginning() || self == Self::END || !genesis.is_restored();
             return is_own.then_some(()).ok_or(ForeignCursor::OtherLedger);
         };
         // Until an account moves, its statement is a part of its shard's feed.

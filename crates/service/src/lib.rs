@@ -18,6 +18,7 @@ mod keys;
 mod outlook;
 mod reply;
 mod request;
+mod selection;
 mod status;
 mod waits;
 
@@ -31,5 +32,6 @@ pub use keys::{
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
+pub use selection::Selection;
 pub use status::{Build, Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};

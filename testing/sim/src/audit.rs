@@ -31,6 +31,7 @@ impl Run {
                     account: kedge_ledger::testing::account(shard.get()),
                     from: Cursor::default(),
                     limit: u32::MAX,
+                    selection: Default::default(),
                 };
                 if shard.index() < self.world.fixture.genesis.origins.len() {
                     self.insist(member, Request::Query(statement))?;
@@ -66,7 +67,15 @@ impl Run {
             for epoch in (0..=last.0).map(Epoch).take_while(|_| last > Epoch(0)) {
                 let member = NodeId::Shard(home, self.any_keeper());
                 let (from, limit) = (Cursor::new(epoch, Place::default()), u32::MAX);
-                self.insist(member, Request::Query(Query::Statement { account, from, limit }))?;
+                self.insist(
+                    member,
+                    Request::Query(Query::Statement {
+                        account,
+                        from,
+                        limit,
+                        selection: Default::default(),
+                    }),
+                )?;
                 for height in (0..=self.world.oracle.final_height(home).0).map(Height) {
                     let query = Query::AccountsAt { height, accounts: vec![account] };
                     self.call(member, Request::Query(query))?;

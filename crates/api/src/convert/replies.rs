@@ -188,6 +188,7 @@ impl From<Page<Line, Cursor>> for proto::StatementPage {
         let convert = |line: Line| statement_page::Line {
             record: Some(line.recorded.into()),
             balance: line.balance.0,
+            ..Default::default()
         };
         let lines = items.into_iter().map(convert).collect();
         Self { lines, next: Some(next.into()), more, ..Default::default() }

@@ -203,7 +203,11 @@ async fn read_balances(me: &Integrator) {
     assert_eq!(account(NOBODY).await.unwrap_err().code(), Code::NotFound);
 
     let balances = async |anchored_height| {
-        let request = BalancesRequest { accounts: vec![SHOP, ALICE, 2], anchored_height };
+        let request = BalancesRequest {
+            accounts: vec![SHOP, ALICE, 2],
+            anchored_height,
+            ..Default::default()
+        };
         let reply = me.ledger().get_balances(me.request(request)).await.unwrap().into_inner();
         reply.standings.iter().map(|it| it.exists.then_some(it.balance)).collect::<Vec<_>>()
     };
@@ -215,7 +219,7 @@ async fn read_balances(me: &Integrator) {
 async fn read_history(me: &Integrator) {
     let (mut from, mut balances) = (None, Vec::new());
     loop {
-        let request = StatementRequest { account: SHOP, from, limit: 2 };
+        let request = StatementRequest { account: SHOP, from, limit: 2, ..Default::default() };
         let page = me.ledger().get_statement(me.request(request)).await.unwrap().into_inner();
         balances.extend(page.lines.iter().map(|line| line.balance));
         from = page.next;

@@ -36,6 +36,7 @@ mod resends;
 mod retention;
 mod seats;
 mod side_by_side;
+mod statements;
 mod strays;
 mod switched_off;
 mod tellers;

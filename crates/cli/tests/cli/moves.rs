@@ -132,7 +132,12 @@ fn no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_com
     Runtime::new().unwrap().block_on(async {
         let (client, first) = (newcomer(&dev), pay(&dev, &[(2, 0, 4), (2, 1, 4)]).await);
         let ask_member = async |from| loop {
-            let request = Request::Query(Query::Statement { account: account(2), from, limit: 1 });
+            let request = Request::Query(Query::Statement {
+                account: account(2),
+                from,
+                limit: 1,
+                selection: Default::default(),
+            });
             match client.node("shard-0-0".parse().unwrap()).ask(request).await {
                 Ok(Reply::Statement(page)) => return Ok(page),
                 Ok(reply) => panic!("{reply:?}"),

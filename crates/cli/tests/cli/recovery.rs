@@ -80,7 +80,12 @@ fn a_member_of_a_restored_ledger_that_is_asked_directly_refuses_a_cursor_from_be
     new.ask("wait shard-0-0");
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let request = Request::Query(Query::Statement { account: account(2), from, limit: 10 });
+    let request = Request::Query(Query::Statement {
+        account: account(2),
+        from,
+        limit: 10,
+        selection: Default::default(),
+    });
     let reply = eventually("the member answers", || {
         let reply = runtime.block_on(async {
             let client = Client::connect(&new.cluster()).unwrap();
@@ -112,7 +117,12 @@ fn a_member_that_is_asked_directly_marks_each_cursor_and_takes_only_its_own_ledg
     }
     let (mut in_feed, mut in_statement) = Default::default();
     for _ in 0..2 {
-        let query = Query::Statement { account: account(2), from: in_statement, limit: 1 };
+        let query = Query::Statement {
+            account: account(2),
+            from: in_statement,
+            limit: 1,
+            selection: Default::default(),
+        };
         let ask = || runtime.block_on(member.ask(Request::Query(query.clone()))).ok();
         let Reply::Statement(page) = eventually("it gives a line", ask) else { panic!("no page") };
         in_statement = page.next;

@@ -23,6 +23,20 @@ pub(super) struct Amount(pub(super) u64);
 #[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}(@[0-9a-f]{16})?$", examples("12.3"))]
 pub(super) struct Place(pub(super) proto::Place);
 
+/// An RFC 3339 time with its offset, or a date, which stands for its first instant in UTC.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(try_from = "String")]
+#[schema(value_type = String, examples("2027-01-31", "2027-01-31T09:30:00Z"))]
+pub(super) struct Time(pub(super) u64);
+
+impl TryFrom<String> for Time {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        kedge_client::parse_time(&text).map(|it| Self(it.0)).map_err(|why| why.0)
+    }
+}
+
 /// Bytes, in hexadecimal.
 #[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]
@@ -247,6 +261,8 @@ pub(super) struct BalancesRequest {
     pub(super) accounts: Vec<u64>,
     /// The newest, if it is absent.
     pub(super) anchored_height: Option<u64>,
+    /// In place of a height: the last one that has no record from this time on.
+    pub(super) before: Option<Time>,
 }
 
 /// Names a nonce.

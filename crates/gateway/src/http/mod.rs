@@ -11,6 +11,7 @@ mod overview;
 mod parameters;
 mod problem;
 mod records;
+mod statements;
 
 use std::{
     sync::{Arc, LazyLock},

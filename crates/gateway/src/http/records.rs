@@ -242,10 +242,10 @@ impl From<proto::Standing> for Standing {
     }
 }
 
-/// Part of an account's statement, oldest first.
+/// Part of an account's statement, in the order that was asked for.
 #[derive(Serialize, ToSchema)]
 pub(super) struct StatementPage {
-    /// The balance before the first of these lines. It is also given for a whole statement that has
+    /// The balance before the oldest of these lines. It is also given for a whole statement that has
     /// no lines.
     #[serde(skip_serializing_if = "Option::is_none")]
     brought_forward: Option<Amount>,
@@ -263,6 +263,9 @@ pub(super) struct StatementPage {
 #[derive(Serialize, ToSchema)]
 struct Line {
     record: Record,
+    /// What it added to the balance, in minor units. A debit is negative.
+    #[schema(pattern = "^-?[0-9]{1,20}$", examples("-250"))]
+    change: String,
     balance: Amount,
 }
 
@@ -270,6 +273,7 @@ impl From<proto::StatementPage> for StatementPage {
     fn from(page: proto::StatementPage) -> Self {
         let line = |it: proto::statement_page::Line| Line {
             record: given(it.record),
+            change: i128::from(it.credit).saturating_sub(it.debit.into()).to_string(),
             balance: Amount(it.balance),
         };
         Self {

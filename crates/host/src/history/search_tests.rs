@@ -130,7 +130,12 @@ fn no_step_reads_more_than_its_budget_and_the_answers_are_whole() {
     let reply = shard.ask(Query::SnapshotAt(height));
     assert!(matches!(reply, Reply::Snapshot(it) if it.summary() == shard.origin));
 
-    let reply = shard.ask(Query::Statement { account, from: Default::default(), limit: 11 });
+    let reply = shard.ask(Query::Statement {
+        account,
+        from: Default::default(),
+        limit: 11,
+        selection: Default::default(),
+    });
     let Reply::Statement(page) = reply else { panic!("{reply:?}") };
     assert!(page.items.iter().map(|line| line.balance.0 - FUNDS).eq(1..=11));
     assert_eq!((page.next.place.height, page.more), (Height(BLOCKS), true));

@@ -15,13 +15,14 @@ pub struct Batch {
     /// The hash of each row's group, and where the row begins and ends.
     rows: Vec<(u64, u32, u32)>,
     last_index: u32,
+    earliest: Option<u64>,
 }
 
 impl Batch {
     /// An empty batch for the block at `height`, which is 1 or more.
     pub fn new(height: u64) -> Self {
         assert!(height > 0, "there is no block 0");
-        Self { height, bytes: Vec::new(), rows: Vec::new(), last_index: 0 }
+        Self { height, bytes: Vec::new(), rows: Vec::new(), last_index: 0, earliest: None }
     }
 
     /// Adds a row. No row may have a lower `index` than the one before it, or a `value` that is
@@ -36,10 +37,16 @@ impl Batch {
         self.last_index = index;
     }
 
+    /// Says when the block's earliest event was, for [`Reader::last_run_before`](super::Reader::last_run_before).
+    pub fn set_earliest(&mut self, time: u64) {
+        self.earliest = Some(time);
+    }
+
     pub(super) fn into_run(mut self, label: Label, page_bytes: usize) -> io::Result<Run> {
         self.rows
             .sort_unstable_by_key(|&(hash, start, _)| u128::from(hash) << 32 | u128::from(start));
-        let census = Census::of(self.rows.iter().map(|&(hash, ..)| hash));
+        let mut census = Census::of(self.rows.iter().map(|&(hash, ..)| hash));
+        census.earliest = self.earliest;
         let mut builder = Builder::new(label, page_bytes, census);
         for (hash, start, end) in self.rows {
             builder.push(Segment { hash, rows: &self.bytes[start as usize..end as usize] })?;

@@ -55,19 +55,21 @@ impl Line {
     }
 }
 
-/// What sizes a run's filter before the run is written. It depends only on the rows, and not on the
+/// What is known of a run before it is written, and sizes its filter. It depends only on the rows, and not on the
 /// runs that they came through.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Census {
     rows: u64,
     /// The lowest hashes, in order. The closer they lie, the more groups there are.
     lowest: Vec<u64>,
+    /// The earliest time in any of its blocks.
+    pub(super) earliest: Option<u64>,
 }
 
 impl Census {
     /// Of rows with these hashes, which are in order.
     pub(super) fn of(hashes: impl ExactSizeIterator<Item = u64>) -> Self {
-        let mut census = Self { rows: hashes.len() as u64, lowest: Vec::new() };
+        let mut census = Self { rows: hashes.len() as u64, ..Self::default() };
         for hash in hashes {
             if census.lowest.len() == SKETCH_HASHES {
                 break;
@@ -82,7 +84,12 @@ impl Census {
     pub(super) fn join(mut self, other: &Self) -> Self {
         self.lowest.extend(&other.lowest);
         self.lowest.sort();
-        Self { rows: self.rows.saturating_add(other.rows), ..Self::of(self.lowest.into_iter()) }
+        let earliest = self.earliest.into_iter().chain(other.earliest).min();
+        Self {
+            rows: self.rows.saturating_add(other.rows),
+            earliest,
+            ..Self::of(self.lowest.into_iter())
+        }
     }
 
     pub(super) fn filter_lines(&self) -> u64 {

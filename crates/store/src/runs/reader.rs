@@ -157,6 +157,13 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// The last height of the newest run that has an event before `time`. No later run has one, in
+    /// whatever order the times of blocks are.
+    pub fn last_run_before(&self, time: u64) -> Option<u64> {
+        let has_one = |it: &&Entry| it.run.census.earliest.is_some_and(|earliest| earliest < time);
+        self.catalog.entries.iter().rfind(has_one).map(|it| it.heights().end - 1)
+    }
+
     /// The stretches of `heights` that no run has, lowest first.
     pub fn gaps(&self, heights: RangeInclusive<u64>) -> impl Iterator<Item = RangeInclusive<u64>> {
         let (covered, last) = (&self.catalog.covered, *heights.end());

@@ -18,7 +18,7 @@ use crate::frame::{self, Frame};
 use crate::{Disk, DiskFile};
 
 /// Raising it has every member build its runs again.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// How many pages are read at once by whoever reads them in order.
 pub(super) const READ_AHEAD_PAGES: u64 = 16;
 

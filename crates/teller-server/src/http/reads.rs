@@ -2,7 +2,7 @@
 
 use axum::{extract::Query, http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Delivery, Receipt, Record};
-use kedge_service::{Cursor, Line};
+use kedge_service::{Line, Selection};
 use kedge_teller::{Answer, Call, Failure, Task, TransferId, WaitFor};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,16 @@ struct AccountView {
 struct Paging {
     from: Option<String>,
     limit: Option<u32>,
+    order: Option<LineOrder>,
+    since: Option<String>,
+    before: Option<String>,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum LineOrder {
+    Asc,
+    Desc,
 }
 
 #[derive(Serialize)]
@@ -90,9 +100,17 @@ pub(super) async fn account(mut caller: Caller) -> Result<Response, Problem> {
 pub(super) async fn statement(mut caller: Caller) -> Result<Response, Problem> {
     let Text(account) = caller.path::<Text<AccountId>>().await?;
     caller.may_use(account)?;
-    let Query(Paging { from, limit }) =
+    let Query(Paging { from, limit, order, since, before }) =
         Query::try_from_uri(&caller.head.uri).map_err(|it| Problem::malformed(it.body_text()))?;
-    let from = from.map_or(Ok(Cursor::default()), |text| text.parse());
+    let time = |text: Option<String>| {
+        text.as_deref()
+            .map(kedge_client::parse_time)
+            .transpose()
+            .map_err(|why| Problem::malformed(why.0))
+    };
+    let newest_first = order == Some(LineOrder::Desc);
+    let selection = Selection { newest_first, since: time(since)?, before: time(before)? };
+    let from = from.map_or(Ok(selection.start()), |text| text.parse());
     let from = from.map_err(|_| Problem::malformed("`from` must be an earlier page's `next`"))?;
     let limit = limit.unwrap_or(DEFAULT_LINES);
     if !(1..=MAX_LINES).contains(&limit) {
@@ -100,8 +118,9 @@ pub(super) async fn statement(mut caller: Caller) -> Result<Response, Problem> {
     }
 
     let client = &caller.app.client;
-    let mut page = client.statement(account, from, limit).await?;
-    let brought_forward = client.brought_forward(account, from, &page).await?.map(Text);
+    let mut page = client.selected_statement(account, selection, from, limit).await?;
+    let mut brought_forward =
+        client.brought_forward(account, selection, from, &page).await?.map(Text);
     let mut lines = Vec::new();
     for pages in 1..=MAX_PAGES {
         lines.extend(page.items.iter().filter_map(|line| LineView::new(account, line)));
@@ -109,9 +128,14 @@ pub(super) async fn statement(mut caller: Caller) -> Result<Response, Problem> {
         if left == 0 || !page.more || pages == MAX_PAGES {
             break;
         }
-        page = client.statement(account, page.next, left).await?;
+        page = client.selected_statement(account, selection, page.next, left).await?;
+        if newest_first && !page.items.is_empty() {
+            brought_forward =
+                client.brought_forward(account, selection, from, &page).await?.map(Text);
+        }
     }
-    let begins_at_restore = from.is_beginning() && client.genesis().is_restored();
+    let begins_at_restore =
+        selection.has_beginning(from, page.more) && client.genesis().is_restored();
     let (next, more, bytes) = (page.next.to_string(), page.more, lines.len() * TRANSFER_BYTES);
     let view = StatementView { brought_forward, begins_at_restore, lines, next, more };
     Ok(respond(StatusCode::OK, &view, bytes))

@@ -89,9 +89,10 @@ impl Door {
                     answer(stub.get_payment(self.signed(proto::OrderId::from(id)))).await?;
                 Reply::Record(note_payment(call, id, payment, true)?)
             }
-            Request::Query(Query::Statement { account, from, limit }) => {
+            Request::Query(Query::Statement { account, from, limit, .. }) => {
                 let (account, from) = (account.get(), Some(from.into()));
-                let request = proto::StatementRequest { account, from, limit };
+                let request =
+                    proto::StatementRequest { account, from, limit, ..Default::default() };
                 let page = answer(stub.get_statement(self.signed(request))).await?;
                 Reply::Statement(page.try_into().map_err(garbled)?)
             }
@@ -105,7 +106,11 @@ impl Door {
         accounts: &[AccountId],
     ) -> Result<(), Error> {
         let accounts: Vec<_> = accounts.iter().map(|it| it.get()).collect();
-        let request = proto::BalancesRequest { accounts: accounts.clone(), anchored_height: None };
+        let request = proto::BalancesRequest {
+            accounts: accounts.clone(),
+            anchored_height: None,
+            ..Default::default()
+        };
         let balances = answer(self.stub.clone().get_balances(self.signed(request))).await?;
         let standings =
             balances.standings.into_iter().map(|it| Option::from(it).map(translate::standing));

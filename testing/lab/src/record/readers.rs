@@ -79,7 +79,15 @@ async fn ask_about_an_order(session: Arc<Session>, mut dice: ChaCha8Rng) -> Resu
             let place = if home.shard == shard { place } else { Place::default() };
             let from = Cursor::new(home.epoch, place)
                 .marked(session.client.genesis(), List::Statement(id.payer));
-            (home.shard, Request::Query(Query::Statement { account: id.payer, from, limit }))
+            (
+                home.shard,
+                Request::Query(Query::Statement {
+                    account: id.payer,
+                    from,
+                    limit,
+                    selection: Default::default(),
+                }),
+            )
         }
         (9, _) => (shard, Request::Query(Query::RecordEvidence(place))),
         (10..13, Some((ticket, _))) => (ticket.destination, Request::Delivery(ticket)),

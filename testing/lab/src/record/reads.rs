@@ -122,7 +122,9 @@ impl Session {
         let ask = |query| {
             self.ask(Route::Member(NodeId::Shard(shard, seat)), shard, Request::Query(query))
         };
-        let Reply::Statement(page) = ask(Query::Statement { account, from, limit }).await? else {
+        let Reply::Statement(page) =
+            ask(Query::Statement { account, from, limit, selection: Default::default() }).await?
+        else {
             return Err(garbled("page"));
         };
         if page.next.epoch > from.epoch {
@@ -196,7 +198,7 @@ impl Session {
                 call.note_progress(id, progress.is_final, outcome, progress.delivery);
                 progress.recorded
             })),
-            Request::Query(Query::Statement { account, from, limit }) => {
+            Request::Query(Query::Statement { account, from, limit, .. }) => {
                 Reply::Statement(client.statement(account, from, limit).await?)
             }
             Request::Query(Query::Feed { from, limit }) => {
@@ -232,7 +234,7 @@ impl Session {
                 entry: it.map(translate::entry),
             },
             (
-                &Request::Query(Query::Statement { account, from, limit }),
+                &Request::Query(Query::Statement { account, from, limit, .. }),
                 Reply::Statement(page),
             ) => Seen::Statement {
                 account: account.get(),

@@ -149,7 +149,12 @@ impl Clients {
         let epoch = Epoch(dice.within(0..map.home(account.bucket()).epoch.0 + 2));
         let from = Cursor::new(epoch, dice.pick(&[Place::default(), place]));
         Request::Query(match dice.within(0..20) {
-            0..3 => Query::Statement { account, from, limit: dice.pick(&[1, 3, 40]) },
+            0..3 => Query::Statement {
+                account,
+                from,
+                limit: dice.pick(&[1, 3, 40]),
+                selection: Default::default(),
+            },
             3 => Query::Map(dice.percent(70).then_some(place.height)),
             4 => Query::Departure(account.bucket(), epoch),
             5 => Query::Taken(OrderId { payer: account, nonce: Nonce(dice.within(0..12)) }),

@@ -35,7 +35,12 @@ impl Clients {
             0..3 => Request::Account(account),
             3 => Request::Order(OrderId { payer: account, nonce: Nonce(dice.within(0..12)) }),
             4 => Request::Delivery(Ticket { source: peer, destination: shard, sequence }),
-            5 => Request::Query(Query::Statement { account, from: from.into(), limit }),
+            5 => Request::Query(Query::Statement {
+                account,
+                from: from.into(),
+                limit,
+                selection: Default::default(),
+            }),
             6 => Request::Query(Query::Feed { from, limit }),
             7 => {
                 Request::Query(Query::AccountsAt { height: place.height, accounts: vec![account] })
@@ -65,7 +70,12 @@ impl Clients {
             account.map(Request::Account),
             account.map(|account| {
                 let from = Cursor::new(self.home_of(account.bucket()).epoch, place);
-                Request::Query(Query::Statement { account, from, limit: 40 })
+                Request::Query(Query::Statement {
+                    account,
+                    from,
+                    limit: 40,
+                    selection: Default::default(),
+                })
             }),
             Some(Request::Query(Query::Feed { from: place, limit: 40 })),
         ];

@@ -307,7 +307,12 @@ impl<'a> Attacker<'a> {
         match self.choices.below(12) {
             0..2 => {
                 let from = Cursor::new(self.epoch(account.bucket()), place);
-                Query::Statement { account, from, limit: self.choices.around_u32(2) }
+                Query::Statement {
+                    account,
+                    from,
+                    limit: self.choices.around_u32(2),
+                    selection: Default::default(),
+                }
             }
             2..4 => Query::Feed { from: place, limit: self.choices.around_u32(2) },
             4 => {
@@ -452,7 +457,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Keys(_) => "keys",
         Request::Query(Query::Requests { .. }) => "requests",
         Request::Bulk(_) => "bulk",
-        Request::Query(Query::Statement { .. }) => "statement",
+        Request::Query(Query::Statement { .. } | Query::FirstSince(_)) => "statement",
         Request::Query(Query::Feed { .. }) => "feed",
         Request::Query(Query::AccountsAt { .. }) => "accounts_at",
         Request::Query(Query::SnapshotAt(_)) => "snapshot_at",

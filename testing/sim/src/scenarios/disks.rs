@@ -105,8 +105,12 @@ fn an_empty_disk_returns_by_checkpoint_and_refers_questions_until_its_history_is
     run.run_for(seconds(2))?;
     assert_eq!(run.world.status(node).map(|it| it.readiness), Some(Readiness::FillingHistory));
     assert!(matches!(run.call(node, Request::Account(account(0)))?, Some(Ok(_))));
-    let statement =
-        Query::Statement { account: account(0), from: Place::default().into(), limit: 10 };
+    let statement = Query::Statement {
+        account: account(0),
+        from: Place::default().into(),
+        limit: 10,
+        selection: Default::default(),
+    };
     let order = first.record.order().expect("it is a payment").id();
     for past in [Request::Order(order), Request::Query(statement)] {
         assert_eq!(refusal(&run.call(node, past)?), Some(Refusal::HistoryIncomplete));

@@ -27,6 +27,7 @@ mod rollback;
 mod seats;
 mod seeds;
 mod segments;
+mod statements;
 mod strangers;
 mod switched_off;
 mod traffic;

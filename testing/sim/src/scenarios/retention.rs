@@ -84,7 +84,12 @@ fn old_files_and_rows_go_and_a_pruned_nonce_is_not_applied_again() -> Check {
     let first = Cursor::at(Epoch(0), Height(pruned + 1));
     let last_gone = Place { height: Height(pruned), index: 0 };
     let at = |height| Query::AccountsAt { height: Height(height), accounts: vec![account(1)] };
-    let statement = |from| Query::Statement { account: account(1), from, limit: 10 };
+    let statement = |from| Query::Statement {
+        account: account(1),
+        from,
+        limit: 10,
+        selection: Default::default(),
+    };
     let feed = |from| Query::Feed { from, limit: 10 };
     for (gone, kept) in [
         (statement(last_gone.into()), statement(first)),

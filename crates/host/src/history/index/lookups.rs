@@ -6,7 +6,9 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use kedge_ledger::{AccountId, BucketId, Height, OrderId, Place, Shift, Standing, Ticket};
+use kedge_ledger::{
+    AccountId, BucketId, Height, OrderId, Place, Shift, Standing, Ticket, Timestamp,
+};
 use kedge_service::{Line, Recorded};
 use kedge_store::runs::{Direction, ReadError, Reader, Row, RowId};
 
@@ -118,6 +120,48 @@ impl<'a> Lookups<'a> {
             }
         }
         Ok(shifts)
+    }
+
+    /// Where the last indexed piece from before `time` begins. Gaps are passed over.
+    pub(in crate::history) fn last_piece_before(&self, time: Timestamp) -> Result<Option<Place>> {
+        let last_earlier = |group, heights| {
+            let mut found = None;
+            self.scan(group, within(heights), Direction::Descending, |place, it: Timestamp| {
+                found = (it < time).then_some(place);
+                if it < time { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            Ok(found)
+        };
+        let mut through = Height(self.reader.last_run_before(time.0).unwrap_or(0));
+        loop {
+            match last_earlier(Group::Blocks, Height(0)..=through) {
+                Ok(Some(Place { height, .. })) => {
+                    return last_earlier(Group::Times, height..=height);
+                }
+                Err(Miss::Gap(height)) => {
+                    through = Height(self.gap_at(height).start().0.saturating_sub(1))
+                }
+                ended => return ended,
+            }
+        }
+    }
+
+    /// Where the first indexed piece from `from` on begins. Gaps are passed over.
+    pub(in crate::history) fn first_piece_from(&self, mut from: Place) -> Result<Option<Place>> {
+        let end = Place { height: self.through, index: u32::MAX };
+        loop {
+            match self.nearest::<Timestamp>(Group::Times, from..=end, Direction::Ascending) {
+                Err(Miss::Gap(height)) => {
+                    from = Place { height: self.gap_at(height).end().next(), index: 0 }
+                }
+                found => return Ok(found?.map(|(place, _)| place)),
+            }
+        }
+    }
+
+    /// The whole gap that block `height` is in.
+    pub(in crate::history) fn gap_at(&self, height: Height) -> RangeInclusive<Height> {
+        self.gaps_after(Height(0)).find(|gap| gap.contains(&height)).unwrap_or(height..=height)
     }
 
     /// The blocks after `height` that are not indexed, lowest first.

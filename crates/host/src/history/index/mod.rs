@@ -21,7 +21,10 @@ use kedge_store::{
     runs::{Batch, Table},
 };
 
-pub(super) use self::lookups::{Lookups, Miss};
+pub(super) use self::{
+    lookups::{Lookups, Miss},
+    rows::timed,
+};
 
 /// New blocks are added until so many times the buffer's size waits to be written.
 const MOST_BUFFERS: u64 = 8;

@@ -6,6 +6,8 @@
 //! | the unowned | arrival that is in no statement | [`LineRow`] |
 //! | a source shard | arrival from there | [`ArrivalRow`] |
 //! | a bucket, and also the whole map | change to a line of the map | `Shift` |
+//! | the blocks | block with records | its earliest time |
+//! | the times | record that begins a piece | its time |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
@@ -28,6 +30,8 @@ pub(super) enum Group {
     Source(ShardId),
     Bucket(BucketId),
     Map,
+    Blocks,
+    Times,
 }
 
 impl Group {
@@ -39,6 +43,8 @@ impl Group {
             Self::Source(shard) => (2, shard.get()),
             Self::Bucket(bucket) => (3, bucket.get()),
             Self::Map => (4, 0),
+            Self::Blocks => (5, 0),
+            Self::Times => (6, 0),
         };
         kind << 56 | number
     }
@@ -71,10 +77,19 @@ pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
             batch.push(group.number(), 0, pack(shift, buffer));
         }
     }
+    if let Some(earliest) = timed(&block.stamps, block.records.len()).map(|it| it.time).min() {
+        batch.set_earliest(earliest.0);
+        batch.push(Group::Blocks.number(), 0, pack(&earliest, buffer));
+    }
+    let (mut stamps, mut time) =
+        (timed(&block.stamps, block.records.len()).peekable(), Timestamp(0));
     let mut standings = FxHashMap::from_iter(block.changes.iter().map(|it| (it.id, it.before)));
     let anchored = anchor.main_height();
     for (index, &record) in (0..).zip(&block.records) {
-        let time = Stamp::time_of(&block.stamps, index);
+        if let Some(stamp) = stamps.next_if(|it| it.first == index) {
+            time = stamp.time;
+            batch.push(Group::Times.number(), index, pack(&time, buffer));
+        }
         let line = |before| LineRow { before, time, anchored, record };
         let mut owner = None;
         for account in record.accounts() {
@@ -96,4 +111,13 @@ pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
         "a balance or a nonce changed, and no line of a statement shows it"
     );
     batch
+}
+
+/// The stamps that give any of a block's `records` its time.
+pub(in crate::history) fn timed(
+    stamps: &[Stamp],
+    records: usize,
+) -> impl DoubleEndedIterator<Item = Stamp> {
+    let last_of_each = stamps.chunk_by(|one, next| one.first == next.first).filter_map(<[_]>::last);
+    last_of_each.copied().filter(move |stamp| (stamp.first as usize) < records)
 }

@@ -42,8 +42,9 @@ impl Reading {
     ) -> Result<Option<Reply>> {
         let past = &Past::new(history, view);
         Ok(match self.query {
-            Query::Statement { account, from, limit } => {
-                let page = history.steadily(|| past.statement_at_home(account, from, limit))?;
+            Query::Statement { account, from, limit, selection } => {
+                let page =
+                    history.steadily(|| past.statement(account, (from, limit), selection))?;
                 Some(Reply::Statement(page))
             }
             Query::Feed { from, limit } => self.feed.step(past, from, limit)?.map(Reply::Feed),
@@ -57,6 +58,9 @@ impl Reading {
             Query::Map(height) => Some(history.steadily(|| past.map(height))?),
             Query::Departure(bucket, epoch) => {
                 Some(Reply::Departure(history.steadily(|| past.stay(bucket, epoch))?.end))
+            }
+            Query::FirstSince(time) => {
+                Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
             Query::Included { height, signature } => {

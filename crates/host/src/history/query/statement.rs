@@ -1,82 +1,194 @@
 //! A page of an account's statement, from the index and then from the blocks in memory.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use kedge_ledger::{AccountId, Height, Place, Standing};
-use kedge_service::{Cursor, Line, MAX_PAGE, Page, Refusal};
+use kedge_ledger::{AccountId, Epoch, Height, Place, Record, Standing};
+use kedge_service::{Cursor, Line, MAX_PAGE, Page, Refusal, Selection};
 use kedge_store::runs::Direction;
 
 use super::{Past, Records, Result, moves::Stay};
 use crate::history::index::Miss;
 
+/// What one page may hold: lines from one stay of the account's bucket, and from one period.
+struct Window {
+    account: AccountId,
+    cursor: Cursor,
+    limit: usize,
+    stay: Stay,
+    /// Where the period begins and ends on this shard.
+    since: Place,
+    before: Option<Place>,
+}
+
+impl Window {
+    fn places(&self) -> Range<Place> {
+        let stay_end = self.stay.end.map(|(height, _)| start_of(height));
+        let end = stay_end.into_iter().chain(self.before).min().unwrap_or(Cursor::END.place);
+        self.since.max(start_of(self.stay.start))..end
+    }
+
+    fn at(&self, place: Place) -> Cursor {
+        Cursor::new(self.cursor.epoch, place)
+    }
+}
+
 impl Past<'_> {
-    /// As [`statement`](Self::statement), but a refusal never sends the reader to an earlier home.
-    pub(super) fn statement_at_home(
+    /// The part of a statement that was written during one stay of the account's bucket.
+    pub(super) fn statement(
         &self,
         account: AccountId,
-        from: Cursor,
-        limit: u32,
+        (mut cursor, limit): (Cursor, u32),
+        selection: Selection,
     ) -> Result<Page<Line, Cursor>> {
-        self.statement(account, from, limit).map_err(|refusal| match refusal {
+        if selection.newest_first && cursor.epoch == Cursor::END.epoch {
+            let home = self.view.open_map.home(account.bucket());
+            if home.shard != self.shard() {
+                return Err(Refusal::Elsewhere(home));
+            }
+            cursor.epoch = home.epoch;
+        }
+        let page = self.window(account, (cursor, limit), selection).and_then(|window| {
+            if selection.newest_first {
+                self.newest_first(&window)
+            } else {
+                self.oldest_first(&window)
+            }
+        });
+        // A refusal never sends the reader to an earlier home.
+        page.map_err(|refusal| match refusal {
             Refusal::Pruned(kept) => {
-                Refusal::Pruned(Cursor { epoch: kept.epoch.max(from.epoch), ..kept })
+                Refusal::Pruned(Cursor { epoch: kept.epoch.max(cursor.epoch), ..kept })
             }
             other => other,
         })
     }
 
-    /// The part of a statement that was written during one stay of the account's bucket.
-    fn statement(
+    fn window(
         &self,
         account: AccountId,
-        cursor: Cursor,
-        limit: u32,
-    ) -> Result<Page<Line, Cursor>> {
-        let Stay { start, unknown_start, end } = self.stay(account.bucket(), cursor.epoch)?;
-        let from = cursor.place.max(Place { height: start, index: 0 });
-        if end.is_none() && !self.exists(account) {
+        (cursor, limit): (Cursor, u32),
+        Selection { since, before, .. }: Selection,
+    ) -> Result<Window> {
+        let stay = self.stay(account.bucket(), cursor.epoch)?;
+        if stay.end.is_none() && !self.exists(account) {
             return Err(Refusal::NoSuchAccount(account));
         }
-        if let Some(refusal) = unknown_start.filter(|_| from.height == start) {
-            return Err(refusal);
-        }
-        // An account that was opened since has lost nothing.
-        if let Err(refusal) = self.history.has_kept(from.height)
-            && self.may_have_pruned_lines(account)?
-        {
-            return Err(refusal);
-        }
+        let [since, before] =
+            [since, before].map(|it| it.map(|time| self.boundary(time)).transpose());
+        let (since, before) =
+            (since?.map(|it| it.low).unwrap_or_default(), before?.and_then(|it| it.high));
+        Ok(Window {
+            account,
+            cursor,
+            limit: limit.clamp(1, MAX_PAGE) as usize,
+            stay,
+            since,
+            before,
+        })
+    }
 
-        let (limit, open) = (limit.clamp(1, MAX_PAGE) as usize, self.open());
-        let last = end.map_or(open.height, |(end, _)| Height(end.0.saturating_sub(1)));
-        let places = from..=Place { height: last, index: u32::MAX };
-        let mut items = Vec::new();
-        let scanned = self.index().lines(account, places.clone(), Direction::Ascending, |line| {
-            items.push(line);
-            if items.len() > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        if let Err(miss) = scanned {
+    fn oldest_first(&self, window: &Window) -> Result<Page<Line, Cursor>> {
+        let (Range { start, end }, stay) = (window.places(), &window.stay);
+        let from = window.cursor.place.max(start);
+        if let Some(refusal) = stay.unknown_start.filter(|_| from.height == stay.start) {
+            return Err(refusal);
+        }
+        self.has_kept_lines(window.account, from.height)?;
+        let (mut items, gap) = self.lines(window, from..end, Direction::Ascending)?;
+        let is_period_over = window.before == Some(end);
+        let (next, more) = match (items.get(window.limit), gap) {
+            (Some(first_left_out), _) => (window.at(first_left_out.recorded.place), true),
             // What comes before a gap is given, and only the next page is refused.
-            let (Miss::Gap(height), false) = (miss, items.is_empty()) else {
-                return Err(self.history.refusal_of(miss));
-            };
-            let next = Cursor { place: Place { height, index: 0 }, ..cursor };
-            return Ok(Page { items, next, more: true });
-        }
-        let recent = self.recent_lines(account).filter(|it| places.contains(&it.recorded.place));
-        items.extend(recent.take(limit + 1 - items.len()));
+            (None, Some(gap)) if items.is_empty() => return Err(self.history.refusal_for(gap)),
+            (None, Some(gap)) => (window.at(start_of(gap)), true),
+            (None, None) if is_period_over => (window.at(from.max(end)), false),
+            (None, None) if stay.end.is_some() => {
+                (Cursor::at(window.cursor.epoch.next(), Height(0)), true)
+            }
+            (None, None) => (window.at(from.max(self.end())), false),
+        };
+        items.truncate(window.limit);
+        Ok(Page { items, next, more })
+    }
 
-        let at = |place| Cursor { place, ..cursor };
-        let (next, more) = match (items.get(limit), end) {
-            (Some(first_left_out), _) => (at(first_left_out.recorded.place), true),
-            (None, Some(_)) => (Cursor::new(cursor.epoch.next(), Place::default()), true),
-            (None, None) => {
-                let index = open.records.len() as u32;
-                (at(from.max(Place { height: open.height, index })), false)
+    fn newest_first(&self, window: &Window) -> Result<Page<Line, Cursor>> {
+        let (Range { start, end }, stay) = (window.places(), &window.stay);
+        let (before, home_start) = (window.cursor.place.min(end), window.at(Place::default()));
+        let (mut items, gap) = self.lines(window, start..before, Direction::Descending)?;
+        let is_full = items.len() > window.limit;
+        items.truncate(window.limit);
+
+        // A refusal for good says where to go on, and that is further back.
+        let gone_until = |next| {
+            move |refusal| match refusal {
+                Refusal::Pruned(_) => Refusal::Pruned(next),
+                other => other,
             }
         };
-        items.truncate(limit);
+        let obstacle = match gap.filter(|&gap| gap > stay.start) {
+            _ if is_full => None,
+            Some(gap) => {
+                let gap = self.index().gap_at(gap);
+                let refusal = self.history.refusal_among([gap.clone()]);
+                refusal.map(gone_until(window.at(start_of(*gap.start()))))
+            }
+            None => {
+                let unknown_start = stay.unknown_start.filter(|_| start.height == stay.start);
+                let unindexed = gap.map(|gap| self.history.refusal_for(gap));
+                let pruned = || self.has_kept_lines(window.account, start.height).err();
+                unknown_start.or(unindexed).or_else(pruned).map(gone_until(home_start))
+            }
+        };
+        let oldest = items.last().map(|line| line.recorded);
+        let is_first_home =
+            window.cursor.epoch == Epoch(0) || window.since > start_of(stay.start.max(Height(1)));
+        let (next, more) = match (oldest, obstacle) {
+            (Some(it), _) if matches!(it.record, Record::Opened(_)) => (Cursor::default(), false),
+            (Some(it), _) if is_full || obstacle.is_some() => (window.at(it.place), true),
+            (_, Some(refusal)) => return Err(refusal),
+            (_, None) if is_first_home => (window.at(window.since), false),
+            (_, None) => (home_start, true),
+        };
         Ok(Page { items, next, more })
+    }
+
+    /// The lines at `places`, up to one more than the limit, and the gap that cut them short if one did.
+    fn lines(
+        &self,
+        &Window { account, limit, .. }: &Window,
+        places: Range<Place>,
+        direction: Direction,
+    ) -> Result<(Vec<Line>, Option<Height>)> {
+        let mut lines = Vec::new();
+        let mut visit = |line: Line| {
+            if lines.len() <= limit && places.contains(&line.recorded.place) {
+                lines.push(line);
+            }
+            if lines.len() > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let heights = places.start.height..=places.end.height;
+        let recent = self.recent(account).filter(|(records, _)| heights.contains(&records.height));
+        let recent = recent.map(|(records, before)| records.lines(account, before));
+        let (index, indexed) = (self.index(), places.start..=just_before(places.end));
+        let scanned = match direction {
+            Direction::Ascending => {
+                let scanned = index.lines(account, indexed, direction, &mut visit);
+                scanned.map(|()| _ = recent.flatten().try_for_each(&mut visit))
+            }
+            Direction::Descending => {
+                match recent.flat_map(Vec::from_iter).rev().try_for_each(&mut visit) {
+                    ControlFlow::Break(()) => Ok(()),
+                    ControlFlow::Continue(()) => {
+                        index.lines(account, indexed, direction, &mut visit)
+                    }
+                }
+            }
+        };
+        match scanned {
+            Ok(()) => Ok((lines, None)),
+            Err(Miss::Gap(height)) => Ok((lines, Some(height))),
+            Err(miss) => Err(self.history.refusal_of(miss)),
+        }
     }
 
     fn exists(&self, account: AccountId) -> bool {
@@ -84,20 +196,27 @@ impl Past<'_> {
             || self.view.open_records.iter().any(|record| record.concerns(account))
     }
 
-    fn may_have_pruned_lines(&self, account: AccountId) -> Result<bool> {
+    /// Refuses if lines of `account` from block `height` on may be pruned. One that was opened since
+    /// has lost nothing.
+    fn has_kept_lines(&self, account: AccountId, height: Height) -> Result<()> {
+        let Err(refusal) = self.history.has_kept(height) else { return Ok(()) };
         match self.standing(account, self.history.pruned()) {
-            Err(Refusal::Pruned(_)) => Ok(true),
-            standing => Ok(standing?.is_some()),
+            Ok(None) => Ok(()),
+            Ok(Some(_)) | Err(Refusal::Pruned(_)) => Err(refusal),
+            Err(other) => Err(other),
         }
     }
 
-    /// The lines of `account` in the blocks that are not archived, oldest first.
-    fn recent_lines(&self, account: AccountId) -> impl Iterator<Item = Line> {
+    /// The blocks in memory that may have lines of `account`, each with how it stood before.
+    fn recent(
+        &self,
+        account: AccountId,
+    ) -> impl DoubleEndedIterator<Item = (Records<'_>, Option<Standing>)> {
         let sealed = self.view.blocks.iter().filter_map(move |sealed| {
             Some((Records::of(sealed), sealed.block.change(account)?.before))
         });
         let open = (self.open(), self.before_open(account).map(|it| it.standing()));
-        sealed.chain([open]).flat_map(move |(records, before)| records.lines(account, before))
+        sealed.chain([open])
     }
 }
 
@@ -109,5 +228,16 @@ impl Records<'_> {
             *standing = record.leaves(account, *standing);
             Some(Line { recorded: self.at(index)?, balance: standing.balance })
         })
+    }
+}
+
+fn start_of(height: Height) -> Place {
+    Place { height, index: 0 }
+}
+
+fn just_before(Place { height, index }: Place) -> Place {
+    match index.checked_sub(1) {
+        Some(index) => Place { height, index },
+        None => Place { height: Height(height.0.saturating_sub(1)), index: u32::MAX },
     }
 }

@@ -160,7 +160,12 @@ impl Flood {
     fn question(self, nth: u64, shards: u64) -> Request {
         let (account, from, limit) = (account((1 + nth) * shards), Place::default(), MAX_PAGE);
         Request::Query(match (self, nth % 5) {
-            (Self::DearReads, 0) => Query::Statement { account, from: from.into(), limit },
+            (Self::DearReads, 0) => Query::Statement {
+                account,
+                from: from.into(),
+                limit,
+                selection: Default::default(),
+            },
             (Self::DearReads, 1) => Query::Feed { from, limit },
             (Self::DearReads, 2) => {
                 Query::RecordEvidence(Place { height: Height(1 + nth % 8), index: 0 })

@@ -22,7 +22,7 @@ fn lose_files(run: &mut Run, members: &[NodeId], nths: &[usize]) -> Check {
 }
 
 fn statement(account: AccountId, from: Cursor) -> Request {
-    Request::Query(Query::Statement { account, from, limit: 100 })
+    Request::Query(Query::Statement { account, from, limit: 100, selection: Default::default() })
 }
 
 fn outcome(payment: Recorded) -> Request {
@@ -95,6 +95,8 @@ fn outcomes_and_statements_go_on_after_lost_blocks_and_say_what_is_missing() -> 
     old_disk.open(&name).unwrap().read_at(0, &mut bytes).unwrap();
     run.world.machine(members[2]).disk.create(&name).unwrap().write_at(0, &bytes).unwrap();
     run.world.start(members[2])?;
+    // Health does not wait for what is written off, so the others get time to ask for it again.
+    run.run_for(seconds(3))?;
     run.world.keepers = members.len();
     run.finish()
 }

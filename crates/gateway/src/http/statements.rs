@@ -1,0 +1,124 @@
+//! An account's statement: a page in JSON, or all of it in CSV.
+
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::{Path, Query},
+    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    response::IntoResponse,
+};
+use futures_util::{StreamExt, stream};
+use kedge_api::{
+    number,
+    proto::{self, ledger_server::Ledger},
+};
+use kedge_client::{CSV_HEADER, csv_rows};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Guest, Problem,
+    json::{Paging, Time},
+    records::StatementPage,
+};
+
+/// How many lines of CSV are read and sent at a time.
+const CSV_PAGE_LINES: u32 = 1024;
+
+pub(super) fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(get_statement)).routes(routes!(get_statement_csv))
+}
+
+/// Which lines, in which order.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Selection {
+    /// `asc` is oldest first, and the default. `desc` is newest first: it begins with the newest line,
+    /// or else with the one before `from`.
+    #[param(inline)]
+    order: Option<LineOrder>,
+    /// Leaves out the lines before this time.
+    since: Option<Time>,
+    /// Leaves out the lines from this time on. Adjacent periods have each line exactly once.
+    before: Option<Time>,
+}
+
+#[derive(PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum LineOrder {
+    Asc,
+    Desc,
+}
+
+impl Selection {
+    fn first_page(self, account: u64, limit: u32) -> proto::StatementRequest {
+        proto::StatementRequest {
+            account,
+            from: None,
+            limit,
+            newest_first: self.order == Some(LineOrder::Desc),
+            since_us: self.since.map(|it| it.0),
+            before_us: self.before.map(|it| it.0),
+        }
+    }
+}
+
+/// A page of an account's statement.
+///
+/// Ask for the next page with the same `order`, `since` and `before`.
+#[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "accounts",
+    params(("account" = u64, Path, example = 1), Paging, Selection),
+    responses((status = OK, description = "The page.", body = StatementPage), Problem))]
+async fn get_statement(
+    guest: Extension<Guest>,
+    Path(account): Path<u64>,
+    Query(Paging { from, limit }): Query<Paging>,
+    Query(selection): Query<Selection>,
+) -> Result<Json<StatementPage>, Problem> {
+    let from = from.map(|it| it.0);
+    let request = proto::StatementRequest { from, ..selection.first_page(account, limit) };
+    Ok(Json(guest.ledger().get_statement(guest.sends(request)).await?.into_inner().into()))
+}
+
+/// An account's whole statement, or one period of it, as CSV.
+///
+/// If a later part cannot be read, the connection is cut. A body that ends normally is whole.
+#[utoipa::path(get, path = "/v1/accounts/{account}/statement.csv", tag = "accounts",
+    params(("account" = u64, Path, example = 1), Selection),
+    responses((status = OK, description = "A header, and a row for each line.", content_type = "text/csv"), Problem))]
+async fn get_statement_csv(
+    Extension(guest): Extension<Guest>,
+    Path(account): Path<u64>,
+    Query(selection): Query<Selection>,
+) -> Result<impl IntoResponse, Problem> {
+    // Once the body has begun, an error can no longer have a status of its own.
+    let (rows, next) = csv_page(&guest, selection.first_page(account, CSV_PAGE_LINES)).await?;
+    let first = stream::iter([Ok([CSV_HEADER.as_bytes(), &rows].concat())]);
+    let rest = stream::try_unfold((guest, next), async |(guest, request)| {
+        let Some(request) = request else { return Ok(None) };
+        let (rows, next) = csv_page(&guest, request).await?;
+        Ok::<_, tonic::Status>(Some((rows, (guest, next))))
+    });
+    let headers = [
+        (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
+        (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{account}.csv\"")),
+    ];
+    Ok((headers, Body::from_stream(first.chain(rest))))
+}
+
+/// The rows of one page, and the request for the next if there may be one.
+async fn csv_page(
+    guest: &Guest,
+    request: proto::StatementRequest,
+) -> tonic::Result<(Vec<u8>, Option<proto::StatementRequest>)> {
+    let (caller, (), lease) = guest.ledger().admit(guest.sends(())).await?;
+    let (client, account) = (caller.client_for(&lease), number(request.account)?);
+    let page = client
+        .selected_statement(account, request.selection(), request.start(), request.limit)
+        .await?;
+    let rows = csv_rows(account, &page.items);
+    guest.pay_for_reply(rows.len()).await?;
+    let next = proto::StatementRequest { from: Some(page.next.into()), ..request };
+    Ok((rows, page.more.then_some(next)))
+}

@@ -1,0 +1,117 @@
+//! Statements newest first and by period, against the whole statement that the oracle has judged.
+
+use kedge_ledger::{NodeId, Timestamp, testing::account};
+use kedge_service::{Cursor, Line, Query, Refusal, Reply, Request, Selection};
+use kedge_store::Disk;
+
+use super::{Check, Plan, Run, committee, refusal};
+use crate::{
+    agenda::{millis, seconds},
+    world::Stop,
+};
+
+impl Run {
+    /// The selected lines of account 1 that `node` gives, oldest first, and whether any are gone.
+    fn select(&mut self, node: NodeId, selection: Selection) -> Check<(Vec<Line>, bool)> {
+        let (mut lines, mut from, mut has_gap) = (Vec::new(), selection.start(), false);
+        while !(selection.newest_first && from == Cursor::default()) {
+            let query = Query::Statement { account: account(1), from, limit: 7, selection };
+            match self.call(node, Request::Query(query))? {
+                Some(Ok(Reply::Statement(page))) => {
+                    lines.extend(page.items);
+                    from = page.next;
+                    if !page.more {
+                        break;
+                    }
+                }
+                other => {
+                    let Some(Refusal::Pruned(next)) = refusal(&other) else { panic!("{other:?}") };
+                    assert_ne!(next, from);
+                    (from, has_gap) = (next, true);
+                }
+            }
+        }
+        if selection.newest_first {
+            lines.reverse();
+        }
+        Ok((lines, has_gap))
+    }
+
+    /// Makes so many blocks, with a few lines of account 1 in each.
+    fn write_lines(&mut self, blocks: u64) -> Check {
+        for _ in 0..blocks {
+            [(0, 1), (2, 3), (1, 2)]
+                .into_iter()
+                .try_for_each(|(from, to)| self.pay(from, to).map(drop))?;
+            self.run_for(millis(500))?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn adjacent_periods_have_each_line_once_at_every_member_however_wrong_the_clocks_are() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [other, ..]) = run.leader_and_followers(committee(0))?;
+    for _ in 0..8 {
+        run.write_lines(3)?;
+        run.world.machine(leader).clock.set_wall(&mut run.dice);
+    }
+    // The last lines stay in memory.
+    run.cut_power(&super::Committee::Main.members())?;
+    run.write_lines(2)?;
+    let (whole, _) = run.select(leader, Selection::default())?;
+    for time in whole.iter().map(|line| line.recorded.time) {
+        let selection = |newest_first, since, before| Selection { newest_first, since, before };
+        for order in [false, true] {
+            let (earlier, _) = run.select(leader, selection(order, None, Some(time)))?;
+            let (later, _) = run.select(other, selection(!order, Some(time), None))?;
+            assert!(later.iter().all(|line| line.recorded.time >= time));
+            assert_eq!([earlier, later].concat(), whole);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_period_has_exactly_its_lines_or_says_that_some_are_pruned_or_lost() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let (mut run, members) = (Run::started(plan)?, committee(0).members());
+    run.write_lines(30)?;
+    run.calm()?;
+    let (whole, _) = run.select(members[0], Selection::default())?;
+    let top = whole[whole.len() - 1].recorded.place.height.0;
+
+    run.world.settings.disk.retention_blocks = top - 4;
+    for node in members {
+        run.world.stop(node, Stop::Crash)?;
+        let machine = run.world.machine(node);
+        machine.disk.remove(&machine.disk.list().unwrap()[3]).unwrap();
+        machine.lose_index();
+    }
+    members.into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(15))?;
+    run.accept_loss(committee(0), 13, 16)?;
+
+    let is_kept = |line: &Line| !matches!(line.recorded.place.height.0, 1..=4 | 13..=16);
+    let time = |nth: usize| whole.get(nth).map_or(Timestamp(u64::MAX), |it| it.recorded.time);
+    for (first, length) in (0..whole.len()).flat_map(|it| [1, 5, 40].map(|length| (it, length))) {
+        let end = whole.len().min(first + length);
+        let kept = Vec::from_iter(whole[first..end].iter().copied().filter(is_kept));
+        let is_clear = whole[first.saturating_sub(1)..whole.len().min(end + 1)].iter().all(is_kept);
+        for newest_first in [false, true] {
+            let selection =
+                Selection { newest_first, since: Some(time(first)), before: Some(time(end)) };
+            let (lines, has_gap) = run.select(members[1], selection)?;
+            assert_eq!(lines, kept, "{selection:?}");
+            assert!(has_gap || kept.len() == end - first, "lines {first} to {end} are short");
+            assert!(!(has_gap && is_clear), "lines {first} to {end} are all kept");
+        }
+        match run.call(members[1], Request::Query(Query::FirstSince(time(first))))? {
+            Some(Ok(Reply::Record(found))) => assert_eq!(found, Some(whole[first].recorded)),
+            other => assert!(matches!(refusal(&other), Some(Refusal::Pruned(_))) && !is_clear),
+        }
+    }
+    Ok(())
+}
