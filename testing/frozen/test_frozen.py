@@ -176,6 +176,7 @@ class TestTheComparison:
         for file in ledger.folder.glob("ledger/data/shard-1-*/archive-000000000033-*"):
             file.unlink()
         with ledger.resumed():
+            ledger.ask("accept-loss shard-1 33 48")
             for topic in ("roots", "histories", "outcomes", "cursors"):
                 assert changes(ledger, topic)
 

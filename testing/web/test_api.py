@@ -84,10 +84,10 @@ def test_every_route_refuses_a_query_parameter_that_it_does_not_know(ledger):
     others = ["/", "/console/main.js", "/console/overview", "/livez", "/readyz", "/metrics"]
     for method, path in [*routes, *(("get", it) for it in [*others, "/v1/openapi.json"])]:
         url, headers = ledger.url(path), {"Authorization": f"Bearer {ledger.token}"}
-        answer = requests.request(method, f"{url}?order=desc", headers=headers, stream=True)
+        answer = requests.request(method, f"{url}?sort=desc", headers=headers, stream=True)
         assert answer.status_code == 400, path
         assert problem(answer) == (400, "refused", "malformed")
-        assert "`order`" in answer.json()["detail"], path
+        assert "`sort`" in answer.json()["detail"], path
     assert ledger.get("/v1/shards/0/feed?from=0.0&limit=1").status_code == 200
     assert ledger.get("/v1/shards/0/feed/events?limit=1", stream=True).status_code == 400
 
@@ -131,7 +131,9 @@ def salted(ledger, payer, key, nonces, salt):
 
 def test_a_salted_transfer_that_is_signed_again_is_still_the_callers_own(ledger):
     payer = ledger.open(0, funds=10)
-    batches = [salted(ledger, payer, HedgedKey(payer.key), [0], it * 16) for it in (b"a", b"a", b"b")]
+    batches = [
+        salted(ledger, payer, HedgedKey(payer.key), [0], it * 16) for it in (b"a", b"a", b"b")
+    ]
     answers = [ledger.settle("/v1/payments", it)["payments"][0] for it in batches]
     assert [it["state"] for it in answers] == ["credited", "credited", "conflict"]
 

@@ -86,7 +86,10 @@ fn a_statement_shows_what_was_brought_forward_from_a_restore() {
 
     let new = restored(old.into_folder().path());
     let shown = succeed(&mut new.command_line("statement 2"));
-    assert!(shown.contains("brought forward from before the restore          1,000,050"), "{shown}");
+    assert!(
+        shown.contains("brought forward from before the restore          1,000,050"),
+        "{shown}"
+    );
     new.ask("pay 2 3 7");
     new.ask("pay 2 2 1");
     assert_eq!(opening(&new, "statement 2"), (1_000_050, true));
