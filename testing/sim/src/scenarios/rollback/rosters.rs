@@ -288,7 +288,8 @@ fn a_roster_shows_the_block_that_made_it_after_a_restart_and_from_a_colleagues_c
     run.start_each(&[laggard])?;
     run.calm()?;
     assert!(run.world.status(laggard).unwrap().counters.get(Counter::CheckpointsInstalled) > 0);
-    run.assert_rosters_show(MainHeight(1))?;
+    // Block 1 made the retention.
+    run.assert_rosters_show(MainHeight(2))?;
 
     let all = Vec::from_iter(run.world.roster.nodes());
     run.cut_power(&all)?;
@@ -296,7 +297,7 @@ fn a_roster_shows_the_block_that_made_it_after_a_restart_and_from_a_colleagues_c
     run.start_each(&all)?;
     run.calm()?;
     run.run_for(seconds(5))?;
-    run.assert_rosters_show(MainHeight(1))
+    run.assert_rosters_show(MainHeight(2))
 }
 
 /// A known issue, and why it is not enough to keep a roster from clients. The one member of the shard
