@@ -22,7 +22,7 @@ def blocks(path, language):
 
 def test_the_tutorial_runs_and_prints_what_it_shows(tmp_path):
     script = "".join(blocks("docs/tutorial.md", "sh"))
-    assert blocks("clients/python/README.md", "python")[0] in script
+    assert blocks("docs/integrating/python-by-nonce.md", "python")[0] in script
     pins = {"PIP_CONSTRAINT": str(ROOT / ".ci/requirements.txt"), "TMPDIR": str(tmp_path)}
     environment = {**os.environ, **pins}
     environment.pop("KEDGE_CLUSTER", None)

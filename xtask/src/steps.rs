@@ -22,6 +22,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("typos", |shell| shell.run(".venv/bin/typos")),
     busy("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
     busy("mypy", mypy),
+    busy("eslint-and-tsc", eslint_and_tsc),
     busy("links", |shell| shell.run(CHECK_LINKS)),
     busy("planted", planted),
     busy("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
@@ -43,6 +44,8 @@ pub(crate) const STEPS: &[Step] = &[
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
     live("python", python).after("build"),
+    live("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
+    live("go", |shell| pytest(shell, "clients/go")).after("build"),
     live("tutorial", |shell| pytest(shell, "testing/tutorial")).after("build-kedge"),
     live("chaos", chaos).after("build"),
     live("review", review).after("build"),
@@ -76,6 +79,10 @@ fn mypy(shell: &Shell) -> Result<()> {
 fn is_python_test(file: &Path) -> bool {
     let name = file.file_name().unwrap_or_default().to_string_lossy();
     name.starts_with("test_") || name == "conftest.py" || file.iter().any(|part| part == "tests")
+}
+
+fn eslint_and_tsc(shell: &Shell) -> Result<()> {
+    shell.run("npm run --silent --prefix clients/typescript check")
 }
 
 /// Every planted bug still applies. `testing/lab/planted/run.sh` is what tests them, and is slow.
@@ -123,7 +130,7 @@ fn pytest(shell: &Shell, folder: &str) -> Result<()> {
     shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {folder}"))
 }
 
-/// The Python client and its shop, as pip installs them.
+/// The Python client and its shop, as pip installs them from a wheel that it builds.
 fn python(shell: &Shell) -> Result<()> {
     shell.run(".venv/bin/pip install --quiet --no-index --no-build-isolation clients/python/")?;
     pytest(shell, "clients/python")

@@ -1,11 +1,18 @@
-"""A client for the Kedge payments ledger. `Client` reads and submits, and `Wallet` picks nonces."""
+"""A client for the Kedge payments ledger.
+
+`Teller` and `AsyncTeller` pay by idempotency key, and need only a URL and a token. `Client` and
+`Wallet` are for programs that hold a signing key, and pay by nonce.
+"""
 
 from .client import Client, Submission
 from .errors import (
+    BatchFailed,
+    Cancelled,
     Conflict,
     Declined,
     InvalidArgument,
     KedgeError,
+    KeyReused,
     Lookalike,
     NotKept,
     NotPaid,
@@ -35,12 +42,16 @@ from .model import (
 )
 from .nodes import Cluster
 from .signing import Key
+from .teller import AsyncTeller, Leg, Teller, TransferRequest
 from .wallet import Wallet
 
 __all__ = [
     "Account",
+    "AsyncTeller",
     "Balances",
+    "BatchFailed",
     "Cancellation",
+    "Cancelled",
     "Client",
     "Cluster",
     "Conflict",
@@ -49,7 +60,9 @@ __all__ = [
     "InvalidArgument",
     "KedgeError",
     "Key",
+    "KeyReused",
     "Ledger",
+    "Leg",
     "Line",
     "Lookalike",
     "NotKept",
@@ -66,8 +79,10 @@ __all__ = [
     "Stage",
     "StatementPage",
     "Submission",
+    "Teller",
     "TooLate",
     "Transfer",
+    "TransferRequest",
     "Unknown",
     "Wallet",
     "reference",

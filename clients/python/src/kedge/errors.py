@@ -5,10 +5,16 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from .client import Submission
     from .model import Payment
+    from .teller import Transfer
 
 
 class KedgeError(Exception):
     """`reason` is the API's word for the last thing that went wrong, such as `not_owner`."""
+
+    key: str | None = None
+    """From a teller: the idempotency key of the payment that it is about."""
+    transfer: "Transfer | None" = None
+    """From a teller: the key's outcome, if that is known."""
 
     def __init__(self, reason: str, detail: str, submission: "Submission | None" = None) -> None:
         super().__init__(reason, detail)
@@ -17,7 +23,8 @@ class KedgeError(Exception):
         """The orders that it is about, if any. Give it to `Client.submit` to go on."""
 
     def __str__(self) -> str:
-        return f"{self.reason}: {self.detail}"
+        key = "" if self.key is None else f" (idempotency key {self.key!r})"
+        return f"{self.reason}: {self.detail}{key}"
 
 
 class InvalidArgument(KedgeError):
@@ -29,11 +36,11 @@ class InvalidArgument(KedgeError):
 
 
 class Refused(KedgeError):
-    """No attempt had any effect, or ever will."""
+    """No attempt had any effect, or ever will. Another call with the same key may have."""
 
 
 class Unknown(KedgeError):
-    """It may have taken effect, or may yet. Submit the same again, or cancel its nonce."""
+    """It may have taken effect, or may yet. Send the same again, or cancel its key or nonce."""
 
 
 class Pending(KedgeError):
@@ -41,12 +48,13 @@ class Pending(KedgeError):
 
 
 class NotPaid(KedgeError):
-    """The nonce is used, and the payee did not get the money. Paying again is safe."""
+    """The key or nonce is used, and the payee did not get the money. Paying again is safe."""
 
     @property
     def payment(self) -> "Payment":
-        """The ledger's answer. For a batch, all of whose orders failed, it is the first order's."""
-        assert self.submission is not None
+        """The ledger's answer to an order by nonce. For a batch, it is the first order's."""
+        if self.submission is None:
+            raise AttributeError("a teller's answer is in `transfer`")
         return self.submission.payments[0]
 
 
@@ -58,14 +66,18 @@ class Returned(NotPaid):
     """The payee does not exist, and the payer has the money again."""
 
 
+class Cancelled(NotPaid):
+    """The key was cancelled before any payment used it."""
+
+
 class Conflict(NotPaid):
     """Another order took a transfer's nonce. The record of `payment` is that order's."""
 
 
 class TooLate(KedgeError):
-    """A payment has taken the nonce of a cancellation, and may have been made. Do not pay again.
+    """A payment has taken a cancellation's key or nonce, and may have been made. Do not pay again.
 
-    `submission.payments` has the state of each order, and the record of each such payment.
+    It is in `transfer`. By nonce, `submission.payments` has the state and record of each order.
     """
 
 
@@ -82,10 +94,26 @@ class NotKept(KedgeError):
 
 
 class PartlyPaid(KedgeError):
-    """Some orders of a batch took effect, and some did not. Signing all of them again pays twice.
+    """Some legs of a split, or orders of a batch, were paid. Paying all of them again pays twice.
 
-    `submission.payments` has the state of each.
+    `transfer.legs`, or else `submission.payments`, has the state of each.
     """
+
+
+class KeyReused(KedgeError):
+    """The payer has used the key for other content, which may have been paid."""
+
+
+class BatchFailed(KedgeError):
+    """Some payments of a teller's batch did not succeed. Sending the same batch again is safe."""
+
+    def __init__(self, results: "list[Transfer | KedgeError]") -> None:
+        errors = [it for it in results if isinstance(it, KedgeError)]
+        detail = f"{len(errors)} of {len(results)} did not succeed. The first: {errors[0]}"
+        super().__init__("batch_failed", detail)
+        self.args = (results,)
+        self.results = results
+        """For each payment in order, its transfer or the error that it alone would have raised."""
 
 
 class ReadFailed(KedgeError):

@@ -1,0 +1,102 @@
+"""The attempts of one call: where each goes, how long it may take, and when to give up.
+
+Nothing here does I/O. A call is a generator of steps, which `clients` carries out.
+"""
+
+import random
+import ssl
+import time
+from collections.abc import Generator
+from dataclasses import dataclass
+from typing import TypeVar
+
+import httpx
+from pydantic import ValidationError
+
+from ..errors import InvalidArgument
+from ..model import Model
+from .answers import Problem
+
+# The longest that one teller is asked to wait, so that one that hangs does not use up the call.
+MAX_WAIT_SECONDS = 10.0
+# The time that an answer has to arrive after that.
+GRACE_SECONDS = 1.0
+FIRST_PAUSE_SECONDS = 0.05
+MAX_PAUSE_SECONDS = 2.0
+
+T = TypeVar("T")
+M = TypeVar("M", bound=Model)
+
+Steps = Generator[httpx.Request | float, httpx.Response | None, T]
+"""Yields a request and gets its response, or yields the seconds to sleep. Errors are thrown in."""
+
+
+@dataclass
+class Tellers:
+    """The tellers that a client may use."""
+
+    urls: list[str]
+    headers: httpx.Headers
+    preferred: int = 0
+    """The position of the one that new calls go to."""
+
+
+class Attempts:
+    def __init__(self, tellers: Tellers, timeout: float) -> None:
+        if not timeout > 0:
+            raise InvalidArgument(f"a timeout is a number of seconds above 0, not {timeout!r}")
+        self._tellers = tellers
+        self._position = tellers.preferred
+        self._end = time.monotonic() + timeout
+        self._pause = FIRST_PAUSE_SECONDS
+
+    def wait_ms(self) -> int:
+        """How long the teller may take over the next attempt."""
+        return max(1, int(1000 * min(self._end - time.monotonic(), MAX_WAIT_SECONDS)))
+
+    def send(self, model: type[M], path: str, body: bytes | None = None) -> Steps[M | Problem]:
+        """Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome."""
+        url = self._tellers.urls[self._position]
+        timeout = httpx.Timeout(self.wait_ms() / 1000 + GRACE_SECONDS)
+        try:
+            response = yield httpx.Request(
+                "GET" if body is None else "POST",
+                url + path,
+                headers=self._tellers.headers,
+                content=body,
+                extensions={"timeout": timeout.as_dict()},
+            )
+        except httpx.RequestError as error:
+            if _is_untrusted(error):
+                detail = f"{error}; give the teller's certificate as `authority`"
+                return Problem(reason="untrusted", detail=detail, outcome="refused")
+            return no_answer(f"{url} did not answer: {error!r}")
+        assert response is not None
+        has_outcome = response.status_code in (httpx.codes.OK, httpx.codes.PAYMENT_REQUIRED)
+        try:
+            if has_outcome:
+                return model.model_validate_json(response.content)
+            return Problem.model_validate_json(response.content)
+        except ValidationError:
+            return no_answer(f"{url} gave HTTP {response.status_code}, but no teller's answer")
+
+    def pause(self, retry_after_ms: int) -> Steps[bool]:
+        """Turns to the next teller, and backs off. It gives false if there is no time left."""
+        self._position = (self._position + 1) % len(self._tellers.urls)
+        self._tellers.preferred = self._position
+        seconds = retry_after_ms / 1000 + random.uniform(0, self._pause)
+        self._pause = min(2 * self._pause, MAX_PAUSE_SECONDS)
+        if time.monotonic() + seconds >= self._end:
+            return False
+        yield seconds
+        return True
+
+
+def no_answer(detail: str) -> Problem:
+    return Problem(reason="no_answer", detail=detail, outcome="unknown", retry_after_ms=0)
+
+
+def _is_untrusted(error: httpx.RequestError) -> bool:
+    """httpx wraps the error of httpcore, whose argument is that of the handshake."""
+    causes = error.__cause__.args if error.__cause__ else ()
+    return any(isinstance(it, ssl.SSLCertVerificationError) for it in causes)

@@ -1,0 +1,108 @@
+/** The attempts of one call: where each goes, how long it may take, and when to give up. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { parseJson, Problem, type Reader, readProblem } from "./answers.js";
+import { InvalidArgument } from "./errors.js";
+
+/** The longest that one teller is asked to wait, so that one that hangs does not use up the call. */
+const MAX_WAIT_MS = 10_000;
+/** The time that an answer has to arrive after that. */
+const GRACE_MS = 1000;
+const FIRST_PAUSE_MS = 50;
+const MAX_PAUSE_MS = 2000;
+
+export interface CallOptions {
+  /** For how long to retry. The default is the client's. */
+  timeoutMs?: number;
+  /** Ends the call as a timeout would. It takes no payment back. */
+  signal?: AbortSignal;
+}
+
+/** The tellers that a client may use. */
+export interface Tellers {
+  readonly urls: readonly string[];
+  readonly headers: Record<string, string>;
+  readonly fetch: typeof fetch;
+  readonly timeoutMs: number;
+  /** The position of the one that new calls go to. */
+  preferred: number;
+}
+
+export class Attempts {
+  readonly #tellers: Tellers;
+  readonly #signal?: AbortSignal;
+  readonly #end: number;
+  #position: number;
+  #pauseMs = FIRST_PAUSE_MS;
+
+  constructor(tellers: Tellers, { timeoutMs = tellers.timeoutMs, signal }: CallOptions) {
+    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
+      throw new InvalidArgument(`a timeout is a number of milliseconds above 0, not ${timeoutMs}`);
+    }
+    this.#tellers = tellers;
+    this.#signal = signal;
+    this.#end = performance.now() + timeoutMs;
+    this.#position = tellers.preferred;
+  }
+
+  /** How long the teller may take over the next attempt. */
+  waitMs(): number {
+    return Math.max(1, Math.floor(Math.min(this.#end - performance.now(), MAX_WAIT_MS)));
+  }
+
+  /** Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome. */
+  async send<T>(read: Reader<T>, path: string, body?: string): Promise<T | Problem> {
+    const { urls, headers, fetch } = this.#tellers;
+    const url = urls[this.#position] ?? "";
+    // Node can collect an `AbortSignal.timeout` that only `AbortSignal.any` refers to.
+    const timeout = new AbortController();
+    const timer = setTimeout(() => {
+      timeout.abort(new Error("it timed out"));
+    }, this.waitMs() + GRACE_MS);
+    const signal = this.#signal ? AbortSignal.any([timeout.signal, this.#signal]) : timeout.signal;
+    let response: Response | undefined;
+    try {
+      const method = body === undefined ? "GET" : "POST";
+      response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
+      const json = parseJson(await response.text());
+      return response.status === 200 || response.status === 402 ? read(json) : readProblem(json);
+    } catch (error) {
+      if (response) {
+        return noAnswer(`${url} gave HTTP ${response.status}, but no teller's answer`);
+      }
+      const cause = error instanceof Error ? (error.cause ?? error) : error;
+      if (isUntrusted(cause)) {
+        const detail = `${String(cause)}; name the teller's certificate in NODE_EXTRA_CA_CERTS`;
+        return new Problem("untrusted", detail, "refused");
+      }
+      return noAnswer(`${url} did not answer: ${String(cause)}`);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Turns to the next teller, and backs off. It gives false if the call is to end. */
+  async pause(retryAfterMs: number): Promise<boolean> {
+    if (this.#signal?.aborted) {
+      return false;
+    }
+    this.#position = (this.#position + 1) % this.#tellers.urls.length;
+    this.#tellers.preferred = this.#position;
+    const milliseconds = retryAfterMs + Math.random() * this.#pauseMs;
+    this.#pauseMs = Math.min(2 * this.#pauseMs, MAX_PAUSE_MS);
+    if (performance.now() + milliseconds >= this.#end) {
+      return false;
+    }
+    return sleep(milliseconds, true, { signal: this.#signal }).catch(() => false);
+  }
+}
+
+function noAnswer(detail: string): Problem {
+  return new Problem("no_answer", detail, "unknown", 0);
+}
+
+/** Whether the handshake failed with one of OpenSSL's codes for a certificate, so that nothing was sent. */
+function isUntrusted(error: unknown): boolean {
+  return error instanceof Error && "code" in error && /(^|_)CERT(_|$)|LEAF_SIGNATURE/.test(String(error.code));
+}
