@@ -10,6 +10,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 
 - 002 [Signature rules](decisions/002-signature-rules.md)
 - 035 [Whose payment is it?](decisions/035-whose-payment-is-it.md)
+- 070 [Keys are in the history, and members screen them](decisions/070-idempotency-keys.md)
+- 071 [All of money's formats at once, and what a plain account pays for them](decisions/071-terms-and-plain-accounts.md)
 - 083 [One reader, and where an amount ends](decisions/083-one-reader-and-whole-amounts.md)
 - 084 [References that a spreadsheet has saved again](decisions/084-references-that-were-saved-again.md)
 - 085 [A resend with no salt cannot tell](decisions/085-a-resend-with-no-salt.md)
@@ -48,6 +50,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 044 [Slow leaders, and where the lead belongs](decisions/044-slow-leaders.md)
 - 060 [Splitting the replica](decisions/060-splitting-the-replica.md)
 - 061 [One policy for who leads and who proves](decisions/061-one-policy.md)
+- 062 [Three regions](decisions/062-regions.md)
+- 063 [How soon to excuse a silent seat](decisions/063-the-second-fault.md)
 
 ## Shards and channels
 
@@ -69,6 +73,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 ## Upgrades
 
 - 080 [Ledgers that the release wrote are committed, and CI opens them](decisions/080-frozen-ledgers.md)
+- 081 [The upgrade from 9ce1192c is one write, after a trial start](decisions/081-upgrading-in-place.md)
 - 082 [Later upgrades roll, by levels](decisions/082-levels.md)
 
 ## Clients, security and overload
@@ -103,4 +108,5 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 027 [An independent check](decisions/027-an-independent-check.md)
 - 028 [A second reading](decisions/028-a-second-reading.md)
 - 040 [Tests that were loosened, and records that were lost](decisions/040-the-record.md)
+- 145 [The clients of the teller](decisions/145-clients-of-the-teller.md)
 - 150 [The docs are a manual, and the reference is generated](decisions/150-docs-as-a-manual.md)
