@@ -59,11 +59,11 @@ def print_breaches(broken):
         print(f"  in {dict(Counter(it[0] for it in cases))}\n  first: {str(cases[0][1])[:1500]}")
 
 
-def print_promises(checks, broken):
+def print_promises(checks, broken, only_checked=False):
     listed = (ROOT / "testing/review/promises.md").read_text()
     texts = dict(re.findall(r"^\| ([BD]\d+) \| (.*?) \|", listed, re.M))
     print()
-    for key in sorted({*texts, *checks}, key=number):
+    for key in sorted(checks if only_checked else {*texts, *checks}, key=number):
         result = f"BROKEN {len(broken[key])} of" if key in broken else "held"
         result = f"{result} {checks[key]}" if checks[key] else "not checked here"
         print(f"{key:4} {result:22} {shorten(texts[key], 90, placeholder=' …')}")

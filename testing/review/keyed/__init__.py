@@ -1,0 +1,1 @@
+"""Keyed callers pay through several tellers while nodes and tellers fail, and are judged."""

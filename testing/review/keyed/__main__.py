@@ -1,0 +1,143 @@
+"""python -m testing.review.keyed [STORY...]. README.md says what it does."""
+
+import argparse
+import gc
+import json
+import os
+import shutil
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from ..api import Api, Record, load
+from ..keeper import keep
+from ..ledger import DevLedger, Ledger, NetworkedLedger
+from ..promises.verdict import print_breaches, print_promises
+from . import falsify
+from .accountant import Accountant
+from .attempts import by_key
+from .callers import Callers
+from .case import Case
+from .judge import judge
+from .stories import STORIES, Storm
+from .tellers import Tellers
+from .upgrade import Upgrade
+
+SHARDS = 2
+QUICK = ["tokens", "moves", "faults", "faults", "lost_indexes", "faults", "blackout"]
+WHOLE = [name for it in list(STORIES)[1:] for name in ("faults", "faults", it)] + QUICK
+
+
+def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
+    record = Record(flags.dir / "record.jsonl")
+    stories = [(it, STORIES[it]) for it in flags.stories or (QUICK if flags.quick else WHOLE)]
+    api, tellers = Api(ledger.cluster_file, record), Tellers(ledger, record)
+    callers, accountant, storm = Callers(api, tellers), Accountant(api), Storm(api, tellers)
+    callers.open_accounts()
+    if flags.upgrade_from:
+        upgrade = Upgrade(storm, flags.kedge)
+        upgrade.use_old_ledger(callers)
+        stories.insert(0, ("upgrade", upgrade))
+    tellers.open()
+    roles = [*callers.roles(), lambda: callers.repeat(accountant.read_something, 0.1)]
+    with ThreadPoolExecutor(len(roles)) as threads:
+        running = [threads.submit(it) for it in roles]
+        try:
+            for name, story in stories:
+                storm.note("story", name)
+                story(storm)
+                storm.heal()
+                record.write("story", name=name)
+                for role in running:
+                    if role.done():
+                        role.result()
+                time.sleep(1)
+        finally:
+            callers.over.set()
+        for role in running:
+            role.result()
+    callers.settle()
+    accountant.close_books(SHARDS)
+    tellers.processes.close()
+    for log in [*ledger.folder.glob("logs/*"), *tellers.folder.glob("logs/*")]:
+        panics = [it for it in log.read_text(errors="replace").splitlines() if "panicked" in it]
+        record.expect(not panics, "B17", f"{log.name} tells of a panic", panics[:3])
+
+
+def run(flags: argparse.Namespace) -> None:
+    kind = NetworkedLedger if flags.network else DevLedger
+    ledger: Any = kind(flags.upgrade_from or flags.kedge, flags.dir / "ledger")
+    # Small index files, so that keys are soon on the disk and their files are merged.
+    ledger.settings["store"] = {"index_memtable_bytes": 65536}
+    try:
+        ledger.open(SHARDS)
+        exercise(ledger, flags)
+    finally:
+        ledger.close()
+
+
+def print_counts(case: Case) -> None:
+    keys = by_key(case.entries)
+    answers = Counter(
+        it.problem or it.reply.get("status", "no answer") for key in keys.values() for it in key
+    )
+    print("stories:", *(it["name"] for it in case.calls["story"]))
+    print(f"{len(keys)} keys, {answers.total()} attempts:", dict(answers.most_common()))
+    print("books:", dict(Counter(it["kind"] for f in case.calls["feed"] for it in f["records"])))
+
+
+def pronounce(flags: argparse.Namespace) -> int:
+    """1 if a promise is broken, 2 if the run or the judge was at fault, and otherwise 0."""
+    gc.set_threshold(10**6)  # A record is millions of small objects.
+    lines = load(flags.dir)
+    case = judge([json.loads(it) for it in lines])
+    print_counts(case)
+    print_breaches(case.broken)
+    print_promises(case.checks, case.broken, only_checked=True)
+    if case.broken:
+        return 1
+    return 0 if case.calls["closed"] and falsify.all_are_caught(lines, flags.quick) else 2
+
+
+def main() -> int:
+    def path(text: str) -> Path:
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser(prog="python -m testing.review.keyed")
+    add = parser.add_argument
+    add("stories", nargs="*", help=f"only these, in this order: {', '.join(STORIES)}")
+    add("--kedge", type=path, default="target/release/kedge", help="the program under review")
+    add("--dir", type=path, help="the record's folder, which is then kept")
+    add("--quick", action="store_true", help="a few stories, as in CI")
+    add("--network", action="store_true", help="give each node a namespace, and cut links too")
+    add("--upgrade-from", type=path, help="begin with this program, a build of 9ce1192c")
+    add("--judge", action="store_true", help="only judge the record that is in --dir")
+    flags = parser.parse_args()
+    if unknown := set(flags.stories) - set(STORIES):
+        parser.error(f"no such story: {', '.join(unknown)}")
+    if flags.judge:
+        return pronounce(flags)
+    keep()
+    if flags.network and "REVIEW_NAMESPACE" not in os.environ:
+        os.environ["REVIEW_NAMESPACE"] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
+    is_kept = bool(flags.dir)
+    flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-keyed-"))
+    flags.dir.mkdir(exist_ok=True)
+    print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
+    try:
+        run(flags)
+    except (OSError, RuntimeError):
+        traceback.print_exc()
+    if (code := pronounce(flags)) == 0 and not is_kept:
+        shutil.rmtree(flags.dir)
+    return code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

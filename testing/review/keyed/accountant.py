@@ -1,0 +1,76 @@
+"""Reads statements and closing balances at the nodes, and at last copies the feeds."""
+
+import random
+import time
+from functools import partial
+from urllib.parse import urlencode
+
+from ..api import Api, until
+from .callers import moment
+from .cast import ACCOUNTS
+from .tellers import Json
+
+
+class Accountant:
+    def __init__(self, api: Api) -> None:
+        self.api = api
+        #: The times of some lines of each account, so that periods begin and end exactly on lines.
+        self.times_us: dict[int, list[int]] = {it: [] for it in ACCOUNTS}
+
+    def read_something(self) -> None:
+        account = random.choice(ACCOUNTS)
+        self.listing(account, "desc")
+        if times := self.times_us[account]:
+            before = random.choice(times)
+            since = random.choice([before - 10**6, *(it for it in times if 0 < before - it < 3e6)])
+            self.listing(account, random.choice(["asc", "desc"]), since, before)
+            body = {"accounts": ACCOUNTS, "before": moment(before / 1e6)}
+            self.api.call(
+                "closing balances", "/balances", body, accounts=ACCOUNTS, before_us=before
+            )
+
+    def listing(self, account: int, order: str, since_us: int = 0, before_us: int = 0) -> None:
+        """All of a period, or else the newest lines. Each page comes from any node."""
+        query: Json = {"order": order, "limit": random.choice([7, 50])}
+        if before_us:
+            query |= {"since": moment(since_us / 1e6), "before": moment(before_us / 1e6)}
+        began, more = time.monotonic(), True
+        lines: list[Json] = []
+        while more and (before_us or len(lines) < 20):
+            page = self.api.read(None, f"/accounts/{account}/statement?{urlencode(query)}")
+            lines += page["lines"]
+            query["from"], more = page["next"], page["more"]
+        self.times_us[account] += [it["record"]["time_us"] for it in lines[:1]]
+        rows = [
+            [it["record"]["shard"], it["record"]["place"], int(it["change"]), int(it["balance"])]
+            for it in lines
+        ]
+        asked = {"account": account, "order": order, "since_us": since_us, "before_us": before_us}
+        self.api.record.write("listing", began=began, lines=rows, **asked)
+
+    def close_books(self, first_shards: int) -> None:
+        self.api.reload()
+        ledger = self.api.read(None, "/ledger")
+
+        def is_at_rest() -> bool:
+            standings = self.api.read(None, "/balances", {"accounts": [0, *ACCOUNTS]})["standings"]
+            return sum(int(it["balance"]) for it in standings) == int(ledger["supply"])
+
+        until(is_at_rest, "all money to arrive and be final")
+        for shard in range(ledger["shards"]):
+            nodes = [f"shard-{shard}-{seat}" for seat in range(5)]
+            feeds = [until(partial(self.final_feed, shard, it), f"{it}'s feed") for it in nodes]
+            holds = all(it == feeds[0] for it in feeds)
+            self.api.record.expect(holds, "D16 B18", "members' feeds differ", shard)
+            self.api.record.write("feed", shard=shard, records=feeds[0])
+        self.api.record.write("closed", supply=int(ledger["supply"]), first_shards=first_shards)
+
+    def final_feed(self, shard: int, node: str) -> list[Json]:
+        """Nothing, until all of it is final."""
+        records: list[Json] = []
+        page: Json = {"next": "0.0", "more": True}
+        while page["more"]:
+            path = f"/shards/{shard}/feed?from={page['next']}&limit=4096"
+            page = self.api.read(None, path, node=node)
+            records += page["records"]
+        return records if all(it.get("anchored_height") for it in records) else []

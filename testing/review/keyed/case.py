@@ -1,0 +1,73 @@
+"""What the judges share: the record, the books, and the count of each promise's checks."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+from math import inf
+from typing import Any
+
+from ..books import Books, Fact, Step
+from .tellers import Json
+
+#: The promises that the books' own rules stand for.
+BOOK_RULES = {"P4": "B1", "P5": "B8", "P6": "B10", "P10": "B15", "feed": "D16", "decline": "D5"}
+
+
+class Case:
+    def __init__(self, entries: list[Json]) -> None:
+        self.entries = entries
+        self.calls: defaultdict[str, list[Json]] = defaultdict(list)
+        for it in entries:
+            self.calls[it["call"]].append(it)
+        self.checks: Counter[str] = Counter()
+        self.broken: defaultdict[str, list[tuple[str, str, Any]]] = defaultdict(list)
+        #: When each reference was first sent by a call that was not refused.
+        self.sent: dict[str, float] = {}
+        #: When an answer called a payment final, and the height that anchors the payment.
+        self.finals: list[tuple[float, int]] = []
+
+    def need(self, ids: str, holds: object, what: str, got: Any, when: float = inf) -> bool:
+        for it in ids.split():
+            self.checks[it] += 1
+            if not holds:
+                stories = (it["name"] for it in self.calls["story"] if it["ended"] >= when)
+                self.broken[it].append((what, next(stories, "the end"), got))
+        return bool(holds)
+
+    def open_books(self) -> None:
+        closed = self.calls["closed"][0]
+        feeds = {it["shard"]: it["records"] for it in self.calls["feed"]}
+
+        def require(holds: object, rule: str, what: str, got: Any) -> bool:
+            return self.need(BOOK_RULES[rule], holds, what, got)
+
+        self.books = Books(feeds, closed["supply"], closed["first_shards"], require)
+        #: The debits that have each reference.
+        self.debits: defaultdict[str, list[Fact]] = defaultdict(list)
+        for feed in self.books.feeds.values():
+            for fact in feed:
+                if fact.record["kind"] in ("paid", "sent"):
+                    self.debits[fact.record["transfer"]["reference"]].append(fact)
+
+    def spread_knowledge(self) -> None:
+        """Whoever was shown a fact was also shown the earlier ones of its shard and accounts."""
+        histories = {
+            it: [step.fact for step in steps] for it, steps in self.books.histories.items()
+        }
+        for facts in [*self.books.feeds.values(), *histories.values()]:
+            for later, earlier in pairwise(reversed(facts)):
+                earlier.known = min(earlier.known, later.known)
+        #: For each step of each account, a time before which it cannot have happened.
+        self.earliest = {
+            account: list(accumulate(map(self.first_sent, facts), max))
+            for account, facts in histories.items()
+        }
+
+    def first_sent(self, fact: Fact) -> float:
+        return self.sent.get(fact.record.get("transfer", {}).get("reference"), -inf)
+
+    def steps_between(self, account: int, began: float, ended: float) -> list[Step]:
+        """The states that an account can have had at some instant between two times."""
+        steps: list[Step] = self.books.histories[account]
+        first = bisect_left(steps, began, key=lambda it: it.fact.known) - 1
+        return steps[max(first, 0) : bisect_left(self.earliest[account], ended)]
