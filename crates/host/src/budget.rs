@@ -4,7 +4,8 @@ use kedge_shard::Footprint;
 
 use crate::Settings;
 
-/// An account that is numbered in sequence and its hashes, and the copy that a checkpoint holds.
+/// An account that is numbered in sequence and its hashes, and the copy that a whole checkpoint
+/// holds. Between those, that room is for the changes since the last checkpoint.
 const ACCOUNT_BYTES: u64 = 130 + 60;
 /// An order or a credit whose block is not yet archived: its input, record and entry in the log, its
 /// part of the witness, and the copies that are made to prove it.

@@ -69,11 +69,15 @@ impl Loader {
     /// afresh, so no colleague has a say in which layers later checkpoints rely on.
     pub(crate) fn install(
         &self,
-        (intake, position): (Intake, Position),
+        (mut intake, position): (Intake, Position),
         (checkpoints, layer_accounts): (&Checkpoints, u64),
         prepare: impl FnOnce() -> Result<()>,
     ) -> Result<Option<(Loaded, Parent)>> {
-        let bytes = if let Intake::Main(bytes) = &intake { bytes.clone() } else { Vec::new() };
+        let mut bytes = Vec::new();
+        match &mut intake {
+            Intake::Shard(_, reader, _) => reader.defer_trees(),
+            Intake::Main(all) => bytes.clone_from(all),
+        }
         let loaded = match self.check(intake, position) {
             Ok(loaded) => loaded,
             Err(error) => {

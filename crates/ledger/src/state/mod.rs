@@ -86,7 +86,7 @@ impl State {
         accounts: AccountTable,
         threads: &dyn Threads,
     ) -> Result<Self, StateError> {
-        Self::build(Books::origin(shard, map), accounts, threads)
+        Self::build(Books::origin(shard, map), accounts, threads, Hashes::Kept)
     }
 
     /// The state of a shard that starts with no account.
@@ -100,7 +100,7 @@ impl State {
         books: Books,
         accounts: impl IntoIterator<Item = (AccountId, Account)>,
     ) -> Result<Self, StateError> {
-        Self::from_table(books, table_of(accounts)?, &ThisThread)
+        Self::from_table(books, table_of(accounts)?, &ThisThread, Hashes::Kept)
     }
 
     /// [Restores](Self::restore) a state, hashing it on `threads`.
@@ -108,9 +108,10 @@ impl State {
         books: Books,
         accounts: AccountTable,
         threads: &dyn Threads,
+        hashes: Hashes,
     ) -> Result<Self, StateError> {
         let claimed = books.balances;
-        let state = Self::build(books, accounts, threads)?;
+        let state = Self::build(books, accounts, threads, hashes)?;
         (state.summary().balances == claimed).then_some(state).ok_or(StateError::Balances)
     }
 
@@ -165,11 +166,12 @@ impl State {
         books: Books,
         accounts: AccountTable,
         threads: &dyn Threads,
+        hashes: Hashes,
     ) -> Result<Self, StateError> {
         if books.height == Height(u64::MAX) {
             return Err(StateError::Height);
         }
-        let (sealed, trees) = Trees::build(books, accounts, threads)?;
+        let (sealed, trees) = Trees::build(books, accounts, threads, hashes)?;
         Ok(Self { executor: Executor::new(sealed), trees })
     }
 }
@@ -194,6 +196,6 @@ impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut accounts = AccountTable::default();
         let books = accounts.read_snapshot(reader)?;
-        Self::from_table(books, accounts, &ThisThread).map_err(io::Error::other)
+        Self::from_table(books, accounts, &ThisThread, Hashes::Kept).map_err(io::Error::other)
     }
 }

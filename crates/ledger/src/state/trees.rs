@@ -28,6 +28,15 @@ struct Held {
     summary: Option<BucketSummary>,
 }
 
+/// What becomes of the buckets' trees once a whole state has been hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hashes {
+    /// They stay, ready for the next block.
+    Kept,
+    /// Each is [shed](Trees::shed) as soon as its root is known.
+    Shed,
+}
+
 /// What hashing adds to a closed block.
 #[derive(Debug)]
 pub struct Commitment {
@@ -68,26 +77,32 @@ impl Trees {
         books: Books,
         AccountTable(accounts): AccountTable,
         threads: &dyn Threads,
+        hashes: Hashes,
     ) -> Result<(Snapshot, Self), StateError> {
         let count = accounts.iter().map(|it| it.count() as usize).sum();
         let occupied = BucketId::first(BUCKETS).zip(accounts).filter(|(_, it)| it.count() > 0);
-        let hash = |(id, it): (BucketId, Residents)| (id, it.total(), it.tree(), it);
+        let hash = |(id, accounts): (BucketId, Residents)| {
+            let tree = accounts.tree();
+            let summary = accounts.total().map(|total| BucketSummary { root: tree.root(), total });
+            (id, summary, if hashes == Hashes::Kept { tree } else { Tree::default() }, accounts)
+        };
         let mut snapshot = Snapshot::empty(Books { balances: Amount::ZERO, ..books });
         let mut held = vec![Held::default(); BUCKETS];
-        for (id, total, tree, accounts) in threads.map(count, occupied.collect(), &hash) {
+        for (id, summary, tree, accounts) in threads.map(count, occupied.collect(), &hash) {
             let books = &mut snapshot.books;
             if let Some((stray, _)) = accounts.of(id).next().filter(|_| !books.holds(id)) {
                 return Err(StateError::Elsewhere(stray));
             }
-            let total = total.ok_or(StateError::Balances)?;
-            books.balances = books.balances.checked_add(total).ok_or(StateError::Balances)?;
-            let summary = BucketSummary { root: tree.root(), total };
+            let summary = summary.ok_or(StateError::Balances)?;
+            books.balances =
+                books.balances.checked_add(summary.total).ok_or(StateError::Balances)?;
             *snapshot.bucket_mut(id) = Bucket { accounts, summary: Some(summary) };
             held[id.index()] = Held { tree, summary: Some(summary) };
         }
         let buckets = snapshot.bucket_tree();
         let summary = snapshot.books.summary(buckets.root());
-        Ok((snapshot, Self { summary, held, buckets, shed: None }))
+        let shed = (hashes == Hashes::Shed).then(|| snapshot.clone());
+        Ok((snapshot, Self { summary, held, buckets, shed }))
     }
 
     /// The summary of the state.
@@ -106,7 +121,8 @@ impl Trees {
     ) -> Commitment {
         assert_eq!(closed.prior.height, self.summary.height, "blocks are hashed in order");
         if let Some(accounts) = self.shed.take() {
-            let built = Self::build(accounts.books.clone(), accounts.table(), threads);
+            let built =
+                Self::build(accounts.books.clone(), accounts.table(), threads, Hashes::Kept);
             (_, *self) = built.expect("they were a state before");
         }
         let (block, prior_root) = (&closed.block, self.summary.root());

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use borsh::BorshDeserialize;
 use kedge_ledger::{
-    AccountTable, Anchor, EvidenceError, Genesis, ShardId, Staging, State, Threads, at_most,
+    AccountTable, Anchor, EvidenceError, Genesis, Hashes, ShardId, Staging, State, Threads, at_most,
 };
 
 use super::{
@@ -50,6 +50,7 @@ pub struct CheckpointReader {
     /// It is taken at the first byte.
     origin: Option<Origin>,
     is_over_origin: bool,
+    hashes: Hashes,
     accounts: Result<AccountTable, CheckpointError>,
     /// The start of a section, or of the head.
     unread: Vec<u8>,
@@ -59,7 +60,19 @@ impl CheckpointReader {
     /// A reader that has had no bytes yet.
     pub fn new(origin: Origin) -> Self {
         let accounts = Ok(AccountTable::default());
-        Self { origin: Some(origin), is_over_origin: false, accounts, unread: Vec::new() }
+        Self {
+            origin: Some(origin),
+            is_over_origin: false,
+            hashes: Hashes::Kept,
+            accounts,
+            unread: Vec::new(),
+        }
+    }
+
+    /// Has the chain build its trees only at its first block. Until then it takes under half the
+    /// memory, which suits one that is read beside the state that it will replace.
+    pub fn defer_trees(&mut self) {
+        self.hashes = Hashes::Shed;
     }
 
     /// Takes the next bytes. What is wrong with them is told at the [finish](Self::finish).
@@ -94,7 +107,7 @@ impl CheckpointReader {
         let is_anchored = |state: &State| {
             anchor.header.shard() == shard && anchor.header.state == *state.summary()
         };
-        let state = match State::from_table(books, accounts, threads) {
+        let state = match State::from_table(books, accounts, threads, self.hashes) {
             Ok(state) if is_anchored(&state) => state,
             _ if self.is_over_origin => return Err(CheckpointError::StateOverOrigin),
             _ => return Err(CheckpointError::State),
