@@ -41,7 +41,12 @@ impl BorshSerialize for Account {
 impl BorshDeserialize for Account {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (owner, balance, nonce) = <(PublicKey, Amount, u64)>::deserialize_reader(reader)?;
+        // A start reads millions, so the fixed part is one read.
+        let mut words = [[0; 8]; 6];
+        reader.read_exact(words.as_flattened_mut())?;
+        let [owner @ .., balance, nonce] = words;
+        let owner = PublicKey(owner.as_flattened().try_into().expect("four words make a key"));
+        let (balance, nonce) = (Amount(u64::from_le_bytes(balance)), u64::from_le_bytes(nonce));
         let mut account = Self { nonce: Nonce(nonce & !HAS_TERMS), ..Self::new(owner, balance) };
         if nonce & HAS_TERMS != 0 {
             account.terms = Terms::deserialize_reader(reader)?;
