@@ -188,13 +188,14 @@ impl Checkpointer {
             }
             history.sync()?;
             note.write()?;
-            let (newest, size_bytes) = match write(&checkpoints, checkpoint) {
-                Err(error @ (StoreError::Missing { .. } | StoreError::Damaged { .. })) => {
-                    tracing::error!(%error, "the next checkpoint will be written whole");
-                    return Ok(Written::Orphaned);
-                }
-                written => written?,
-            };
+            let (newest, size_bytes) =
+                match write(checkpoints.draft(checkpoint.position()), checkpoint) {
+                    Err(error @ (StoreError::Missing { .. } | StoreError::Damaged { .. })) => {
+                        tracing::error!(%error, "the next checkpoint will be written whole");
+                        return Ok(Written::Orphaned);
+                    }
+                    written => written?,
+                };
             let older = checkpoints.list().into_iter().skip(KEPT).rev();
             for position in older.filter(|it| !in_use.contains(&Some(*it))) {
                 checkpoints.remove(position)?;

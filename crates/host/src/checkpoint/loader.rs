@@ -89,7 +89,9 @@ impl Loader {
         let parent = match &loaded {
             Loaded::Shard(chain) => {
                 let whole = chain.as_checkpoint(layer_accounts).expect("it was read from one");
-                write(checkpoints, Checkpoint::Shard(Box::new(whole)))?.0
+                let mut draft = checkpoints.draft(position);
+                draft.hurry();
+                write(draft, Checkpoint::Shard(Box::new(whole)))?.0
             }
             Loaded::Main(_) => {
                 checkpoints.write(position, |writer| writer.write_all(&bytes))?;

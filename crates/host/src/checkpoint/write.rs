@@ -2,7 +2,7 @@
 
 use kedge_ledger::Height;
 use kedge_shard::Parent;
-use kedge_store::{Checkpoints, Result};
+use kedge_store::{CheckpointDraft, Checkpoints, Result};
 
 use crate::kind::{Checkpoint, Loaded};
 
@@ -17,10 +17,9 @@ pub(super) fn has_room(checkpoints: &Checkpoints, checkpoint: &Checkpoint) -> bo
 }
 
 /// Gives what the next checkpoint must know to build on this one, and the size of all its files.
-pub(super) fn write(checkpoints: &Checkpoints, checkpoint: Checkpoint) -> Result<(Parent, u64)> {
+pub(super) fn write(mut draft: CheckpointDraft, checkpoint: Checkpoint) -> Result<(Parent, u64)> {
     let (position, height) = (checkpoint.position(), Height(checkpoint.slot()));
     let mut written = Parent { position, height, swept: None };
-    let mut draft = checkpoints.draft(position);
     let mut checkpoint = match checkpoint {
         Checkpoint::Main(it) => return Ok((written, draft.finish(|writer| it.write(writer))?)),
         Checkpoint::Shard(it) => it,

@@ -86,7 +86,12 @@ impl Checkpoints {
     /// Begins a checkpoint that has layers.
     pub fn draft(&self, position: Position) -> CheckpointDraft<'_> {
         *self.open_drafts.lock() += 1;
-        CheckpointDraft { store: self, position, manifest: Vec::new() }
+        CheckpointDraft {
+            store: self,
+            settings: self.settings.clone(),
+            position,
+            manifest: Vec::new(),
+        }
     }
 
     /// Whether the disk has room for a checkpoint of what `produce` writes, and an eighth more for the
@@ -208,11 +213,17 @@ impl Checkpoints {
 /// A checkpoint that is being written. Dropping it unfinished removes what it wrote.
 pub struct CheckpointDraft<'a> {
     store: &'a Checkpoints,
+    settings: Settings,
     position: Position,
     manifest: Manifest,
 }
 
 impl CheckpointDraft<'_> {
+    /// Has it sync in far larger steps, for a member whose log nobody is waiting for.
+    pub fn hurry(&mut self) {
+        self.settings.sync_step_bytes *= 16;
+    }
+
     /// Shares those layers of the checkpoint at `parent` whose marks pass `is_needed`. It fails with
     /// [`StoreError::Missing`] or [`StoreError::Damaged`] if they are not all there.
     pub fn inherit(&mut self, parent: Position, is_needed: impl Fn(u64) -> bool) -> Result<()> {
@@ -232,11 +243,11 @@ impl CheckpointDraft<'_> {
         mark: u64,
         produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>,
     ) -> Result<()> {
-        let Checkpoints { disk, settings, next_layer, .. } = self.store;
+        let Checkpoints { disk, next_layer, .. } = self.store;
         let number = next_layer.fetch_add(1, Ordering::Relaxed);
         let name = Name::Layer(number);
         let file = disk.create(&name.text()).about(&name.text())?;
-        let extent = Writer::new(settings, name, &*file).fill(&[], produce)?;
+        let extent = Writer::new(&self.settings, name, &*file).fill(&[], produce)?;
         self.manifest.push(Layer { number, mark, extent });
         Ok(())
     }
@@ -244,11 +255,11 @@ impl CheckpointDraft<'_> {
     /// Ends the stream with what `produce` writes, and durably puts the checkpoint in place of any at
     /// its position. Gives the size of all its files.
     pub fn finish(self, produce: impl FnOnce(&mut dyn io::Write) -> io::Result<()>) -> Result<u64> {
-        let Checkpoints { disk, settings, positions, next_draft, .. } = self.store;
+        let Checkpoints { disk, positions, next_draft, .. } = self.store;
         let draft = format!("{DRAFT_PREFIX}{}", next_draft.fetch_add(1, Ordering::Relaxed));
         let (name, file) = (Name::Checkpoint(self.position), disk.create(&draft).about(&draft)?);
         let put_in_place = || {
-            let own = Writer::new(settings, name, &*file).fill(&self.manifest, produce)?;
+            let own = Writer::new(&self.settings, name, &*file).fill(&self.manifest, produce)?;
             if !self.manifest.is_empty() {
                 // The layers' names must outlast any loss of power that the manifest's does.
                 disk.sync_folder().about(&draft)?;
