@@ -22,6 +22,8 @@ It still counts if all the others are down or lack the height. A lone liar looks
 Nothing was built for the lone liar. Only a proven size would tell it from an honest member, and no header holds one.
 The client sees the same from both until the download ends, and the second half of the first test below demands that an honest one is kept. So a fix changes the header.
 
+An audit now holds one bucket at a time, so the liar must put all its accounts in one bucket. Both tests do. Accounts in many buckets would fill the disk of a backup or an export instead.
+
 ## Cost
 
 A download of over 8 MiB waits for a second member while any says that it is busy. So a liar that says so can hold up the last honest member, until it is stopped.
